@@ -1,0 +1,35 @@
+// Package clock provides the monotonic clock on which leases are measured.
+package clock
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clock returns the time since an arbitrary origin. Timeouts use package time;
+// only lease decisions use a Clock, so a simulation can skew it per process.
+type Clock func() time.Duration
+
+// ReadBootTime is the system Clock. Unlike time.Now, it advances while the
+// machine is suspended.
+func ReadBootTime() time.Duration {
+	var value unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &value); err != nil {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
+	}
+	return time.Duration(value.Nano())
+}
+
+// Sleep waits for duration. It returns the cause if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,154 @@
+// Package codec is the binary encoding of every wire message and log entry.
+//
+// A type lists its fields once, in a CodeFields method that serves both
+// directions. Integers are varints, checksums and random identifiers are 8
+// little-endian bytes, and strings and slices have a varint length prefix.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed reports input that is not the encoding of the expected type.
+var ErrMalformed = errors.New("malformed encoding")
+
+// maxElementCount bounds the memory that decoding one slice can allocate.
+const maxElementCount = 1 << 20
+
+// Value is a type that has a binary encoding.
+type Value interface {
+	// CodeFields passes every field to c, in encoding order.
+	CodeFields(c *Codec)
+}
+
+// Codec is the state of one encoding or decoding pass.
+type Codec struct {
+	buffer     []byte
+	isDecoding bool
+	err        error
+}
+
+// AppendValue appends the encoding of value to buffer. It does not modify value.
+func AppendValue(buffer []byte, value Value) []byte {
+	c := Codec{buffer: buffer}
+	value.CodeFields(&c)
+	return c.buffer
+}
+
+// DecodeValue decodes all of data into value. Byte slices in value alias data.
+func DecodeValue(data []byte, value Value) error {
+	c := Codec{buffer: data, isDecoding: true}
+	value.CodeFields(&c)
+	if len(c.buffer) > 0 {
+		c.Reject("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
+// IsDecoding reports whether the pass writes to the fields.
+func (c *Codec) IsDecoding() bool { return c.isDecoding }
+
+// Reject fails a decoding pass. Only the first failure is reported.
+func (c *Codec) Reject(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+	}
+	c.buffer = nil
+}
+
+func (c *Codec) consumeBytes(size uint64) []byte {
+	if size > uint64(len(c.buffer)) {
+		c.Reject("field of %d bytes, but %d bytes remain", size, len(c.buffer))
+		return nil
+	}
+	data := c.buffer[:size:size]
+	c.buffer = c.buffer[size:]
+	return data
+}
+
+type integer interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64
+}
+
+// CodeInteger codes an integer as a varint. A negative value takes 10 bytes.
+func CodeInteger[T integer](c *Codec, field *T) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
+		return
+	}
+	value, size := binary.Uvarint(c.buffer)
+	if size <= 0 || uint64(T(value)) != value {
+		c.Reject("integer is truncated or out of range for %T", *field)
+		return
+	}
+	*field, c.buffer = T(value), c.buffer[size:]
+}
+
+// CodeFixed64 codes a uniformly distributed value as 8 bytes.
+func CodeFixed64(c *Codec, field *uint64) {
+	if !c.isDecoding {
+		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, *field)
+	} else if data := c.consumeBytes(8); len(data) == 8 {
+		*field = binary.LittleEndian.Uint64(data)
+	}
+}
+
+// CodeBool codes a boolean as one byte.
+func CodeBool(c *Codec, field *bool) {
+	var value uint8
+	if *field {
+		value = 1
+	}
+	CodeInteger(c, &value)
+	if c.isDecoding {
+		*field = value != 0
+	}
+}
+
+// CodeBytes codes a byte slice. The decoded slice aliases the input.
+func CodeBytes(c *Codec, field *[]byte) {
+	size := uint64(len(*field))
+	CodeInteger(c, &size)
+	if !c.isDecoding {
+		c.buffer = append(c.buffer, *field...)
+	} else if size > 0 {
+		*field = c.consumeBytes(size)
+	}
+}
+
+// CodeString codes a string.
+func CodeString(c *Codec, field *string) {
+	size := uint64(len(*field))
+	CodeInteger(c, &size)
+	if c.isDecoding {
+		*field = string(c.consumeBytes(size))
+	} else {
+		c.buffer = append(c.buffer, *field...)
+	}
+}
+
+// CodeSlice codes a slice whose elements are coded by codeElement.
+func CodeSlice[T any](c *Codec, field *[]T, codeElement func(*Codec, *T)) {
+	count := uint64(len(*field))
+	CodeInteger(c, &count)
+	if c.isDecoding && count > 0 {
+		if count > min(uint64(len(c.buffer)), maxElementCount) {
+			c.Reject("slice of %d elements in %d bytes", count, len(c.buffer))
+			return
+		}
+		*field = make([]T, count)
+	}
+	for index := range *field {
+		codeElement(c, &(*field)[index])
+	}
+}
+
+// CodeValues codes a slice of values.
+func CodeValues[T any, P interface {
+	*T
+	Value
+}](c *Codec, field *[]T) {
+	CodeSlice(c, field, func(c *Codec, element *T) { P(element).CodeFields(c) })
+}

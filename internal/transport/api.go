@@ -1,0 +1,140 @@
+// Package transport carries requests and replies over mutually authenticated TLS connections.
+package transport
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// CallTimeout bounds the time until a request completes with a reply or an error.
+const CallTimeout = 10 * time.Second
+
+// Lane selects one of the connections to a server, so that one kind of traffic
+// never queues behind another.
+type Lane uint8
+
+// The lanes.
+const (
+	// LaneCommit carries small records.
+	LaneCommit Lane = iota
+	// LaneControl carries leases, maps, heartbeats and small reads.
+	LaneControl
+	// LaneBulk carries large records, chunks, checkpoints, read-ahead and repair.
+	LaneBulk
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// Server names that every certificate of a role has.
+const (
+	AnyNodeName    = "node.picket"
+	AnyMonitorName = "monitor.picket"
+)
+
+// Endpoint is a server's address and the name that its certificate must have.
+type Endpoint struct {
+	Address    string
+	ServerName string
+}
+
+// GetNodeName returns the server name that only the certificate of node id has.
+func GetNodeName(id placement.NodeID) string { return fmt.Sprintf("node-%d.picket", id) }
+
+// GetNodeEndpoint returns the endpoint of node.
+func GetNodeEndpoint(node *placement.Node) Endpoint {
+	return Endpoint{Address: node.Address, ServerName: GetNodeName(node.ID)}
+}
+
+// Completion receives the outcome of a request.
+type Completion interface {
+	// Complete is called exactly once, possibly before Send returns, and must not
+	// block. reply is nil if err is not; the server may then have executed the
+	// request or may still do so. The Reply is valid only during the call, but its
+	// Body belongs to the receiver.
+	Complete(reply *wire.Reply, err error)
+}
+
+// CompletionFunc adapts a function to Completion.
+type CompletionFunc func(reply *wire.Reply, err error)
+
+// Complete implements Completion.
+func (f CompletionFunc) Complete(reply *wire.Reply, err error) { f(reply, err) }
+
+// Network is the client side of the transport. It is safe for concurrent use.
+type Network interface {
+	// Send encodes request before it returns, and never waits for the server.
+	Send(endpoint Endpoint, lane Lane, request wire.Message, completion Completion)
+}
+
+// Call sends request and waits for the reply. A status other than
+// wire.StatusOK is returned as an error, together with the reply.
+func Call(ctx context.Context, network Network, endpoint Endpoint, lane Lane, request wire.Message) (wire.Reply, error) {
+	var result wire.Reply
+	done := make(chan error, 1)
+	network.Send(endpoint, lane, request, CompletionFunc(func(reply *wire.Reply, err error) {
+		if err == nil {
+			result, err = *reply, reply.GetError()
+		}
+		done <- err
+	}))
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return wire.Reply{}, context.Cause(ctx)
+	}
+}
+
+// Fetch is Call for a request whose reply has a body of type T.
+func Fetch[T wire.Message](ctx context.Context, network Network, endpoint Endpoint, lane Lane, request wire.Message) (body T, err error) {
+	reply, err := Call(ctx, network, endpoint, lane, request)
+	if err != nil {
+		return body, err
+	}
+	return wire.GetBody[T](&reply)
+}
+
+// Role is the kind of a certificate.
+type Role string
+
+// The roles.
+const (
+	RoleClient  Role = "client"
+	RoleAdmin   Role = "admin"
+	RoleNode    Role = "node"
+	RoleMonitor Role = "monitor"
+)
+
+// Peer is the authenticated sender of a request.
+type Peer struct {
+	Role Role
+	// Node is set for RoleNode.
+	Node placement.NodeID
+	// NamePrefix limits RoleClient to the databases whose names start with it.
+	NamePrefix string
+}
+
+// Responder answers one request. Its methods never wait for the client and may
+// be called from any goroutine.
+type Responder interface {
+	// QueueReply encodes reply. It must be called exactly once, and then FlushReplies.
+	QueueReply(reply *wire.Reply)
+	// FlushReplies sends all queued replies of the request's connection in one
+	// write. The transport calls it after Handler.FinishBatch for the replies that
+	// were queued during Handler.HandleRequest.
+	FlushReplies()
+}
+
+// Handler is the server side of the transport.
+type Handler interface {
+	// HandleRequest must not block. The payload of a wire.Append is valid only
+	// during the call; every other request belongs to the handler.
+	HandleRequest(peer *Peer, request wire.Message, responder Responder)
+	// FinishBatch is called when no further request of the lane is ready to be
+	// handled. On LaneCommit it may block for one disk flush, which saves a thread handoff.
+	FinishBatch(lane Lane)
+}

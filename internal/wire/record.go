@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+)
+
+// Position is the state of a database after the record at LSN. The zero value
+// precedes the first record. A name's LSNs never reset, even after a delete.
+type Position struct {
+	LSN uint64
+	// Checksum is the record's checksum, which covers the whole chain of records.
+	Checksum uint64
+	// Size is the file size in bytes.
+	Size uint64
+	// Exists is false before the database is created and after it is deleted.
+	Exists bool
+}
+
+// CodeFields implements codec.Value.
+func (p *Position) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &p.LSN)
+	codec.CodeFixed64(c, &p.Checksum)
+	codec.CodeInteger(c, &p.Size)
+	codec.CodeBool(c, &p.Exists)
+}
+
+// Record is one entry of a commit log. Its bytes never change once it is sent.
+type Record struct {
+	Position
+	PreviousChecksum uint64
+	// OriginEpoch is the epoch of the owner that built the record.
+	OriginEpoch uint64
+	// Payload is opaque to the storage nodes. It is empty in a barrier.
+	Payload []byte
+}
+
+// CodeFields implements codec.Value.
+func (r *Record) CodeFields(c *codec.Codec) {
+	r.Position.CodeFields(c)
+	codec.CodeFixed64(c, &r.PreviousChecksum)
+	codec.CodeInteger(c, &r.OriginEpoch)
+	codec.CodeBytes(c, &r.Payload)
+}
+
+// ComputeChecksum returns the XXH3 of every field other than Checksum.
+func (r *Record) ComputeChecksum() uint64 {
+	header := *r
+	header.Checksum, header.Payload = 0, nil
+	return xxh3.HashSeed(r.Payload, xxh3.Hash(codec.AppendValue(make([]byte, 0, 64), &header)))
+}
+
+// LogEntry is a record as one member accepted it.
+type LogEntry struct {
+	// Epoch is the epoch under which the member accepted Record.
+	Epoch  uint64
+	Record Record
+}
+
+// CodeFields implements codec.Value.
+func (l *LogEntry) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &l.Epoch)
+	l.Record.CodeFields(c)
+}
+
+// Checkpoint says that the stripes hold every commit up to Position.
+type Checkpoint struct {
+	Position
+	// ShardVersions holds, by shard index, the minimum version of a replica that
+	// has those commits. It is 0, or absent, for a shard that was never written.
+	ShardVersions []uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *Checkpoint) CodeFields(c *codec.Codec) {
+	v.Position.CodeFields(c)
+	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
+}
+
+// ChunkID names a piece of a transaction that is too large for one record.
+type ChunkID struct {
+	// LSN is that of the record that will index the chunk. A checkpoint at or above it frees the chunk.
+	LSN uint64
+	// Checksum is ComputeChunkChecksum of the chunk.
+	Checksum uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *ChunkID) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &v.LSN)
+	codec.CodeFixed64(c, &v.Checksum)
+}
+
+// ComputeChunkChecksum returns the checksum that names a chunk.
+func ComputeChunkChecksum(payload []byte) uint64 { return xxh3.Hash(payload) }
