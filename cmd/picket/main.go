@@ -1,0 +1,65 @@
+// Command picket runs and operates a Picket cluster.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// globalFlags holds the flags that every subcommand accepts.
+type globalFlags struct {
+	// configPath is empty if the command should read $PICKET_CONFIG.
+	configPath string
+}
+
+// exitCode is the error of a command that has already printed its result and
+// only needs to set the exit status.
+type exitCode int
+
+func (c exitCode) Error() string { return fmt.Sprintf("exit status %d", int(c)) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "picket",
+		Short: "Store SQLite databases in a replicated, fenced object store",
+		Example: `  picket cluster up --dir /tmp/demo --detach
+  export PICKET_CONFIG=/tmp/demo/client.json
+  picket status
+  picket cluster down --dir /tmp/demo`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(os.Stdout)
+	flags := &globalFlags{}
+	root.PersistentFlags().StringVar(&flags.configPath, "config", "", "configuration `file` (default $PICKET_CONFIG)")
+	root.AddCommand(
+		newVersionCommand(),
+	)
+	return root
+}
+
+// newLogger returns the structured logger of a server process.
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+	err := newRootCommand().ExecuteContext(ctx)
+	if code, isExitCode := errors.AsType[exitCode](err); isExitCode {
+		os.Exit(int(code))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "picket:", err)
+		os.Exit(1)
+	}
+}
