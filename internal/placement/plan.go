@@ -1,0 +1,289 @@
+package placement
+
+import "slices"
+
+const (
+	// maxIncomingCount limits the unfinished merges and shard copies that moves put on one node.
+	maxIncomingCount = 8
+	// incomingReplicaIndex is the index in Members of the successor of Group.Leaving.
+	incomingReplicaIndex = ReplicaCount - 1
+)
+
+// Progress is a member's state in one group. The zero value means that nothing is known.
+type Progress struct {
+	IsVoting bool
+	// MergedGeneration and ShardGeneration are known only while the group has a
+	// ChangeGeneration or a Leaving node.
+	MergedGeneration uint64
+	ShardGeneration  uint64
+	StaleShardCount  uint32
+	// AwaitedNodes lists the members that this member needs and cannot read.
+	AwaitedNodes []NodeID
+}
+
+// Observer tells the planner what the map does not.
+type Observer interface {
+	GetProgress(group *Group, member Member) Progress
+	// IsOverdue reports whether node has been down for longer than a restart takes.
+	IsOverdue(node NodeID) bool
+	// HasFreeSpace reports whether node can store more.
+	HasFreeSpace(node NodeID) bool
+}
+
+type planner struct {
+	*balancer
+	editor *Editor
+	// base is the map before this plan.
+	base     *Map
+	observer Observer
+	// isTarget and incomingCounts are indexed by NodeID.
+	isTarget       []bool
+	incomingCounts []int
+	activeCount    int
+}
+
+// Plan takes each group at most one step towards its goal: three replicas
+// that are up, no lost or draining member, as many members as the cluster
+// allows, different racks and even load. It skips the groups that editor has
+// already changed. The result depends only on the map and on observer.
+func Plan(editor *Editor, observer Observer) {
+	p := newPlanner(editor, observer)
+	// Redundancy comes before balance in the competition for maxIncomingCount.
+	for _, steps := range [][]func(Group) bool{
+		{p.finishSteps, p.promoteStandby},
+		{p.evictMember, p.addMember},
+		{p.rebalanceGroup},
+	} {
+		for index := range p.base.Groups {
+			for _, takeStep := range steps {
+				if group := editor.current.Groups[index]; group.Generation > editor.base.Version || takeStep(group) {
+					break
+				}
+			}
+		}
+	}
+}
+
+func newPlanner(editor *Editor, observer Observer) *planner {
+	base := editor.current
+	p := &planner{
+		editor: editor, base: base, observer: observer,
+		isTarget: make([]bool, len(base.Nodes)+1), incomingCounts: make([]int, len(base.Nodes)+1),
+	}
+	var targets []NodeID
+	for _, node := range base.Nodes {
+		if node.State != NodeActive {
+			continue
+		}
+		p.activeCount++
+		if node.IsUp && observer.HasFreeSpace(node.ID) {
+			targets, p.isTarget[node.ID] = append(targets, node.ID), true
+		}
+	}
+	p.balancer = newBalancer(base, targets)
+	for _, group := range base.Groups {
+		for index, member := range group.Members {
+			if member.Joined == group.ChangeGeneration || group.Leaving != 0 && index == incomingReplicaIndex {
+				p.incomingCounts[member.Node]++
+			}
+		}
+	}
+	return p
+}
+
+func (p *planner) isUp(member Member) bool { return p.base.GetNode(member.Node).IsUp }
+
+func (p *planner) isVoting(group *Group, member Member) bool {
+	return p.isUp(member) && p.observer.GetProgress(group, member).IsVoting
+}
+
+// countOthers counts the members other than the one at index that satisfy predicate.
+func countOthers(members []Member, index int, predicate func(Member) bool) int {
+	count := 0
+	for otherIndex, member := range members {
+		if otherIndex != index && predicate(member) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *planner) countVoters(group *Group, excludedIndex int) int {
+	return countOthers(group.Members, excludedIndex, func(member Member) bool { return p.isVoting(group, member) })
+}
+
+// listUnmerged returns the members for which the group's change still waits:
+// the newcomer, or after a removal all that have not merged since.
+func (p *planner) listUnmerged(group *Group) []Member {
+	if group.ChangeGeneration == 0 {
+		return nil
+	}
+	hasNewcomer := slices.ContainsFunc(group.Members, func(member Member) bool { return member.Joined == group.ChangeGeneration })
+	return slices.DeleteFunc(slices.Clone(group.Members), func(member Member) bool {
+		return hasNewcomer && member.Joined != group.ChangeGeneration ||
+			p.observer.GetProgress(group, member).MergedGeneration >= group.ChangeGeneration
+	})
+}
+
+// finishSteps ends the member change, the shard copy and the operator's override that have completed.
+func (p *planner) finishSteps(group Group) bool {
+	next := group
+	normalCount := CountMergeSources(len(group.Members))
+	unmerged := p.listUnmerged(&group)
+	if len(unmerged) == 0 {
+		next.ChangeGeneration, next.SourceCount = 0, min(group.SourceCount, normalCount)
+	}
+	if group.SourceCount < normalCount && !slices.ContainsFunc(unmerged, p.isUp) {
+		if voterCount := p.countVoters(&group, -1); voterCount > 0 && voterCount == countOthers(group.Members, -1, p.isUp) {
+			next.SourceCount = normalCount
+		}
+	}
+	isCopying := func(replica Member) bool {
+		return !p.isUp(replica) || p.observer.GetProgress(&group, replica).ShardGeneration < group.Generation
+	}
+	if group.Leaving != 0 && !slices.ContainsFunc(group.Members[:ReplicaCount], isCopying) {
+		next.Leaving = 0
+	}
+	if next.ChangeGeneration == group.ChangeGeneration && next.SourceCount == group.SourceCount && next.Leaving == group.Leaving {
+		return false
+	}
+	p.editor.SetGroup(next)
+	return true
+}
+
+// canMoveReplica reports whether the replica at index can lose its role while
+// the shard holders still include a copy of every checkpoint.
+func (p *planner) canMoveReplica(group *Group, index int) bool {
+	node := p.base.GetNode(group.Members[index].Node)
+	upCount := countOthers(group.Members[:ReplicaCount], index, p.isUp)
+	if node.IsUp {
+		return group.Leaving == 0 && upCount == ReplicaCount-1
+	}
+	// A second replica that is down may hold the last copy of a checkpoint, so it keeps its role until it is lost.
+	return upCount > 0 && (group.Leaving == 0 || p.base.GetNode(group.Leaving).IsUp ||
+		index == incomingReplicaIndex || node.State != NodeActive)
+}
+
+// canChangeMember reports whether the member at index can be swapped or removed
+// now, or one added if index is the member count.
+func (p *planner) canChangeMember(group *Group, index int) bool {
+	unmerged := p.listUnmerged(group)
+	if group.ChangeGeneration != 0 && (len(unmerged) != 1 || findMemberIndex(group.Members, unmerged[0].Node) != index) {
+		return false
+	}
+	requiredCount := int(CountMergeSources(max(len(group.Members), index+1)))
+	if index < len(group.Members) && p.isUp(group.Members[index]) {
+		// Commits must continue while the newcomer merges.
+		requiredCount = min(len(group.Members)-1, ReplicaCount)
+	}
+	return p.countVoters(group, index) >= requiredCount
+}
+
+func (p *planner) listPromotable(group *Group) []NodeID {
+	var standbys []NodeID
+	for _, standby := range group.Members[ReplicaCount:] {
+		if p.isTarget[standby.Node] && p.isVoting(group, standby) {
+			standbys = append(standbys, standby.Node)
+		}
+	}
+	return standbys
+}
+
+// promoteStandby replaces a replica that is overdue. It ignores
+// maxIncomingCount, since shards lack a copy and nodes throttle their own repair.
+func (p *planner) promoteStandby(group Group) bool {
+	for index, replica := range group.Members[:ReplicaCount] {
+		if p.isUp(replica) || !p.observer.IsOverdue(replica.Node) || !p.canMoveReplica(&group, index) {
+			continue
+		}
+		if promotion := p.findMove(group.Members, index, moveFilter{standbys: p.listPromotable(&group)}); promotion.target != 0 {
+			p.startMove(group, promotion)
+			return true
+		}
+	}
+	return false
+}
+
+// evictMember swaps out a lost or draining member, or removes a draining one if the cluster shrinks.
+func (p *planner) evictMember(group Group) bool {
+	for index, member := range group.Members {
+		state := p.base.GetNode(member.Node).State
+		isReplica := index < ReplicaCount
+		if state == NodeActive || !p.canChangeMember(&group, index) || isReplica && !p.canMoveReplica(&group, index) {
+			continue
+		}
+		isShrinking := state == NodeDraining && len(group.Members) > max(p.activeCount, ReplicaCount)
+		filter := moveFilter{allowsSwap: true}
+		if isShrinking {
+			filter.standbys = p.listPromotable(&group)
+		}
+		eviction := p.findMove(group.Members, index, filter)
+		if p.tryMove(group, eviction) {
+			return true
+		}
+		// After a removal every remaining member must merge, from all the others.
+		if eviction.target == 0 && isShrinking && !isReplica && p.countVoters(&group, index) == len(group.Members)-1 {
+			p.memberLoad.addLoad(member.Node, -1)
+			p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) addMember(group Group) bool {
+	index := len(group.Members)
+	return index < min(MaxMemberCount, p.activeCount) && p.canChangeMember(&group, index) &&
+		p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true}))
+}
+
+// rebalanceGroup improves the racks or the load of a group whose replicas are complete.
+func (p *planner) rebalanceGroup(group Group) bool {
+	if group.ChangeGeneration != 0 || group.Leaving != 0 {
+		return false
+	}
+	for _, replica := range group.Members[:ReplicaCount] {
+		if progress := p.observer.GetProgress(&group, replica); !p.isUp(replica) || !progress.IsVoting || progress.StaleShardCount > 0 {
+			return false
+		}
+	}
+	filter := moveFilter{standbys: p.listPromotable(&group), allowsSwap: p.countVoters(&group, -1) == len(group.Members)}
+	for _, improvement := range p.findImprovements(group.Members, filter) {
+		if p.tryMove(group, improvement) {
+			return true
+		}
+	}
+	return false
+}
+
+// tryMove starts m if it has a target that is below maxIncomingCount.
+func (p *planner) tryMove(group Group, m move) bool {
+	if m.target == 0 || p.incomingCounts[m.target] >= maxIncomingCount {
+		return false
+	}
+	p.startMove(group, m)
+	return true
+}
+
+func (p *planner) startMove(group Group, m move) {
+	p.incomingCounts[m.target]++
+	members := p.applyMove(group.Members, m, p.editor.startChange())
+	if m.index < ReplicaCount {
+		if group.Leaving == 0 {
+			group.Leaving = group.Members[m.index].Node
+		}
+		members[m.index], members[incomingReplicaIndex] = members[incomingReplicaIndex], members[m.index]
+	}
+	if findMemberIndex(group.Members, m.target) < 0 {
+		group = p.startChange(group, members)
+	}
+	group.Members = members
+	p.editor.SetGroup(group)
+}
+
+// startChange returns group with a different set of members.
+func (p *planner) startChange(group Group, members []Member) Group {
+	group.SourceCount = CountMergeSources(max(len(group.Members), len(members)))
+	group.Members, group.ChangeGeneration = members, p.editor.startChange()
+	return group
+}

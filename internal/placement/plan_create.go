@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxGroupCount keeps a whole map within one wire message.
+	MaxGroupCount = 1 << 17
+	// MaxNodeID bounds the node table.
+	MaxNodeID = 1 << 14
+)
+
+// CreateMap returns the first map of a cluster. It reads the Address and Rack
+// of nodes, and numbers them from 1.
+func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, error) {
+	switch {
+	case len(nodes) < ReplicaCount || len(nodes) > MaxNodeID:
+		return nil, fmt.Errorf("node count is %d, expected %d to %d", len(nodes), ReplicaCount, MaxNodeID)
+	case layout.GroupCount == 0 || layout.GroupCount > MaxGroupCount:
+		return nil, fmt.Errorf("group count is %d, expected 1 to %d", layout.GroupCount, MaxGroupCount)
+	case layout.StripeBlockCount == 0 || layout.ShardCount == 0 || leaseDuration <= 0:
+		return nil, fmt.Errorf("stripe size (%d blocks), shard count (%d) and lease (%v) must be positive",
+			layout.StripeBlockCount, layout.ShardCount, leaseDuration)
+	}
+	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration, Groups: make([]Group, layout.GroupCount)}
+	targets := make([]NodeID, len(nodes))
+	for index, node := range nodes {
+		targets[index] = NodeID(index + 1)
+		m.Nodes = append(m.Nodes, Node{ID: targets[index], Version: InitialVersion, Address: node.Address, Rack: node.Rack})
+	}
+	memberCount := min(len(nodes), MaxMemberCount)
+	for index := range m.Groups {
+		m.Groups[index] = Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountMergeSources(memberCount)}
+	}
+	// The standbys are placed last, so that they even out what the racks force on the replicas.
+	balancer := newBalancer(m, targets)
+	balancer.fillGroups(m.Groups, ReplicaCount)
+	balancer.fillGroups(m.Groups, memberCount)
+	newBalancer(m, targets).optimizeGroups(m.Groups)
+	return m, nil
+}
+
+func (b *balancer) fillGroups(groups []Group, memberCount int) {
+	for index := range groups {
+		group := &groups[index]
+		for len(group.Members) < memberCount {
+			addition := b.findMove(group.Members, len(group.Members), moveFilter{allowsSwap: true})
+			group.Members = b.applyMove(group.Members, addition, InitialVersion)
+		}
+	}
+}
+
+// optimizeGroups makes every move that Plan would make, so that a new cluster starts at rest.
+func (b *balancer) optimizeGroups(groups []Group) {
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for index := range groups {
+			group := &groups[index]
+			filter := moveFilter{allowsSwap: true}
+			for _, standby := range group.Members[ReplicaCount:] {
+				filter.standbys = append(filter.standbys, standby.Node)
+			}
+			if moves := b.findImprovements(group.Members, filter); len(moves) > 0 {
+				group.Members, isChanged = b.applyMove(group.Members, moves[0], InitialVersion), true
+			}
+		}
+	}
+}

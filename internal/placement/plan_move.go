@@ -1,0 +1,142 @@
+package placement
+
+import "slices"
+
+// move gives the role of the member at index to target. If target is a standby
+// the two exchange roles; otherwise the member is swapped out. An index equal
+// to the member count adds target.
+type move struct {
+	index  int
+	target NodeID
+	// penalty is the rack penalty of the group after the move.
+	penalty int
+}
+
+// applyTo writes the members after the move to buffer.
+func (m move) applyTo(buffer, members []Member, joined uint64) []Member {
+	result := append(buffer[:0], members...)
+	if m.index == len(members) {
+		return append(result, Member{Node: m.target, Joined: joined})
+	}
+	if standbyIndex := findMemberIndex(members, m.target); standbyIndex >= 0 {
+		result[m.index], result[standbyIndex] = result[standbyIndex], result[m.index]
+	} else {
+		result[m.index] = Member{Node: m.target, Joined: joined}
+	}
+	return result
+}
+
+func findMemberIndex(members []Member, node NodeID) int {
+	return slices.IndexFunc(members, func(member Member) bool { return member.Node == node })
+}
+
+// balancer chooses moves by rack penalty first and by load second.
+type balancer struct {
+	racks       rackTable
+	replicaLoad *loadTable
+	memberLoad  *loadTable
+}
+
+func newBalancer(m *Map, targets []NodeID) *balancer {
+	racks := newRackTable(m.Nodes)
+	return &balancer{
+		racks:       racks,
+		replicaLoad: newLoadTable(m.Groups, ReplicaCount, racks, targets),
+		memberLoad:  newLoadTable(m.Groups, MaxMemberCount, racks, targets),
+	}
+}
+
+// getLoad returns the table that decides who gets the role at index.
+func (b *balancer) getLoad(index int) *loadTable {
+	if index < ReplicaCount {
+		return b.replicaLoad
+	}
+	return b.memberLoad
+}
+
+// moveFilter limits the targets of a move.
+type moveFilter struct {
+	// standbys are the members that may be promoted.
+	standbys []NodeID
+	// allowsSwap permits a target that is not a member.
+	allowsSwap bool
+}
+
+// findMove returns the best move of the role at index; its target is 0 if there is none.
+func (b *balancer) findMove(members []Member, index int, filter moveFilter) move {
+	load := b.getLoad(index)
+	var best move
+	var buffer [MaxMemberCount]Member
+	considerTarget := func(target NodeID) {
+		candidate := move{index: index, target: target}
+		candidate.penalty = b.racks.computePenalty(candidate.applyTo(buffer[:], members, 0))
+		if best.target == 0 || candidate.penalty < best.penalty ||
+			candidate.penalty == best.penalty && load.counts[target] < load.counts[best.target] {
+			best = candidate
+		}
+	}
+	if index < ReplicaCount {
+		for _, standby := range filter.standbys {
+			considerTarget(standby)
+		}
+	}
+	if filter.allowsSwap {
+		for _, target := range load.listCandidates() {
+			if best.target != 0 && best.penalty == 0 && load.counts[target] >= load.counts[best.target] {
+				break
+			}
+			if findMemberIndex(members, target) < 0 {
+				considerTarget(target)
+			}
+		}
+	}
+	return best
+}
+
+// findImprovements returns the moves that lower the rack penalty, or keep it
+// and narrow a difference in load that exceeds the tolerance; best first. Each
+// lowers (penalty, replica variance, member variance) lexicographically, so
+// repeating them terminates.
+func (b *balancer) findImprovements(members []Member, filter moveFilter) []move {
+	penalty := b.racks.computePenalty(members)
+	var moves []move
+	for index, member := range members {
+		load := b.getLoad(index)
+		if len(load.targets) == 0 {
+			continue
+		}
+		isOverloaded := func(target NodeID) bool { return load.counts[member.Node]-load.counts[target] > load.tolerance }
+		if penalty == 0 && !isOverloaded(load.targets[0]) {
+			continue
+		}
+		candidate := b.findMove(members, index, filter)
+		if candidate.target != 0 && (candidate.penalty < penalty || candidate.penalty == penalty && isOverloaded(candidate.target)) {
+			moves = append(moves, candidate)
+		}
+	}
+	// Replicas come first among equal penalties: moving one also moves a membership.
+	slices.SortStableFunc(moves, func(x, y move) int {
+		if x.penalty != y.penalty || x.index >= ReplicaCount || y.index >= ReplicaCount {
+			return x.penalty - y.penalty
+		}
+		return b.replicaLoad.counts[members[y.index].Node] - b.replicaLoad.counts[members[x.index].Node]
+	})
+	return moves
+}
+
+// applyMove returns the members after m, and updates the loads.
+func (b *balancer) applyMove(members []Member, m move, joined uint64) []Member {
+	transferLoad := func(load *loadTable) {
+		load.addLoad(m.target, 1)
+		if m.index < len(members) {
+			load.addLoad(members[m.index].Node, -1)
+		}
+	}
+	if m.index < ReplicaCount {
+		transferLoad(b.replicaLoad)
+	}
+	if findMemberIndex(members, m.target) < 0 {
+		transferLoad(b.memberLoad)
+	}
+	return m.applyTo(nil, members, joined)
+}
