@@ -1,0 +1,38 @@
+BIN_DIRECTORY ?= bin
+# BUILD_FLAGS go to `go build`, and TEST_FLAGS to `go test`: make test TEST_FLAGS=-race
+BUILD_FLAGS ?=
+TEST_FLAGS ?=
+# A cluster test runs about ten processes, so the core count limits the concurrent tests and packages.
+TEST_PARALLELISM ?= $(shell echo $$(( $$(nproc) / 4 + 2 )))
+PACKAGE_PARALLELISM ?= $(shell echo $$(( $$(nproc) / 8 + 1 )))
+
+list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
+
+export CGO_ENABLED := 1
+
+.PHONY: build test demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+
+build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+
+$(BIN_DIRECTORY)/picket:
+	go build $(BUILD_FLAGS) -o $@ ./cmd/picket
+
+$(BIN_DIRECTORY)/libpicket.so:
+	go build $(BUILD_FLAGS) -buildmode=c-shared -o $@ ./cmd/libpicket
+
+# -count=1 because the test cache does not see the sources of the programs that the tests build.
+test: build
+	go test -count=1 -timeout 30m -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) $(TEST_FLAGS) ./...
+
+demo: build
+	go run ./test/demo $(BIN_DIRECTORY)/picket
+
+lint:
+	golangci-lint run --allow-parallel-runners ./...
+	go vet ./...
+	shellcheck $(call list_files,'*.sh' .ci/run)
+	flake8 --max-line-length 120 $(call list_files,'*.py')
+	mypy --strict $(call list_files,'*.py')
+
+clean:
+	rm -rf $(BIN_DIRECTORY)

@@ -1,0 +1,139 @@
+package harness
+
+import (
+	"encoding/json"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/gofrs/flock"
+)
+
+// GetRootDirectory returns the root of the source tree.
+func GetRootDirectory() string {
+	_, path, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(path), "..", "..")
+}
+
+// BuildPicket returns the path of the picket command. It has the race detector if the test binary has.
+func BuildPicket(t testing.TB) string {
+	t.Helper()
+	return BuildProgram(t, "./cmd/picket")
+}
+
+// BuildExtension returns the path of libpicket.so.
+func BuildExtension(t testing.TB) string {
+	t.Helper()
+	return buildOnce(t, "libpicket.so", "-buildmode=c-shared", "./cmd/libpicket")
+}
+
+// BuildProgram returns the path of the executable of a main package, such as
+// "./cmd/picket". It has the race detector if the test binary has.
+func BuildProgram(t testing.TB, packagePath string) string {
+	t.Helper()
+	if IsRaceEnabled() {
+		return buildOnce(t, filepath.Join("race", filepath.Base(packagePath)), "-race", packagePath)
+	}
+	return buildOnce(t, filepath.Base(packagePath), packagePath)
+}
+
+// IsRaceEnabled reports whether the test binary has the race detector.
+func IsRaceEnabled() bool {
+	info, hasInfo := debug.ReadBuildInfo()
+	return hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// builds maps an output path to the memoized function that builds it.
+var builds sync.Map
+
+// buildOnce builds bin/test/name once per test binary. The test binaries of one
+// run share the file: go build leaves a current output untouched.
+func buildOnce(t testing.TB, name string, arguments ...string) string {
+	t.Helper()
+	outputPath := filepath.Join(GetRootDirectory(), "bin", "test", name)
+	build, _ := builds.LoadOrStore(outputPath, sync.OnceValue(func() error {
+		if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
+			return err
+		}
+		lock := flock.New(outputPath + ".lock")
+		if err := lock.Lock(); err != nil {
+			return err
+		}
+		defer func() { _ = lock.Close() }()
+		return runGoBuild(outputPath, arguments...)
+	}))
+	requireSuccess(t, build.(func() error)())
+	return outputPath
+}
+
+func runGoBuild(outputPath string, arguments ...string) error {
+	command := exec.Command("go", append([]string{"build", "-buildvcs=false", "-o", outputPath}, arguments...)...)
+	command.Dir = GetRootDirectory()
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
+	}
+	return nil
+}
+
+// Patch inserts a statement at the start of a function, in a build that leaves the source tree unchanged.
+type Patch struct {
+	// Path is relative to the root of the source tree.
+	Path     string
+	Function string
+	// Statement is Go source, such as "return true".
+	Statement string
+}
+
+// BuildPatchedProgram returns the path of the executable of a main package with
+// patches applied. It fails the test unless each patch matches exactly one function.
+func BuildPatchedProgram(t testing.TB, packagePath string, patches ...Patch) string {
+	t.Helper()
+	directory := t.TempDir()
+	replacements := map[string]string{}
+	for index, patch := range patches {
+		originalPath := filepath.Join(GetRootDirectory(), patch.Path)
+		inputPath, isPatched := replacements[originalPath]
+		if !isPatched {
+			inputPath = originalPath
+		}
+		source, err := os.ReadFile(inputPath)
+		requireSuccess(t, err)
+		source, err = patch.apply(source)
+		requireSuccess(t, err)
+		replacements[originalPath] = filepath.Join(directory, fmt.Sprintf("patch-%d.go", index))
+		requireSuccess(t, os.WriteFile(replacements[originalPath], source, 0o644))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	requireSuccess(t, err)
+	overlayPath, outputPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, filepath.Base(packagePath))
+	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o644))
+	requireSuccess(t, runGoBuild(outputPath, "-overlay", overlayPath, packagePath))
+	return outputPath
+}
+
+func (p Patch) apply(source []byte) ([]byte, error) {
+	fileSet := token.NewFileSet()
+	file, err := parser.ParseFile(fileSet, p.Path, source, parser.SkipObjectResolution)
+	if err != nil {
+		return nil, err
+	}
+	var bodyOffsets []int
+	for _, declaration := range file.Decls {
+		if function, isFunction := declaration.(*ast.FuncDecl); isFunction && function.Name.Name == p.Function {
+			bodyOffsets = append(bodyOffsets, fileSet.Position(function.Body.Lbrace).Offset+1)
+		}
+	}
+	if len(bodyOffsets) != 1 {
+		return nil, fmt.Errorf("patch does not apply: %s has %d functions named %s, expected 1", p.Path, len(bodyOffsets), p.Function)
+	}
+	return slices.Concat(source[:bodyOffsets[0]], []byte(p.Statement+";"), source[bodyOffsets[0]:]), nil
+}
