@@ -1,10 +1,24 @@
 // Package disk is the file system interface of a storage node.
 package disk
 
-import "io"
+import (
+	"io"
+	"unsafe"
+)
 
-// Alignment is the required alignment of the offset, size and memory of I/O on a file opened with OpenDirect.
-const Alignment = 4096
+const (
+	// Alignment is the largest sector size. Direct I/O that is aligned to it works on every disk.
+	Alignment = 4096
+	// MinSectorSize is the smallest sector size.
+	MinSectorSize = 512
+)
+
+// AllocateAligned returns size zero bytes at an address that is a multiple of Alignment.
+func AllocateAligned(size int) []byte {
+	buffer := make([]byte, size+Alignment)
+	offset := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % Alignment)
+	return buffer[offset : offset+size : offset+size]
+}
 
 // OpenFlags modify FileSystem.OpenFile.
 type OpenFlags uint8
@@ -13,6 +27,7 @@ const (
 	// OpenCreate creates the file if it does not exist.
 	OpenCreate OpenFlags = 1 << iota
 	// OpenDirect bypasses the page cache, and makes each write durable before it returns.
+	// The offset, size and memory of all I/O must be aligned to the sector size.
 	OpenDirect
 )
 
@@ -31,6 +46,8 @@ type FileSystem interface {
 	SyncDirectory(path string) error
 	// GetSpace returns the size and the free space of the disk in bytes.
 	GetSpace() (capacity, available uint64, err error)
+	// GetSectorSize returns the unit that the disk writes without touching adjacent bytes.
+	GetSectorSize() int
 }
 
 // File is an open file. It is safe for concurrent use.
@@ -40,6 +57,8 @@ type File interface {
 	io.Closer
 	GetSize() (int64, error)
 	Truncate(size int64) error
+	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.
+	Allocate(size int64) error
 	// Sync makes the content and the size durable.
 	Sync() error
 }

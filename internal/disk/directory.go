@@ -1,0 +1,201 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrLocked reports a directory that another Directory has open.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// Directory is the FileSystem of the operating system, rooted at one directory.
+type Directory struct {
+	path       string
+	lockFile   *os.File
+	sectorSize int
+}
+
+var _ FileSystem = (*Directory)(nil)
+
+// OpenDirectory creates path if it does not exist, and locks it exclusively until Close.
+func OpenDirectory(path string) (*Directory, error) {
+	if err := createDirectory(path); err != nil {
+		return nil, err
+	}
+	lockFile, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), lockFile.Close())
+	}
+	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path)}, nil
+}
+
+// detectSectorSize returns the physical block size of the device that holds
+// path, or Alignment if it is unknown. The logical block size is not enough: a
+// drive that emulates small sectors rewrites the adjacent ones.
+func detectSectorSize(path string) int {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return Alignment
+	}
+	device := fmt.Sprintf("/sys/dev/block/%d:%d/", unix.Major(status.Dev), unix.Minor(status.Dev))
+	// A partition has no queue of its own.
+	for _, queue := range []string{"queue", "../queue"} {
+		if content, err := os.ReadFile(device + queue + "/physical_block_size"); err == nil {
+			if size, err := strconv.Atoi(strings.TrimSpace(string(content))); err == nil {
+				return min(max(size, MinSectorSize), Alignment)
+			}
+		}
+	}
+	return Alignment
+}
+
+// Close releases the lock. It does not close the files.
+func (d *Directory) Close() error { return d.lockFile.Close() }
+
+func (d *Directory) resolvePath(path string) string { return filepath.Join(d.path, path) }
+
+// OpenFile implements FileSystem.
+func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
+	mode := os.O_RDWR
+	if flags&OpenCreate != 0 {
+		mode |= os.O_CREATE
+	}
+	if flags&OpenDirect != 0 {
+		mode |= unix.O_DIRECT | unix.O_DSYNC
+	}
+	descriptor, err := openDescriptor(d.resolvePath(path), mode)
+	if errors.Is(err, unix.EINVAL) {
+		// The file system has no direct I/O. O_DSYNC alone is as durable.
+		descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT)
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: d.resolvePath(path), Err: err}
+	}
+	return osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}, nil
+}
+
+// openDescriptor avoids the four system calls with which os.OpenFile tries to add a file to the poller.
+func openDescriptor(path string, mode int) (descriptor int, err error) {
+	err = retryInterrupted(func() error {
+		descriptor, err = unix.Open(path, mode|unix.O_CLOEXEC, 0o600)
+		return err
+	})
+	return descriptor, err
+}
+
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// RemoveFile implements FileSystem.
+func (d *Directory) RemoveFile(path string) error { return os.Remove(d.resolvePath(path)) }
+
+// RenameFile implements FileSystem.
+func (d *Directory) RenameFile(oldPath, newPath string) error {
+	return os.Rename(d.resolvePath(oldPath), d.resolvePath(newPath))
+}
+
+// CreateDirectory implements FileSystem.
+func (d *Directory) CreateDirectory(path string) error { return createDirectory(d.resolvePath(path)) }
+
+func createDirectory(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	err := os.Mkdir(path, 0o700)
+	if errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := createDirectory(parent); err != nil {
+			return err
+		}
+		err = os.Mkdir(path, 0o700)
+	}
+	// The creator of an existing directory may have crashed before it synced the parent.
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// ListDirectory implements FileSystem.
+func (d *Directory) ListDirectory(path string) ([]string, error) {
+	directory, err := os.Open(d.resolvePath(path))
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.Readdirnames(0)
+	slices.Sort(names)
+	return names, errors.Join(err, directory.Close())
+}
+
+// SyncDirectory implements FileSystem.
+func (d *Directory) SyncDirectory(path string) error { return syncDirectory(d.resolvePath(path)) }
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// GetSpace implements FileSystem.
+func (d *Directory) GetSpace() (capacity, available uint64, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(d.path, &status); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
+}
+
+// GetSectorSize implements FileSystem.
+func (d *Directory) GetSectorSize() int { return d.sectorSize }
+
+type osFile struct {
+	*os.File
+}
+
+func (f osFile) GetSize() (int64, error) {
+	information, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return information.Size(), nil
+}
+
+func (f osFile) Allocate(size int64) error {
+	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+}
+
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+// callWithDescriptor keeps the descriptor valid during call, even if the file is closed concurrently.
+func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = connection.Control(func(descriptor uintptr) {
+		callErr = retryInterrupted(func() error { return call(int(descriptor)) })
+	})
+	if err := errors.Join(err, callErr); err != nil {
+		return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
+	}
+	return nil
+}

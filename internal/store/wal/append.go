@@ -1,0 +1,144 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxPendingSize bounds the bytes that wait for the next flush.
+const maxPendingSize = 2 * MaxEntrySize
+
+// priority decides how much of the reserve an append may use.
+type priority uint8
+
+const (
+	priorityNormal priority = iota
+	priorityReserved
+	// Compaction has the last of the reserve to itself, because it is what restores the reserve.
+	priorityCopy
+)
+
+// Append copies entry to memory and never blocks. The entry is durable once a
+// later flush has reached the returned sequence. The error wraps
+// wire.StatusOverloaded if flushing or preparing segments lags behind, and
+// wire.StatusDiskFull if only the reserve is left.
+func (l *Log) Append(entry []byte) (Location, Sequence, error) {
+	return l.appendEntry(entry, priorityNormal)
+}
+
+// AppendReserved is Append for small entries that must succeed under overload and on a full disk.
+func (l *Log) AppendReserved(entry []byte) (Location, Sequence, error) {
+	return l.appendEntry(entry, priorityReserved)
+}
+
+// AppendCopy is Append for compaction. It may use all of the reserve.
+func (l *Log) AppendCopy(entry []byte) (Location, Sequence, error) {
+	return l.appendEntry(entry, priorityCopy)
+}
+
+func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, error) {
+	if len(entry) > MaxEntrySize {
+		return Location{}, 0, fmt.Errorf("%w: log entry has %d bytes, expected at most %d", wire.StatusInvalid, len(entry), MaxEntrySize)
+	}
+	entryHeader := header{size: uint32(len(entry)), payloadHash: xxh3.Hash(entry)}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.checkSpaceLocked(len(entry), level); err != nil {
+		l.statistics.RefusalCount++
+		return Location{}, 0, err
+	}
+	position := l.pending.getEnd()
+	if len(l.pending.data) == 0 {
+		entryHeader.link = uint16(position-l.end) + 1
+	}
+	destination := l.pending.extend(headerSize + len(entry))
+	encodeHeader(destination, entryHeader, l.runs[len(l.runs)-1].number, position)
+	copy(destination[headerSize:], entry)
+	if level == priorityCopy {
+		l.statistics.CopiedBytes += uint64(len(destination))
+	}
+
+	previousEnd := l.end
+	l.end = l.pending.getEnd()
+	location := l.addEntryLocked(position, entryHeader.size)
+	if previousEnd/l.segmentSize != l.end/l.segmentSize {
+		sendSignal(l.maintenanceSignal)
+		l.requestCompactionLocked()
+	}
+	return location, Sequence(l.end), nil
+}
+
+// addEntryLocked accounts for a live entry.
+func (l *Log) addEntryLocked(position uint64, size uint32) Location {
+	location := Location{Segment: position / l.segmentSize, Offset: uint32(position % l.segmentSize), Size: size}
+	target := &l.segments[location.Segment-l.firstSegment]
+	target.liveBytes += headerSize + uint64(size)
+	target.entriesEnd = position + headerSize + uint64(size)
+	l.statistics.LiveBytes += headerSize + uint64(size)
+	return location
+}
+
+// getReserveSize returns the prepared space that an append of the priority must leave.
+func (l *Log) getReserveSize(level priority) uint64 {
+	switch {
+	case l.options.OmitsReserve || level == priorityCopy:
+		return 0
+	case level == priorityReserved:
+		return l.segmentSize + l.segmentSize/4
+	default:
+		return 2 * l.segmentSize
+	}
+}
+
+// checkSpaceLocked returns nil if an entry of size bytes can be appended, and otherwise asks for space.
+func (l *Log) checkSpaceLocked(size int, level priority) error {
+	if l.err != nil {
+		return l.err
+	}
+	if level != priorityReserved && len(l.pending.data)+size > maxPendingSize {
+		sendSignal(l.flushSignal)
+		return fmt.Errorf("%w: %d log bytes are waiting for a flush", wire.StatusOverloaded, len(l.pending.data))
+	}
+	requiredSize := headerSize + uint64(size)
+	if l.pending.getEnd()+requiredSize+l.getReserveSize(level) <= l.getPreparedEndLocked() {
+		return nil
+	}
+	l.spareTarget = max(l.spareTarget, 2*requiredSize)
+	if l.isDiskFull {
+		return fmt.Errorf("%w: the log cannot grow for an entry of %d bytes", wire.StatusDiskFull, size)
+	}
+	sendSignal(l.maintenanceSignal)
+	return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", wire.StatusOverloaded, size)
+}
+
+// WaitForSpace blocks while Append of size bytes would fail with
+// wire.StatusOverloaded, and returns any other error that it would fail with.
+// It reserves nothing, so a concurrent append can take the space.
+func (l *Log) WaitForSpace(size int) error {
+	for {
+		l.mutex.Lock()
+		err := l.checkSpaceLocked(min(size, MaxEntrySize), priorityNormal)
+		if !errors.Is(err, wire.StatusOverloaded) {
+			l.mutex.Unlock()
+			return err
+		}
+		if l.progress == nil {
+			l.progress = make(chan struct{})
+		}
+		progress := l.progress
+		l.mutex.Unlock()
+		<-progress
+	}
+}
+
+func (l *Log) signalProgressLocked() {
+	if l.progress != nil {
+		close(l.progress)
+		l.progress = nil
+	}
+}
