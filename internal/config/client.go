@@ -1,0 +1,54 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+)
+
+// EnvironmentVariable holds the default path of the client configuration.
+const EnvironmentVariable = "PICKET_CONFIG"
+
+// Client is the content of client.json and admin.json.
+type Client struct {
+	Credentials
+	// Nodes and Monitors are the addresses from which the cluster map is first fetched.
+	Nodes    []string `json:"nodes,omitempty"`
+	Monitors []string `json:"monitors,omitempty"`
+	// AddressOverrides maps a server's address to the one to dial instead, such as a proxy's.
+	AddressOverrides map[string]string `json:"address_overrides,omitempty"`
+	// MemoryBudgetMiB limits the process's block cache and checkpoint backlog. 0 selects the default.
+	MemoryBudgetMiB int `json:"memory_budget_mib,omitempty"`
+}
+
+// LoadClient reads the client configuration at path, or at $PICKET_CONFIG if path is empty.
+func LoadClient(path string) (*Client, error) {
+	if path == "" {
+		path = os.Getenv(EnvironmentVariable)
+	}
+	if path == "" {
+		return nil, fmt.Errorf("no configuration file given: set %s to the path of client.json", EnvironmentVariable)
+	}
+	return Load[Client](path)
+}
+
+// Validate implements Validator.
+func (c *Client) Validate() error {
+	if len(c.Nodes)+len(c.Monitors) == 0 {
+		return errors.New("nodes and monitors are both empty, expected at least one address")
+	}
+	if c.MemoryBudgetMiB < 0 {
+		return fmt.Errorf("memory_budget_mib is %d, expected 0 or more", c.MemoryBudgetMiB)
+	}
+	return errors.Join(c.Credentials.Validate(), validateAddresses("nodes", c.Nodes...), validateAddresses("monitors", c.Monitors...))
+}
+
+func validateAddresses(fieldName string, addresses ...string) error {
+	for _, address := range addresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return fmt.Errorf("%s has the value %q, expected HOST:PORT", fieldName, address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+// Package config reads and writes the JSON configuration files.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/pumice-fleetworks/picket/internal/security"
+)
+
+// PathHolder is a configuration with fields that name files or directories.
+type PathHolder interface {
+	// GetPaths returns those fields.
+	GetPaths() []*string
+}
+
+// Validator is a configuration with constraints beyond its JSON types.
+type Validator interface {
+	Validate() error
+}
+
+// Load reads the JSON file at path and rejects unknown fields. If *T is a
+// PathHolder, relative paths are resolved against the file's directory. If *T
+// is a Validator, the result is validated.
+func Load[T any](path string) (*T, error) {
+	value := new(T)
+	if err := decodeFile(path, value); err != nil {
+		return nil, fmt.Errorf("load configuration %s: %w", path, err)
+	}
+	return value, nil
+}
+
+func decodeFile(path string, value any) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("decode JSON: %w", err)
+	}
+	endOffset := decoder.InputOffset()
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("unexpected data after the JSON value, which ends at offset %d", endOffset)
+	}
+	if holder, hasPaths := value.(PathHolder); hasPaths {
+		for _, field := range holder.GetPaths() {
+			if *field != "" && !filepath.IsAbs(*field) {
+				*field = filepath.Join(filepath.Dir(path), *field)
+			}
+		}
+	}
+	if validator, hasConstraints := value.(Validator); hasConstraints {
+		return validator.Validate()
+	}
+	return nil
+}
+
+// Save replaces the file at path with the JSON encoding of value. Paths are written as they are.
+func Save(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode configuration %s: %w", path, err)
+	}
+	return security.WriteFile(path, append(content, '\n'), 0o644)
+}

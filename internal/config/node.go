@@ -1,0 +1,48 @@
+package config
+
+import (
+	"errors"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// Node is the configuration of a storage node.
+type Node struct {
+	Credentials
+	ID placement.NodeID `json:"id"`
+	// ListenAddress is the local address to bind. LoadNode defaults it to Address.
+	ListenAddress string `json:"listen_address,omitempty"`
+	// Address is the one that clients and other nodes dial.
+	Address string `json:"address"`
+	// Rack is the failure domain.
+	Rack          string   `json:"rack,omitempty"`
+	DataDirectory string   `json:"data_directory"`
+	Monitors      []string `json:"monitors"`
+	// MetricsAddress is the HTTP address for metrics and health checks. Empty disables them.
+	MetricsAddress string `json:"metrics_address,omitempty"`
+}
+
+// LoadNode reads the node configuration at path.
+func LoadNode(path string) (*Node, error) {
+	node, err := Load[Node](path)
+	if err == nil && node.ListenAddress == "" {
+		node.ListenAddress = node.Address
+	}
+	return node, err
+}
+
+// GetPaths implements PathHolder.
+func (n *Node) GetPaths() []*string { return append(n.Credentials.GetPaths(), &n.DataDirectory) }
+
+// Validate implements Validator.
+func (n *Node) Validate() error {
+	switch {
+	case n.ID == 0:
+		return errors.New("id is 0, expected 1 or more")
+	case n.DataDirectory == "":
+		return errors.New("data_directory is empty")
+	case len(n.Monitors) == 0:
+		return errors.New("monitors is empty, expected at least one address")
+	}
+	return errors.Join(n.Credentials.Validate(), validateAddresses("address", n.Address), validateAddresses("monitors", n.Monitors...))
+}

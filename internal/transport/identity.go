@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// ErrUntrusted reports that either side of a connection rejected the other's
+// certificate. A retry with the same credentials fails in the same way.
+var ErrUntrusted = errors.New("certificate is not trusted (from another cluster, expired, or issued for another name)")
+
+// A certificate states its Peer in one subject alternative name:
+// picket://ROLE, picket://node?id=ID or picket://client?prefix=PREFIX.
+const (
+	identityScheme  = "picket"
+	nodeParameter   = "id"
+	prefixParameter = "prefix"
+)
+
+// Validate checks that the fields of p apply to its role.
+func (p Peer) Validate() error {
+	switch {
+	case p.Role != RoleClient && p.Role != RoleAdmin && p.Role != RoleNode && p.Role != RoleMonitor:
+		return fmt.Errorf("unknown role %q, expected client, admin, node or monitor", p.Role)
+	case (p.Role == RoleNode) != (p.Node != 0):
+		return fmt.Errorf("role %s with node id %d: only the node role has an id, starting at 1", p.Role, p.Node)
+	case p.Role != RoleClient && p.NamePrefix != "":
+		return fmt.Errorf("role %s with name prefix %q: only the client role has a prefix", p.Role, p.NamePrefix)
+	}
+	return nil
+}
+
+// GetURI returns the subject alternative name that ParsePeer decodes to p.
+func (p Peer) GetURI() *url.URL {
+	query := url.Values{}
+	if p.Node != 0 {
+		query.Set(nodeParameter, fmt.Sprint(p.Node))
+	}
+	if p.NamePrefix != "" {
+		query.Set(prefixParameter, p.NamePrefix)
+	}
+	return &url.URL{Scheme: identityScheme, Host: string(p.Role), RawQuery: query.Encode()}
+}
+
+// GetServerNames returns the names that p may serve, most specific first.
+// Clients and admins have none.
+func (p Peer) GetServerNames() []string {
+	switch p.Role {
+	case RoleNode:
+		return []string{GetNodeName(p.Node), AnyNodeName}
+	case RoleMonitor:
+		return []string{AnyMonitorName}
+	default:
+		return nil
+	}
+}
+
+// ParsePeer returns the identity that certificate states. It does not verify certificate.
+func ParsePeer(certificate *x509.Certificate) (Peer, error) {
+	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
+		return Peer{}, fmt.Errorf("certificate %q has the URIs %v, expected one with scheme %s", certificate.Subject, certificate.URIs, identityScheme)
+	}
+	uri := certificate.URIs[0]
+	query, err := url.ParseQuery(uri.RawQuery)
+	var nodeID uint64
+	if err == nil && query.Has(nodeParameter) {
+		nodeID, err = strconv.ParseUint(query.Get(nodeParameter), 10, 32)
+	}
+	peer := Peer{Role: Role(uri.Host), Node: placement.NodeID(nodeID), NamePrefix: query.Get(prefixParameter)}
+	if err == nil {
+		err = peer.Validate()
+	}
+	if err != nil {
+		return Peer{}, fmt.Errorf("certificate URI %s: %w", uri, err)
+	}
+	return peer, nil
+}
+
+// markUntrusted wraps ErrUntrusted around an error that rejects a certificate.
+func markUntrusted(err error) error {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
+		// crypto/tls does not export the type of a received alert.
+		isUntrusted = strings.Contains(alert.Err.Error(), "certificate")
+	}
+	if isUntrusted {
+		return fmt.Errorf("%w: %w", ErrUntrusted, err)
+	}
+	return err
+}
