@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// redialDelay is the time for which requests fail at once after a failed dial.
+	redialDelay = 100 * time.Millisecond
+	// clientUserTimeout replaces a connection before TCP's retransmission back-off grows long.
+	clientUserTimeout = 5 * time.Second
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	// AddressOverrides maps an Endpoint's address to the one to dial instead.
+	AddressOverrides map[string]string
+}
+
+// Client is the Network over TCP. It opens a connection per endpoint and lane on first use.
+type Client struct {
+	tlsConfig   *tls.Config
+	options     ClientOptions
+	callTimeout time.Duration
+	lanes       [LaneCount]laneGroup
+	counters    trafficCounters
+
+	// ctx ends when the client is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	dials  sync.WaitGroup
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*clientConnection
+}
+
+type connectionKey struct {
+	Endpoint
+	lane Lane
+}
+
+// NewClient returns a client that authenticates with tlsConfig. It contacts nobody yet.
+func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
+	c := &Client{
+		tlsConfig:   restrictTLSConfig(tlsConfig),
+		options:     options,
+		callTimeout: CallTimeout,
+		connections: map[connectionKey]*clientConnection{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for lane := range LaneCount {
+		c.lanes[lane].laneLimits = getLaneLimits(lane)
+	}
+	return c
+}
+
+// Send implements Network. It fails with wire.StatusOverloaded while too much
+// is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
+func (c *Client) Send(endpoint Endpoint, lane Lane, request wire.Message, completion Completion) {
+	key := connectionKey{endpoint, lane}
+	connection, err := c.getConnection(key)
+	if err == nil {
+		err = connection.startCall(request, completion)
+	}
+	if err != nil {
+		completion.Complete(nil, c.describeError(key, err))
+	}
+}
+
+// Close fails the pending calls with net.ErrClosed. A Completion must not call it.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	clear(c.connections)
+	c.mutex.Unlock()
+	c.dials.Wait()
+	for lane := range c.lanes {
+		c.lanes[lane].stopPollers(net.ErrClosed)
+	}
+}
+
+func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
+	c.mutex.RLock()
+	connection := c.connections[key]
+	c.mutex.RUnlock()
+	if connection != nil {
+		return connection, nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	if connection = c.connections[key]; connection == nil {
+		connection = newClientConnection(c, key)
+		c.connections[key] = connection
+		c.dials.Go(func() { c.establishConnection(connection) })
+	}
+	return connection, nil
+}
+
+// removeConnection makes the next request to the endpoint dial again.
+func (c *Client) removeConnection(connection *clientConnection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connections[connection.key] == connection {
+		delete(c.connections, connection.key)
+	}
+}
+
+func (c *Client) establishConnection(connection *clientConnection) {
+	established, err := c.dialLink(connection.key)
+	if err == nil {
+		err = c.lanes[connection.key.lane].attachStream(&connection.stream, established)
+	}
+	if err == nil {
+		return
+	}
+	if c.ctx.Err() != nil {
+		err = net.ErrClosed
+	}
+	connection.failCalls(err)
+	select {
+	case <-time.After(redialDelay):
+	case <-c.ctx.Done():
+	}
+	connection.closeStream(err)
+}
+
+func (c *Client) dialLink(key connectionKey) (link, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	connection, err := dialer.DialContext(c.ctx, "tcp", c.getDialAddress(key.Address))
+	if err != nil {
+		return link{}, err
+	}
+	defer limitHandshake(c.ctx, connection)()
+	tlsConfig := c.tlsConfig.Clone()
+	tlsConfig.ServerName = key.ServerName
+	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
+	result.session = tls.Client(result.socket, tlsConfig)
+	if err := result.requestLane(key.lane); err != nil {
+		return link{}, fmt.Errorf("handshake: %w", err)
+	}
+	return result, result.socket.detach(&c.lanes[key.lane].buffers, clientUserTimeout)
+}
+
+func (c *Client) getDialAddress(address string) string {
+	if override, isOverridden := c.options.AddressOverrides[address]; isOverridden {
+		return override
+	}
+	return address
+}
+
+func (c *Client) describeError(key connectionKey, err error) error {
+	return fmt.Errorf("request to %s at %s: %w", key.ServerName, c.getDialAddress(key.Address), err)
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxEventCount = 128
+
+// epoll is a level-triggered epoll instance with an eventfd that interrupts its wait.
+type epoll struct {
+	descriptor     int
+	wakeDescriptor int
+	// file owns descriptor.
+	file *os.File
+	// runtimePoller is nil if waitEvents blocks its thread instead of parking its goroutine.
+	runtimePoller syscall.RawConn
+	events        [maxEventCount]unix.EpollEvent
+	eventCount    int
+	// tryPoll is the callback for runtimePoller, allocated once.
+	tryPoll func(uintptr) bool
+}
+
+func openEpoll(blocksThread bool) (*epoll, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	// os.NewFile registers only a non-blocking descriptor with the runtime's poller.
+	err = unix.SetNonblock(descriptor, !blocksThread)
+	e := &epoll{descriptor: descriptor, wakeDescriptor: -1, file: os.NewFile(uintptr(descriptor), "epoll")}
+	e.tryPoll = e.pollEvents
+	if err == nil && !blocksThread {
+		e.runtimePoller, err = e.file.SyscallConn()
+	}
+	if err == nil {
+		e.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	}
+	if err == nil {
+		// Edge triggering reports each write without a read to reset the counter.
+		err = e.changeEvents(e.wakeDescriptor, 0, unix.EPOLLIN|unix.EPOLLET)
+	}
+	if err != nil {
+		e.closeDescriptors()
+		return nil, fmt.Errorf("set up epoll: %w", err)
+	}
+	return e, nil
+}
+
+// changeEvents changes the events that are reported for descriptor. A descriptor
+// without events is removed, because epoll would still report its errors.
+func (e *epoll) changeEvents(descriptor int, oldEvents, newEvents uint32) error {
+	operation := unix.EPOLL_CTL_MOD
+	switch {
+	case oldEvents == newEvents:
+		return nil
+	case oldEvents == 0:
+		operation = unix.EPOLL_CTL_ADD
+	case newEvents == 0:
+		operation = unix.EPOLL_CTL_DEL
+	}
+	event := unix.EpollEvent{Events: newEvents, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(e.descriptor, operation, descriptor, &event))
+}
+
+// waitEvents returns the ready descriptors, possibly none. The result is valid until the next call.
+func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
+	if e.runtimePoller != nil {
+		err := e.runtimePoller.Read(e.tryPoll)
+		return e.events[:e.eventCount], err
+	}
+	eventCount, err := unix.EpollWait(e.descriptor, e.events[:], -1)
+	if errors.Is(err, unix.EINTR) {
+		return nil, nil
+	}
+	return e.events[:max(eventCount, 0)], os.NewSyscallError("epoll_wait", err)
+}
+
+// pollEvents does not block, so it bypasses the Go scheduler.
+func (e *epoll) pollEvents(descriptor uintptr) (hasEvents bool) {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)
+	if e.eventCount = int(eventCount); errno != 0 {
+		e.eventCount = 0
+	}
+	return e.eventCount > 0 || errno == unix.EINTR
+}
+
+// interruptWait makes the current or the next call of waitEvents return.
+func (e *epoll) interruptWait() {
+	// The write fails only if the 64-bit counter overflows.
+	increment := uint64(1)
+	_, _ = unix.Write(e.wakeDescriptor, (*[8]byte)(unsafe.Pointer(&increment))[:])
+}
+
+func (e *epoll) closeDescriptors() {
+	// close releases a descriptor even if it reports an error.
+	_ = unix.Close(e.wakeDescriptor)
+	_ = e.file.Close()
+}

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// Frame layout, little-endian: payloadSize (4 bytes) | requestID (8 bytes) | payload.
+// The payload is a wire.Request or the wire.Reply to it. TLS authenticates
+// every byte, and wire.Protocol versions the format.
+const (
+	requestIDOffset = 4
+	frameHeaderSize = 12
+)
+
+const initialBufferSize = 32 << 10
+
+// bufferPool recycles send buffers, so that an idle connection holds none.
+type bufferPool struct{ pool sync.Pool }
+
+func (p *bufferPool) getBuffer() *[]byte {
+	if buffer, isCached := p.pool.Get().(*[]byte); isCached {
+		return buffer
+	}
+	return new(make([]byte, 0, initialBufferSize))
+}
+
+func (p *bufferPool) putBuffer(buffer *[]byte) {
+	*buffer = (*buffer)[:0]
+	p.pool.Put(buffer)
+}
+
+// oversizedFrameError reports a payload above wire.MaxMessageSize.
+type oversizedFrameError struct {
+	requestID   uint64
+	payloadSize int
+}
+
+func (e *oversizedFrameError) Error() string {
+	return fmt.Sprintf("message of %d bytes exceeds the limit of %d bytes", e.payloadSize, wire.MaxMessageSize)
+}
+
+func (e *oversizedFrameError) Unwrap() error { return wire.StatusInvalid }
+
+// encodeFrame returns a buffer from pool that holds one frame.
+func encodeFrame(pool *bufferPool, requestID uint64, payload codec.Value) (*[]byte, error) {
+	buffer := pool.getBuffer()
+	*buffer = codec.AppendValue((*buffer)[:frameHeaderSize], payload)
+	payloadSize := len(*buffer) - frameHeaderSize
+	if payloadSize > wire.MaxMessageSize {
+		return nil, &oversizedFrameError{requestID, payloadSize}
+	}
+	binary.LittleEndian.PutUint32(*buffer, uint32(payloadSize))
+	binary.LittleEndian.PutUint64((*buffer)[requestIDOffset:], requestID)
+	return buffer, nil
+}
+
+type frame struct {
+	requestID uint64
+	payload   []byte
+	// isBorrowed is true if payload aliases the scratch buffer of readFrame.
+	isBorrowed bool
+}
+
+// getOwnedPayload returns the payload in memory that the caller may retain.
+func (f frame) getOwnedPayload() []byte {
+	if f.isBorrowed {
+		return append([]byte(nil), f.payload...)
+	}
+	return f.payload
+}
+
+// frameReader parses frames from a non-blocking source.
+type frameReader struct {
+	header       [frameHeaderSize]byte
+	headerOffset int
+	// partialPayload is the received prefix of a payload. Its capacity is the payload's size.
+	partialPayload []byte
+}
+
+// readFrame returns the next frame, in scratch if it fits and arrives whole.
+// After an error from source, the next call resumes the incomplete frame.
+func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error) {
+	if r.headerOffset < frameHeaderSize {
+		size, err := io.ReadFull(source, r.header[r.headerOffset:])
+		r.headerOffset += size
+		if err != nil {
+			return frame{}, err
+		}
+	}
+	payloadSize := int(binary.LittleEndian.Uint32(r.header[:]))
+	result := frame{requestID: binary.LittleEndian.Uint64(r.header[requestIDOffset:]), payload: r.partialPayload}
+	switch {
+	case payloadSize > wire.MaxMessageSize:
+		return frame{}, &oversizedFrameError{result.requestID, payloadSize}
+	case result.payload != nil:
+	case payloadSize <= len(scratch):
+		result.payload, result.isBorrowed = scratch[:0], true
+	default:
+		result.payload = make([]byte, 0, payloadSize)
+	}
+	size, err := io.ReadFull(source, result.payload[len(result.payload):payloadSize])
+	result.payload = result.payload[: len(result.payload)+size : payloadSize]
+	if err != nil {
+		r.partialPayload = result.payload
+		if result.isBorrowed {
+			r.partialPayload = append(make([]byte, 0, payloadSize), result.payload...)
+		}
+		return frame{}, err
+	}
+	r.headerOffset, r.partialPayload = 0, nil
+	return result, nil
+}

@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+// link is an authenticated connection.
+//
+// After the TLS handshake the client sends its Lane as one byte, and the server
+// echoes it. TLS 1.3 verifies the client's certificate after the client's last
+// message, so the echo is what confirms that the server has accepted it.
+type link struct {
+	socket  *socket
+	session *tls.Conn
+}
+
+// restrictTLSConfig returns a copy of config with the settings that the protocol requires.
+func restrictTLSConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.MinVersion = tls.VersionTLS13
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.NextProtos = []string{wire.Protocol}
+	config.SessionTicketsDisabled = true
+	config.DynamicRecordSizingDisabled = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol != wire.Protocol {
+			return fmt.Errorf("peer speaks the application protocol %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
+		}
+		return nil
+	}
+	return config
+}
+
+// limitHandshake makes I/O on connection fail after handshakeTimeout or when
+// ctx ends. The caller must call the result, which closes connection.
+func limitHandshake(ctx context.Context, connection net.Conn) (closeConnection func()) {
+	// Both calls fail only on a closed connection, which the handshake then reports.
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	return func() {
+		stopWatching()
+		_ = connection.Close()
+	}
+}
+
+// requestLane performs the client's side of the handshake.
+func (l link) requestLane(lane Lane) error {
+	if err := l.session.Handshake(); err != nil {
+		return markUntrusted(err)
+	}
+	// If the write fails because the server has rejected the certificate, the read returns its alert.
+	_, writeErr := l.session.Write([]byte{byte(lane)})
+	echoedLane, err := l.readLane()
+	if err == nil && echoedLane != lane {
+		err = fmt.Errorf("server confirmed lane %d, expected %d", echoedLane, lane)
+	}
+	return errors.Join(markUntrusted(err), writeErr)
+}
+
+// acceptLane performs the server's side of the handshake.
+func (l link) acceptLane() (Peer, Lane, error) {
+	if err := l.session.Handshake(); err != nil {
+		return Peer{}, 0, markUntrusted(err)
+	}
+	peer, err := ParsePeer(l.session.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return Peer{}, 0, err
+	}
+	lane, err := l.readLane()
+	if err == nil {
+		_, err = l.session.Write([]byte{byte(lane)})
+	}
+	return peer, lane, err
+}
+
+func (l link) readLane() (Lane, error) {
+	var value [1]byte
+	if _, err := io.ReadFull(l.session, value[:]); err != nil {
+		return 0, fmt.Errorf("read lane: %w", err)
+	}
+	if Lane(value[0]) >= LaneCount {
+		return 0, fmt.Errorf("peer sent lane %d, expected less than %d", value[0], LaneCount)
+	}
+	return Lane(value[0]), nil
+}

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
+	maxTransferSize = 256 << 10
+	scratchSize     = 64 << 10
+)
+
+type pollerOptions struct {
+	// finishBatch, if set, is called after the frames of all readable streams are handled.
+	finishBatch func()
+	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
+	blocksThread bool
+}
+
+// poller is the goroutine that reads a set of streams, and that writes what
+// their senders could not.
+type poller struct {
+	pollerOptions
+	epoll *epoll
+	done  chan struct{}
+
+	// Only the goroutine accesses these.
+	ciphertext []byte
+	scratch    []byte
+	batch      []*stream
+
+	mutex   sync.Mutex
+	streams map[int32]*stream
+	// resumed holds streams that may have input although their sockets are not readable.
+	resumed   []*stream
+	isStopped bool
+}
+
+func startPoller(options pollerOptions) (*poller, error) {
+	instance, err := openEpoll(options.blocksThread)
+	if err != nil {
+		return nil, err
+	}
+	p := &poller{
+		pollerOptions: options,
+		epoll:         instance,
+		done:          make(chan struct{}),
+		ciphertext:    make([]byte, maxTransferSize),
+		scratch:       make([]byte, scratchSize),
+		streams:       map[int32]*stream{},
+	}
+	go p.runLoop()
+	return p, nil
+}
+
+func (p *poller) runLoop() {
+	defer close(p.done)
+	for {
+		events, err := p.epoll.waitEvents()
+		if err != nil {
+			// Only a descriptor that the host application closed by mistake can cause this.
+			p.closeStreams(err)
+			return
+		}
+		for _, event := range events {
+			if int(event.Fd) != p.epoll.wakeDescriptor {
+				p.handleEvent(event)
+			} else if isStopped := p.handleInterrupt(); isStopped {
+				p.completeBatch()
+				return
+			}
+		}
+		p.completeBatch()
+	}
+}
+
+func (p *poller) handleEvent(event unix.EpollEvent) {
+	p.mutex.Lock()
+	s := p.streams[event.Fd]
+	p.mutex.Unlock()
+	if s == nil {
+		return
+	}
+	if event.Events&^unix.EPOLLIN != 0 {
+		s.continueWriting()
+	}
+	if event.Events&^unix.EPOLLOUT != 0 {
+		p.readStream(s)
+	}
+}
+
+func (p *poller) handleInterrupt() (isStopped bool) {
+	p.mutex.Lock()
+	resumed, isStopped := p.resumed, p.isStopped
+	p.resumed = nil
+	p.mutex.Unlock()
+	for _, s := range resumed {
+		p.readStream(s)
+	}
+	return isStopped
+}
+
+func (p *poller) readStream(s *stream) {
+	if frameCount := s.readFrames(p.ciphertext, p.scratch); frameCount > 0 {
+		p.batch = append(p.batch, s)
+	}
+}
+
+func (p *poller) completeBatch() {
+	if len(p.batch) == 0 || p.finishBatch == nil {
+		p.batch = slices.Delete(p.batch, 0, len(p.batch))
+		return
+	}
+	p.finishBatch()
+	for _, s := range p.batch {
+		s.flushFrames()
+	}
+	p.batch = slices.Delete(p.batch, 0, len(p.batch))
+}
+
+func (p *poller) addStream(descriptor int, s *stream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.streams[int32(descriptor)] = s
+}
+
+func (p *poller) removeStream(descriptor int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.streams, int32(descriptor))
+}
+
+func (p *poller) countStreams() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.streams)
+}
+
+// scheduleRead makes the poller read s once.
+func (p *poller) scheduleRead(s *stream) {
+	p.mutex.Lock()
+	p.resumed = append(p.resumed, s)
+	p.mutex.Unlock()
+	p.epoll.interruptWait()
+}
+
+func (p *poller) closeStreams(err error) {
+	p.mutex.Lock()
+	streams := slices.Collect(maps.Values(p.streams))
+	p.mutex.Unlock()
+	for _, s := range streams {
+		s.closeStream(err)
+	}
+}
+
+// stopLoop ends the goroutine, then closes every stream with err.
+func (p *poller) stopLoop(err error) {
+	p.mutex.Lock()
+	p.isStopped = true
+	p.mutex.Unlock()
+	p.epoll.interruptWait()
+	<-p.done
+	p.closeStreams(err)
+	p.epoll.closeDescriptors()
+}

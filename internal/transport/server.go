@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// maxHandshakeCount bounds the connections that are not authenticated yet.
+	maxHandshakeCount = 1024
+	acceptRetryDelay  = 100 * time.Millisecond
+	serverUserTimeout = 3 * CallTimeout
+	// minBlockingProcessors is the GOMAXPROCS from which a commit poller may keep a
+	// processor while it waits, without delaying other goroutines.
+	minBlockingProcessors = 4
+)
+
+// Server passes the requests of authenticated peers to a Handler.
+type Server struct {
+	tlsConfig *tls.Config
+	handler   Handler
+	logger    *slog.Logger
+	// logLimiter keeps a misconfigured peer from flooding the log.
+	logLimiter *rate.Limiter
+	lanes      [LaneCount]laneGroup
+
+	counters                                          trafficCounters
+	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
+
+	// ctx ends when the server is closed.
+	ctx            context.Context
+	cancel         context.CancelFunc
+	handshakeSlots chan struct{}
+	// mutex orders the start of Serve with Close.
+	mutex sync.Mutex
+	tasks sync.WaitGroup
+}
+
+// NewServer returns a server that authenticates with tlsConfig. logger may be nil.
+func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{
+		tlsConfig:      restrictTLSConfig(tlsConfig),
+		handler:        handler,
+		logger:         logger,
+		logLimiter:     rate.NewLimiter(1, 10),
+		handshakeSlots: make(chan struct{}, maxHandshakeCount),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for lane := range LaneCount {
+		s.lanes[lane].laneLimits = getLaneLimits(lane)
+		s.lanes[lane].finishBatch = func() { handler.FinishBatch(lane) }
+	}
+	s.lanes[LaneCommit].blocksThread = runtime.GOMAXPROCS(0) >= minBlockingProcessors
+	return s
+}
+
+// Serve accepts TCP connections until Close, which closes listener and makes Serve return nil.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return listener.Close()
+	}
+	s.tasks.Add(1)
+	s.mutex.Unlock()
+	defer s.tasks.Done()
+	// A second Close of a listener only reports that it is closed.
+	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	defer closeListener()
+	defer context.AfterFunc(s.ctx, closeListener)()
+
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.handshakeSlots <- struct{}{}
+			s.tasks.Go(func() { s.establishConnection(connection) })
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept connections: %w", err)
+		default:
+			// The process or the kernel is out of descriptors or memory for now.
+			s.logFailure("cannot accept a connection", listener.Addr(), err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close closes the listeners and connections. The Handler is not called after
+// Close returns, and replies that it still queues are discarded.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.tasks.Wait()
+	for lane := range s.lanes {
+		s.lanes[lane].stopPollers(net.ErrClosed)
+	}
+}
+
+// GetCounters returns the totals since the server started.
+func (s *Server) GetCounters() []wire.Counter {
+	return []wire.Counter{
+		{Name: "network_received_bytes", Value: s.counters.receivedBytes.Load()},
+		{Name: "network_sent_bytes", Value: s.counters.sentBytes.Load()},
+		{Name: "network_read_calls", Value: s.counters.readCalls.Load()},
+		{Name: "network_write_calls", Value: s.counters.writeCalls.Load()},
+		{Name: "accepted_connections", Value: s.acceptedCount.Load()},
+		{Name: "rejected_connections", Value: s.rejectedCount.Load()},
+		{Name: "malformed_requests", Value: s.invalidRequestCount.Load()},
+	}
+}
+
+func (s *Server) establishConnection(connection net.Conn) {
+	defer func() { <-s.handshakeSlots }()
+	defer limitHandshake(s.ctx, connection)()
+	// A peer that closes without sending anything is a port probe.
+	if err := s.acceptLink(connection); err != nil && !errors.Is(err, io.EOF) {
+		s.rejectedCount.Add(1)
+		s.logFailure("rejected a connection", connection.RemoteAddr(), err)
+	}
+}
+
+func (s *Server) acceptLink(connection net.Conn) error {
+	accepted := link{socket: &socket{Conn: connection, counters: &s.counters}}
+	accepted.session = tls.Server(accepted.socket, s.tlsConfig)
+	peer, lane, err := accepted.acceptLane()
+	if err != nil {
+		return fmt.Errorf("handshake: %w", err)
+	}
+	group := &s.lanes[lane]
+	if err := accepted.socket.detach(&group.buffers, serverUserTimeout); err != nil {
+		return err
+	}
+	s.acceptedCount.Add(1)
+	return group.attachStream(&newServerConnection(s, group, peer, connection.RemoteAddr()).stream, accepted)
+}
+
+func (s *Server) logFailure(message string, address net.Addr, err error) {
+	if s.ctx.Err() == nil && s.logLimiter.Allow() {
+		s.logger.Warn(message, "address", address.String(), "error", err)
+	}
+}

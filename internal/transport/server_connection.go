@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxActiveSize bounds the bytes of a connection's unanswered requests and unsent replies.
+const maxActiveSize = 32 << 20
+
+// serverConnection passes the requests of one connection to the handler.
+type serverConnection struct {
+	stream
+	server            *Server
+	peer              Peer
+	address           net.Addr
+	maxActiveRequests int64
+	// activeCount and activeSize measure the requests that have no reply yet.
+	activeCount, activeSize atomic.Int64
+}
+
+func newServerConnection(server *Server, group *laneGroup, peer Peer, address net.Addr) *serverConnection {
+	c := &serverConnection{server: server, peer: peer, address: address, maxActiveRequests: group.maxActiveRequests}
+	c.owner, c.buffers = c, &group.buffers
+	return c
+}
+
+func (c *serverConnection) isSaturated() bool {
+	return c.activeCount.Load() >= c.maxActiveRequests || c.activeSize.Load()+c.queuedSize.Load() >= maxActiveSize
+}
+
+func (c *serverConnection) handleFrame(received frame) error {
+	// A message starts with its type. Only an Append may alias the poller's buffer.
+	payload := received.payload
+	if len(payload) == 0 || wire.Type(payload[0]) != (*wire.Append)(nil).GetType() {
+		payload = received.getOwnedPayload()
+	}
+	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(payload))}
+	if err := codec.DecodeValue(payload, &call.request); err != nil {
+		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, err))
+		return nil
+	}
+	c.activeCount.Add(1)
+	c.activeSize.Add(call.size)
+	body := call.request.Body
+	call.request.Body = nil
+	c.server.handler.HandleRequest(&c.peer, body, call)
+	return nil
+}
+
+func (c *serverConnection) rejectRequest(requestID uint64, err error) {
+	c.server.invalidRequestCount.Add(1)
+	c.queueReply(requestID, new(wire.NewReply(nil, err)))
+}
+
+func (c *serverConnection) queueReply(requestID uint64, reply *wire.Reply) {
+	buffer, err := encodeFrame(c.buffers, requestID, reply)
+	if err != nil {
+		c.queueReply(requestID, &wire.Reply{Status: wire.StatusInternal, Detail: "encode reply: " + err.Error()})
+		return
+	}
+	c.queueFrame(buffer)
+}
+
+func (c *serverConnection) handleReadError(err error) {
+	if oversized, isOversized := errors.AsType[*oversizedFrameError](err); isOversized {
+		c.rejectRequest(oversized.requestID, err)
+		c.flushFrames()
+	}
+}
+
+func (c *serverConnection) handleClose(err error) {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+		c.server.logFailure("closed a connection", c.address, err)
+	}
+}
+
+// serverCall is the Responder of one request.
+type serverCall struct {
+	connection *serverConnection
+	requestID  uint64
+	size       int64
+	// request is the target of decoding, which would otherwise be a second allocation.
+	request wire.Request
+}
+
+// QueueReply implements Responder.
+func (c *serverCall) QueueReply(reply *wire.Reply) {
+	c.connection.queueReply(c.requestID, reply)
+	c.connection.activeSize.Add(-c.size)
+	c.connection.activeCount.Add(-1)
+}
+
+// FlushReplies implements Responder.
+func (c *serverCall) FlushReplies() { c.connection.flushFrames() }

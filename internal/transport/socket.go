@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// errWouldBlock means that no input is available. It is a temporary net.Error,
+// after which crypto/tls resumes a partially received record.
+var errWouldBlock error = unix.EAGAIN
+
+// trafficCounters counts ciphertext bytes and system calls after the handshake.
+type trafficCounters struct {
+	receivedBytes, sentBytes, readCalls, writeCalls atomic.Uint64
+}
+
+// socket is the net.Conn below crypto/tls. During the handshake it forwards to
+// the embedded connection. After detach, Read and Write only access memory, and
+// the stream decides when to make the non-blocking system calls.
+type socket struct {
+	net.Conn
+	counters   *trafficCounters
+	buffers    *bufferPool
+	isDetached bool
+
+	// descriptorMutex keeps descriptor from being closed, and reused, during a system call.
+	descriptorMutex sync.RWMutex
+	descriptor      int
+
+	// input is ciphertext that crypto/tls has not read. Only the poller accesses it.
+	input []byte
+
+	// outputMutex is needed because crypto/tls also writes alerts from within its Read.
+	outputMutex  sync.Mutex
+	output       *[]byte
+	outputOffset int
+}
+
+// detach takes the descriptor away from the Go runtime's poller, which would
+// otherwise wake a second thread for every packet. The kernel breaks the
+// connection when sent data stays unacknowledged for userTimeout.
+func (s *socket) detach(buffers *bufferPool, userTimeout time.Duration) error {
+	connection, hasDescriptor := s.Conn.(syscall.Conn)
+	if !hasDescriptor {
+		return fmt.Errorf("connection of type %T has no file descriptor", s.Conn)
+	}
+	rawConnection, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var socketErr error
+	err = rawConnection.Control(func(descriptor uintptr) {
+		socketErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+		if socketErr == nil {
+			s.descriptor, socketErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+		}
+	})
+	if err := errors.Join(err, socketErr); err != nil {
+		return fmt.Errorf("detach socket: %w", err)
+	}
+	s.isDetached, s.buffers = true, buffers
+	return nil
+}
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.input) == 0 {
+		return 0, errWouldBlock
+	}
+	size := copy(buffer, s.input)
+	s.input = s.input[size:]
+	return size, nil
+}
+
+// Write implements net.Conn.
+func (s *socket) Write(ciphertext []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Write(ciphertext)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		s.output = s.buffers.getBuffer()
+	}
+	*s.output = append(*s.output, ciphertext...)
+	return len(ciphertext), nil
+}
+
+// receiveInput makes one system call that fills input, which then aliases buffer.
+func (s *socket) receiveInput(buffer []byte) error {
+	size, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		return io.EOF
+	}
+	s.counters.readCalls.Add(1)
+	s.counters.receivedBytes.Add(uint64(size))
+	s.input = buffer[:size]
+	return nil
+}
+
+// sendOutput makes one system call, and returns errWouldBlock if output remains.
+func (s *socket) sendOutput() error {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		return nil
+	}
+	size, err := s.transferBytes(unix.SYS_SENDTO, (*s.output)[s.outputOffset:])
+	if err != nil {
+		return err
+	}
+	s.counters.writeCalls.Add(1)
+	s.counters.sentBytes.Add(uint64(size))
+	if s.outputOffset += size; s.outputOffset < len(*s.output) {
+		return errWouldBlock
+	}
+	s.buffers.putBuffer(s.output)
+	s.output, s.outputOffset = nil, 0
+	return nil
+}
+
+// transferBytes calls recvfrom or sendto. Neither can block, so the call bypasses
+// the Go scheduler. MSG_NOSIGNAL keeps SIGPIPE away from a host application's threads.
+func (s *socket) transferBytes(systemCall uintptr, buffer []byte) (int, error) {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	if s.descriptor < 0 {
+		return 0, net.ErrClosed
+	}
+	size, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
+
+// closeDescriptor releases a detached socket.
+func (s *socket) closeDescriptor() {
+	s.descriptorMutex.Lock()
+	defer s.descriptorMutex.Unlock()
+	// shutdown ends the connection even if a forked child shares the descriptor.
+	// It fails if the connection is already broken, and close releases the descriptor regardless.
+	_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
+	_ = unix.Close(s.descriptor)
+	s.descriptor = -1
+}

@@ -1,0 +1,249 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A sender delegates a queue above maxInlineSize to the poller, so that the
+	// copies of a large message for several servers are encrypted in parallel.
+	maxInlineSize = 64 << 10
+	// maxInlineWrites bounds the time that a sender spends on the frames of other senders.
+	maxInlineWrites = 3
+)
+
+// streamOwner is the client's or the server's state of a connection.
+type streamOwner interface {
+	// handleFrame is called by the poller. An error closes the stream.
+	handleFrame(frame) error
+	// handleReadError is called by the poller before err closes the stream.
+	handleReadError(err error)
+	// isSaturated reports whether reading must pause. It must not take a lock.
+	// Whoever makes it false must then call flushFrames.
+	isSaturated() bool
+	// handleClose is called once, without the stream's lock.
+	handleClose(err error)
+}
+
+// stream exchanges frames over a link without ever blocking. Frames can be
+// queued before the link is attached.
+type stream struct {
+	owner   streamOwner
+	buffers *bufferPool
+	// queuedSize is the number of plaintext bytes that have not been encrypted yet.
+	queuedSize atomic.Int64
+	// progressCount increases when the peer sends data or drains a full socket buffer.
+	progressCount atomic.Uint64
+	// Only the poller accesses reader.
+	reader frameReader
+
+	mutex sync.Mutex
+	link
+	poller *poller
+	// events is the set that the poller reports for the socket.
+	events uint32
+	// queue holds whole frames. The first queueOffset bytes of queue[0] have been encrypted.
+	queue       []*[]byte
+	queueOffset int
+	// At most one of isWriting (a sender writes) and isDelegated (the poller writes) is set.
+	isWriting   bool
+	isDelegated bool
+	// hasUnsentOutput means that the socket buffer did not accept all of the ciphertext.
+	hasUnsentOutput bool
+	// discardsOutput is set by a failed write. Reading continues until the
+	// input that has already arrived is consumed.
+	discardsOutput bool
+	isPaused       bool
+	isClosed       bool
+}
+
+// attachLink starts reading from connection. After an error the caller still owns connection.
+func (s *stream) attachLink(connection link, assigned *poller) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return net.ErrClosed
+	}
+	descriptor := connection.socket.descriptor
+	if err := assigned.epoll.changeEvents(descriptor, 0, unix.EPOLLIN); err != nil {
+		return err
+	}
+	s.link, s.poller, s.events = connection, assigned, unix.EPOLLIN
+	assigned.addStream(descriptor, s)
+	// The handshake may have read beyond its last message.
+	assigned.scheduleRead(s)
+	return nil
+}
+
+// queueFrame takes ownership of buffer, which is from s.buffers.
+func (s *stream) queueFrame(buffer *[]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.discardsOutput {
+		s.buffers.putBuffer(buffer)
+		return
+	}
+	s.queuedSize.Add(int64(len(*buffer)))
+	if len(s.queue) > 0 {
+		if last := s.queue[len(s.queue)-1]; len(*last)+len(*buffer) <= cap(*last) {
+			*last = append(*last, *buffer...)
+			s.buffers.putBuffer(buffer)
+			return
+		}
+	}
+	s.queue = append(s.queue, buffer)
+}
+
+// flushFrames writes the queue on the caller's thread, unless another thread
+// is writing and will include it.
+func (s *stream) flushFrames() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.poller == nil {
+		return
+	}
+	if !s.isWriting && !s.isDelegated {
+		s.isWriting = true
+		for range maxInlineWrites {
+			if len(s.queue) == 0 || s.hasUnsentOutput || s.queuedSize.Load() > maxInlineSize {
+				break
+			}
+			s.writeOnceLocked()
+		}
+		s.isWriting, s.isDelegated = false, s.hasOutputLocked()
+	}
+	s.updateEventsLocked()
+}
+
+// continueWriting is called by the poller when the socket is writable.
+func (s *stream) continueWriting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isDelegated || s.isClosed {
+		return
+	}
+	if s.hasUnsentOutput {
+		s.progressCount.Add(1)
+	}
+	s.writeOnceLocked()
+	s.isDelegated = s.hasOutputLocked()
+	s.updateEventsLocked()
+}
+
+func (s *stream) hasOutputLocked() bool { return len(s.queue) > 0 || s.hasUnsentOutput }
+
+// writeOnceLocked makes one write system call, during which it releases the
+// mutex. Other senders only append to the queue meanwhile.
+func (s *stream) writeOnceLocked() {
+	var plaintext []byte
+	if !s.hasUnsentOutput {
+		plaintext = (*s.queue[0])[s.queueOffset:]
+		plaintext = plaintext[:min(len(plaintext), maxTransferSize)]
+	}
+	s.mutex.Unlock()
+	_, err := s.session.Write(plaintext)
+	if err == nil {
+		err = s.socket.sendOutput()
+	}
+	s.mutex.Lock()
+	s.hasUnsentOutput = errors.Is(err, errWouldBlock)
+	if s.discardsOutput || (err != nil && !s.hasUnsentOutput) {
+		s.discardOutputLocked()
+		return
+	}
+	s.queuedSize.Add(-int64(len(plaintext)))
+	if s.queueOffset += len(plaintext); len(s.queue) > 0 && s.queueOffset == len(*s.queue[0]) {
+		s.buffers.putBuffer(s.queue[0])
+		s.queue, s.queueOffset = slices.Delete(s.queue, 0, 1), 0
+	}
+}
+
+// discardOutputLocked does not recycle the buffers, since a writer may be reading the first.
+func (s *stream) discardOutputLocked() {
+	s.discardsOutput, s.hasUnsentOutput, s.queue = true, false, nil
+	s.queuedSize.Store(0)
+}
+
+// updateEventsLocked resumes reading if possible, and tells the poller which events to report.
+func (s *stream) updateEventsLocked() {
+	if s.isClosed {
+		return
+	}
+	if s.isPaused && !s.owner.isSaturated() {
+		s.isPaused = false
+		s.poller.scheduleRead(s)
+	}
+	var events uint32
+	if !s.isPaused {
+		events |= unix.EPOLLIN
+	}
+	if s.isDelegated {
+		events |= unix.EPOLLOUT
+	}
+	if err := s.poller.epoll.changeEvents(s.socket.descriptor, s.events, events); err != nil {
+		go s.closeStream(err)
+		return
+	}
+	s.events = events
+}
+
+// readFrames handles the frames that at most one read system call completes.
+// The poller reports the socket again if more is available, which saves the
+// system call that would find it empty.
+func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int) {
+	hasReceived := false
+	for !s.owner.isSaturated() {
+		next, err := s.reader.readFrame(s.session, scratch)
+		switch {
+		case err == nil:
+			frameCount++
+			err = s.owner.handleFrame(next)
+		case errors.Is(err, errWouldBlock) && !hasReceived:
+			hasReceived = true
+			if err = s.socket.receiveInput(ciphertext); err == nil {
+				s.progressCount.Add(1)
+			}
+		}
+		if err != nil {
+			s.socket.input = nil
+			if !errors.Is(err, errWouldBlock) {
+				s.owner.handleReadError(err)
+				s.closeStream(err)
+			}
+			return frameCount
+		}
+	}
+	if hasReceived {
+		s.socket.input = slices.Clone(s.socket.input)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPaused = true
+	s.updateEventsLocked()
+	return frameCount
+}
+
+// closeStream releases the link and calls handleClose. Only its first call has an effect.
+func (s *stream) closeStream(err error) {
+	s.mutex.Lock()
+	if s.isClosed {
+		s.mutex.Unlock()
+		return
+	}
+	s.isClosed = true
+	s.discardOutputLocked()
+	if s.poller != nil {
+		// If the removal fails, closing the descriptor removes it.
+		_ = s.poller.epoll.changeEvents(s.socket.descriptor, s.events, 0)
+		s.poller.removeStream(s.socket.descriptor)
+		s.socket.closeDescriptor()
+	}
+	s.mutex.Unlock()
+	s.owner.handleClose(err)
+}
