@@ -1,4 +1,4 @@
-// Package sqlclient executes SQL in a child process, which a test or the demo can pause or kill.
+// Package sqlclient executes SQL in a child process, which a test can pause or kill.
 //
 // The protocol is one line of JSON for each request and each response. A request
 // is an array of statements; the empty array closes the connection. The child

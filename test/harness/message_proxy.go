@@ -1,0 +1,138 @@
+package harness
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// MessageProxy forwards requests to one node and can hold selected ones. Unlike
+// Proxy it terminates TLS, with the node's own certificate, so a test sees each
+// request and the node's answer to it.
+type MessageProxy struct {
+	network  transport.Network
+	endpoint transport.Endpoint
+
+	mutex      sync.Mutex
+	shouldHold func(wire.Message) bool
+	held       []heldRequest
+}
+
+type heldRequest struct {
+	request   wire.Message
+	responder transport.Responder
+}
+
+// Outcome is a node's answer to a request that was held.
+type Outcome struct {
+	Request wire.Message
+	// Err is nil if the node accepted the request.
+	Err error
+}
+
+// StartMessageProxies is StartProxies with a MessageProxy for each node.
+func (c *Cluster) StartMessageProxies() (proxies []*MessageProxy, configPath string) {
+	c.t.Helper()
+	network := c.ConnectNetwork(c.ClientConfigPath)
+	configPath = c.overrideNodeAddresses(func(node *config.Node) string {
+		tlsConfig, err := node.LoadTLS()
+		requireSuccess(c.t, err)
+		proxy := &MessageProxy{network: network, endpoint: getEndpoint(node)}
+		proxies = append(proxies, proxy)
+		server, listener := transport.NewServer(tlsConfig, proxy, slog.New(slog.DiscardHandler)), listenOnLoopback(c.t)
+		go func() { _ = server.Serve(listener) }() // Serve ends with the test.
+		c.t.Cleanup(func() { server.Close() })
+		return listener.Addr().String()
+	})
+	return proxies, configPath
+}
+
+// Hold holds each later request for which shouldHold returns true.
+func (p *MessageProxy) Hold(shouldHold func(wire.Message) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.shouldHold = shouldHold
+}
+
+// CountHeld returns the number of held requests that match.
+func (p *MessageProxy) CountHeld(matches func(wire.Message) bool) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := 0
+	for _, held := range p.held {
+		if matches(held.request) {
+			count++
+		}
+	}
+	return count
+}
+
+// Release stops holding, and delivers the held requests in order.
+func (p *MessageProxy) Release(ctx context.Context) []Outcome {
+	p.mutex.Lock()
+	released := p.held
+	p.shouldHold, p.held = nil, nil
+	p.mutex.Unlock()
+	outcomes := make([]Outcome, len(released))
+	for index, held := range released {
+		reply, err := transport.Call(ctx, p.network, p.endpoint, selectLane(held.request), held.request)
+		if err != nil && reply.Status == wire.StatusOK {
+			reply = wire.NewReply(nil, err)
+		}
+		sendReply(held.responder, &reply)
+		outcomes[index] = Outcome{held.request, err}
+	}
+	return outcomes
+}
+
+// HandleRequest implements transport.Handler.
+func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, responder transport.Responder) {
+	if p.tryHold(request, responder) {
+		return
+	}
+	p.network.Send(p.endpoint, selectLane(request), request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		if err != nil {
+			reply = new(wire.NewReply(nil, err))
+		}
+		sendReply(responder, reply)
+	}))
+}
+
+// FinishBatch implements transport.Handler.
+func (*MessageProxy) FinishBatch(transport.Lane) {}
+
+func (p *MessageProxy) tryHold(request wire.Message, responder transport.Responder) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.shouldHold == nil || !p.shouldHold(request) {
+		return false
+	}
+	if original, isAppend := request.(*wire.Append); isAppend {
+		clone := *original
+		clone.Record.Payload = slices.Clone(original.Record.Payload)
+		request = &clone
+	}
+	p.held = append(p.held, heldRequest{request, responder})
+	return true
+}
+
+func selectLane(request wire.Message) transport.Lane {
+	switch request.(type) {
+	case *wire.Append:
+		return transport.LaneCommit
+	case *wire.WriteShard, *wire.WriteChunk, *wire.ReadBlocks, *wire.ReadChunk:
+		return transport.LaneBulk
+	default:
+		return transport.LaneControl
+	}
+}
+
+func sendReply(responder transport.Responder, reply *wire.Reply) {
+	responder.QueueReply(reply)
+	responder.FlushReplies()
+}

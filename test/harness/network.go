@@ -1,0 +1,113 @@
+package harness
+
+import (
+	"os"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// LoadClientConfig returns the content of ClientConfigPath.
+func (c *Cluster) LoadClientConfig() *config.Client {
+	c.t.Helper()
+	clientConfig, err := config.LoadClient(c.ClientConfigPath)
+	requireSuccess(c.t, err)
+	return clientConfig
+}
+
+// SaveClientConfig writes clientConfig to a new file, and returns its path.
+func (c *Cluster) SaveClientConfig(clientConfig *config.Client) string {
+	c.t.Helper()
+	file, err := os.CreateTemp(c.Directory, "client-*.json")
+	requireSuccess(c.t, err)
+	requireSuccess(c.t, file.Close())
+	requireSuccess(c.t, config.Save(file.Name(), clientConfig))
+	return file.Name()
+}
+
+// StartProxies starts one Proxy for each node, and returns them in node order with
+// the path of a client configuration that reaches the nodes only through them.
+func (c *Cluster) StartProxies() (proxies []*Proxy, configPath string) {
+	c.t.Helper()
+	configPath = c.overrideNodeAddresses(func(node *config.Node) string {
+		proxies = append(proxies, StartProxy(c.t, node.Address))
+		return proxies[len(proxies)-1].Address
+	})
+	return proxies, configPath
+}
+
+func (c *Cluster) overrideNodeAddresses(startProxy func(*config.Node) (address string)) (configPath string) {
+	c.t.Helper()
+	clientConfig := c.LoadClientConfig()
+	clientConfig.AddressOverrides = map[string]string{}
+	for _, node := range c.ListNodes() {
+		nodeConfig := node.LoadNodeConfig()
+		clientConfig.AddressOverrides[nodeConfig.Address] = startProxy(nodeConfig)
+	}
+	return c.SaveClientConfig(clientConfig)
+}
+
+// ConnectNetwork returns a transport client with the credentials of configPath.
+func (c *Cluster) ConnectNetwork(configPath string) *transport.Client {
+	c.t.Helper()
+	clientConfig, err := config.LoadClient(configPath)
+	requireSuccess(c.t, err)
+	tlsConfig, err := clientConfig.LoadTLS()
+	requireSuccess(c.t, err)
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	c.t.Cleanup(func() { network.Close() })
+	return network
+}
+
+// LoadNodeConfig returns the configuration of a node.
+func (s *Server) LoadNodeConfig() *config.Node {
+	s.cluster.t.Helper()
+	nodeConfig, err := config.LoadNode(s.GetPath(".json"))
+	requireSuccess(s.cluster.t, err)
+	return nodeConfig
+}
+
+func getEndpoint(node *config.Node) transport.Endpoint {
+	return transport.Endpoint{Address: node.Address, ServerName: transport.GetNodeName(node.ID)}
+}
+
+// Fetch sends request to a node with the admin's credentials, and returns the body of the reply.
+func Fetch[T wire.Message](node *Server, request wire.Message) T {
+	c := node.cluster
+	c.t.Helper()
+	network := c.ConnectNetwork(c.AdminConfigPath)
+	defer network.Close()
+	body, err := transport.Fetch[T](c.t.Context(), network, getEndpoint(node.LoadNodeConfig()), transport.LaneControl, request)
+	if err != nil {
+		c.t.Fatalf("send %T to %s: %v", request, node.Name, err)
+	}
+	return body
+}
+
+// FetchMap returns a node's cluster map.
+func (s *Server) FetchMap() *placement.Map {
+	s.cluster.t.Helper()
+	clusterMap, err := (*placement.Map)(nil).ApplyUpdate(&Fetch[*wire.MapUpdate](s, &wire.GetMap{}).Update)
+	requireSuccess(s.cluster.t, err)
+	return clusterMap
+}
+
+// FetchCounter returns the sum of the named counters of a node, each of which must exist.
+func (s *Server) FetchCounter(names ...string) uint64 {
+	s.cluster.t.Helper()
+	values := map[string]uint64{}
+	for _, counter := range Fetch[*wire.NodeReport](s, &wire.GetNodeReport{}).Counters {
+		values[counter.Name] = counter.Value
+	}
+	var sum uint64
+	for _, name := range names {
+		value, exists := values[name]
+		if !exists {
+			s.cluster.t.Fatalf("%s has no counter %q: %v", s.Name, name, values)
+		}
+		sum += value
+	}
+	return sum
+}
