@@ -40,6 +40,18 @@ func (l *Log) AppendCopy(entry []byte) (Location, Sequence, error) {
 	return l.appendEntry(entry, priorityCopy)
 }
 
+// AppendBlocking is Append, but waits instead of failing with wire.StatusOverloaded.
+func (l *Log) AppendBlocking(entry []byte) (Location, Sequence, error) {
+	for {
+		if err := l.WaitForSpace(len(entry)); err != nil {
+			return Location{}, 0, err
+		}
+		if location, sequence, err := l.Append(entry); !errors.Is(err, wire.StatusOverloaded) {
+			return location, sequence, err
+		}
+	}
+}
+
 func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, error) {
 	if len(entry) > MaxEntrySize {
 		return Location{}, 0, fmt.Errorf("%w: log entry has %d bytes, expected at most %d", wire.StatusInvalid, len(entry), MaxEntrySize)

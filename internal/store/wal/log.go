@@ -163,10 +163,21 @@ func (l *Log) Close() error {
 	err := l.stop(ErrClosed)
 	l.goroutines.Wait()
 	if errors.Is(err, ErrClosed) {
-		// With the exact end recorded, damage to the last batch is not taken for a torn write.
-		err = errors.Join(l.saveManifest(nil), l.pool.deleteFiles(len(l.pool.files)))
+		err = l.recordEnd()
 	}
 	return errors.Join(err, l.closeFiles())
+}
+
+// recordEnd saves the exact end of a stopped log, so that damage to its last batch is not taken for a torn write.
+func (l *Log) recordEnd() error {
+	if l.durableEnd < l.end {
+		// An append raced with Close. The release of a segment may depend on it.
+		return nil
+	}
+	if err := l.saveManifest(nil); err != nil {
+		return err
+	}
+	return l.pool.deleteFiles(len(l.pool.files))
 }
 
 func (l *Log) closeFiles() error {

@@ -4,9 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// maxSpanGapSize is about what a disk transfers in the time of one more request.
+	maxSpanGapSize = 64 << 10
+	maxSpanSize    = 1 << 20
 )
 
 // extent is the part of an I/O buffer that belongs to one file.
@@ -44,18 +51,14 @@ func readExtents(extents []extent) error {
 }
 
 // Read returns the entry at location, flushed or not. The error wraps
-// wire.StatusCorrupt if its checksum is wrong. If the entry has been freed, it
+// wire.StatusCorrupt if the disk fails to return it intact. If the entry has been freed, it
 // may wrap ErrReleased.
 func (l *Log) Read(location Location) ([]byte, error) {
-	data, runNumber, err := l.readBytes(location, 0, headerSize+uint64(location.Size))
+	data, err := l.readBytes(location, 0, headerSize+uint64(location.Size))
 	if err != nil {
 		return nil, err
 	}
-	entryHeader, isPlausible := decodeHeader(data, runNumber, l.getPosition(location))
-	if !isPlausible || !entryHeader.matchesPayload(data[headerSize:]) {
-		return nil, fmt.Errorf("%w: entry %+v of log %s has a wrong checksum", wire.StatusCorrupt, location, l.pool.directory)
-	}
-	return data[headerSize:], nil
+	return l.verifyEntry(location, data)
 }
 
 // ReadRange is Read for size bytes from offset within the entry. It cannot verify the checksum.
@@ -63,33 +66,91 @@ func (l *Log) ReadRange(location Location, offset, size uint32) ([]byte, error) 
 	if uint64(offset)+uint64(size) > uint64(location.Size) {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d exceed entry %+v", wire.StatusInvalid, size, offset, location)
 	}
-	data, _, err := l.readBytes(location, headerSize+uint64(offset), uint64(size))
-	return data, err
+	return l.readBytes(location, headerSize+uint64(offset), uint64(size))
 }
 
-// readBytes returns size bytes at offset from the header of an entry, and the number of the entry's run.
-func (l *Log) readBytes(location Location, offset, size uint64) (data []byte, runNumber uint64, err error) {
+// ReadEntries yields the result of Read for each location. Entries that are
+// ascending and close to each other share one disk read and one buffer.
+func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for remaining := locations; len(remaining) > 0; {
+			count, size := l.measureSpan(remaining)
+			span, spanErr := l.readBytes(remaining[0], 0, size)
+			for _, location := range remaining[:count] {
+				var entry []byte
+				var err error
+				if spanErr == nil {
+					entry, err = l.verifyEntry(location, span[l.getPosition(location)-l.getPosition(remaining[0]):])
+				} else {
+					entry, err = l.Read(location)
+				}
+				if !yield(entry, err) {
+					return
+				}
+			}
+			remaining = remaining[count:]
+		}
+	}
+}
+
+// measureSpan returns how many of the first locations one read should cover, and the size of that read.
+func (l *Log) measureSpan(locations []Location) (count int, size uint64) {
+	l.mutex.Lock()
+	durableEnd := l.durableEnd
+	l.mutex.Unlock()
+	start := l.getPosition(locations[0])
+	end := start + headerSize + uint64(locations[0].Size)
+	for count = 1; count < len(locations); count++ {
+		nextStart := l.getPosition(locations[count])
+		nextEnd := nextStart + headerSize + uint64(locations[count].Size)
+		if nextStart < end || nextStart > end+maxSpanGapSize || nextEnd > min(start+maxSpanSize, durableEnd) {
+			break
+		}
+		end = nextEnd
+	}
+	return count, end - start
+}
+
+// verifyEntry returns the payload of the entry with which data starts.
+func (l *Log) verifyEntry(location Location, data []byte) ([]byte, error) {
+	position := l.getPosition(location)
+	var runNumber uint64
+	l.mutex.Lock()
+	for _, candidate := range l.runs {
+		if candidate.start <= position {
+			runNumber = candidate.number
+		}
+	}
+	err := l.checkReadableLocked(location)
+	l.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	payload := data[headerSize:][:location.Size:location.Size]
+	if entryHeader, isPlausible := decodeHeader(data, runNumber, position); !isPlausible || !entryHeader.matchesPayload(payload) {
+		return nil, fmt.Errorf("%w: entry %+v of log %s has a wrong checksum", wire.StatusCorrupt, location, l.pool.directory)
+	}
+	return payload, nil
+}
+
+// readBytes returns size bytes at offset from the header of an entry. They are all durable or all in one batch.
+func (l *Log) readBytes(location Location, offset, size uint64) ([]byte, error) {
 	entryPosition := l.getPosition(location)
 	position := entryPosition + offset
 	alignedStart := alignDown(position, l.sectorSize)
 	buffer := disk.AllocateAligned(int(alignUp(position+size, l.sectorSize) - alignedStart))
-	data = buffer[position-alignedStart:][:size:size]
+	data := buffer[position-alignedStart:][:size:size]
 
 	l.mutex.Lock()
 	if err := l.checkReadableLocked(location); err != nil {
 		l.mutex.Unlock()
-		return nil, 0, err
-	}
-	for _, candidate := range l.runs {
-		if candidate.start <= entryPosition {
-			runNumber = candidate.number
-		}
+		return nil, err
 	}
 	for _, unflushed := range [...]*batch{l.pending, l.flushing} {
 		if unflushed != nil && entryPosition >= unflushed.start {
 			copy(data, unflushed.data[position-unflushed.start:])
 			l.mutex.Unlock()
-			return data, runNumber, nil
+			return data, nil
 		}
 	}
 	extents := l.appendExtentsLocked(nil, alignedStart, buffer)
@@ -101,12 +162,12 @@ func (l *Log) readBytes(location Location, offset, size uint64) (data []byte, ru
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.checkReadableLocked(location); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if readErr != nil {
-		return nil, 0, fmt.Errorf("read entry %+v of log %s: %w", location, l.pool.directory, readErr)
+		return nil, fmt.Errorf("%w: read entry %+v of log %s: %w", wire.StatusCorrupt, location, l.pool.directory, readErr)
 	}
-	return data, runNumber, nil
+	return data, nil
 }
 
 func (l *Log) checkReadableLocked(location Location) error {

@@ -6,7 +6,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/disk"
 )
 
-const scanWindowSize = 1 << 20
+const maxScanWindowSize = 1 << 20
 
 // scanner reads a log sequentially during Open.
 type scanner struct {
@@ -19,7 +19,7 @@ type scanner struct {
 func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
 	if position < s.windowStart || position+size > s.windowStart+uint64(len(s.window)) {
 		s.windowStart = alignDown(position, disk.Alignment)
-		windowEnd := min(alignUp(position+max(size, scanWindowSize), disk.Alignment), s.log.getPreparedEndLocked())
+		windowEnd := min(alignUp(position+max(size, min(maxScanWindowSize, s.log.segmentSize)), disk.Alignment), s.log.getPreparedEndLocked())
 		windowSize := int(windowEnd - s.windowStart)
 		if windowSize > cap(s.window) {
 			s.window = disk.AllocateAligned(windowSize)
