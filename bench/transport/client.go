@@ -17,17 +17,20 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// hedgeDelay arms a timeout for each wait, as a real commit does.
+const hedgeDelay = 5 * time.Millisecond
+
 // quorumWaiter wakes a writer once, after the last of its replies.
 type quorumWaiter struct {
 	remainingCount atomic.Int32
-	done           chan struct{}
+	signal         transport.Signal
 }
 
 func (w *quorumWaiter) Complete(reply *wire.Reply, err error) {
 	exitOnError(err)
 	exitOnError(reply.GetError())
 	if w.remainingCount.Add(-1) == 0 {
-		w.done <- struct{}{}
+		w.signal.Notify()
 	}
 }
 
@@ -53,13 +56,14 @@ func runClient(o options) {
 func runWriter(o options, client *transport.Client, replicas []transport.Endpoint) (latencies []time.Duration) {
 	runtime.LockOSThread()
 	request := &wire.Append{Record: wire.Record{Payload: make([]byte, o.payloadSize)}}
-	waiter := &quorumWaiter{done: make(chan struct{}, 1)}
+	waiter := &quorumWaiter{signal: transport.NewSignal(client)}
 	commitRecord := func() {
 		waiter.remainingCount.Store(replicaCount)
 		for _, replica := range replicas {
 			client.Send(replica, transport.LaneCommit, request, waiter)
 		}
-		<-waiter.done
+		for !waiter.signal.Wait(hedgeDelay) {
+		}
 	}
 	commitRecord() // It opens the connections.
 	var interval time.Duration

@@ -32,6 +32,7 @@ type Client struct {
 	callTimeout time.Duration
 	lanes       [LaneCount]laneGroup
 	counters    trafficCounters
+	wakeQueue   wakeQueue
 
 	// ctx ends when the client is closed.
 	ctx    context.Context
@@ -59,6 +60,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	for lane := range LaneCount {
 		c.lanes[lane].laneLimits = getLaneLimits(lane)
 	}
+	c.lanes[LaneCommit].pollerOptions = pollerOptions{startBatch: c.wakeQueue.startBatch, finishBatch: c.wakeQueue.finishBatch}
 	return c
 }
 

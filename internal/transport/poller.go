@@ -15,8 +15,9 @@ const (
 )
 
 type pollerOptions struct {
-	// finishBatch, if set, is called after the frames of all readable streams are handled.
-	finishBatch func()
+	// startBatch and finishBatch, if set, are called before and after the
+	// frames of all readable streams are handled.
+	startBatch, finishBatch func()
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
 }
@@ -105,17 +106,17 @@ func (p *poller) handleInterrupt() (isStopped bool) {
 }
 
 func (p *poller) readStream(s *stream) {
-	if frameCount := s.readFrames(p.ciphertext, p.scratch); frameCount > 0 {
-		p.batch = append(p.batch, s)
+	if len(p.batch) == 0 && p.startBatch != nil {
+		p.startBatch()
 	}
+	s.readFrames(p.ciphertext, p.scratch)
+	p.batch = append(p.batch, s)
 }
 
 func (p *poller) completeBatch() {
-	if len(p.batch) == 0 || p.finishBatch == nil {
-		p.batch = slices.Delete(p.batch, 0, len(p.batch))
-		return
+	if len(p.batch) > 0 && p.finishBatch != nil {
+		p.finishBatch()
 	}
-	p.finishBatch()
 	for _, s := range p.batch {
 		s.flushFrames()
 	}

@@ -196,13 +196,12 @@ func (s *stream) updateEventsLocked() {
 // readFrames handles the frames that at most one read system call completes.
 // The poller reports the socket again if more is available, which saves the
 // system call that would find it empty.
-func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int) {
+func (s *stream) readFrames(ciphertext, scratch []byte) {
 	hasReceived := false
 	for !s.owner.isSaturated() {
 		next, err := s.reader.readFrame(s.session, scratch)
 		switch {
 		case err == nil:
-			frameCount++
 			err = s.owner.handleFrame(next)
 		case errors.Is(err, errWouldBlock) && !hasReceived:
 			hasReceived = true
@@ -216,7 +215,7 @@ func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int) {
 				s.owner.handleReadError(err)
 				s.closeStream(err)
 			}
-			return frameCount
+			return
 		}
 	}
 	if hasReceived {
@@ -226,7 +225,6 @@ func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int) {
 	defer s.mutex.Unlock()
 	s.isPaused = true
 	s.updateEventsLocked()
-	return frameCount
 }
 
 // closeStream releases the link and calls handleClose. Only its first call has an effect.

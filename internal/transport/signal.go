@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Signal lets a Completion wake the goroutine that waits for it. It behaves
+// like a channel of capacity 1. The Signal of a Client is much cheaper than a
+// channel and a timer for a goroutine that is locked to its thread, as every
+// callback from C is, but it occupies a thread for the duration of a wait.
+type Signal interface {
+	// Notify sets the signal. It does not block.
+	Notify()
+	// Wait clears the signal and returns true once it is set, or returns false
+	// after timeout. Only one goroutine may wait at a time.
+	Wait(timeout time.Duration) (isNotified bool)
+}
+
+// NewSignal returns a signal for the completions of network.
+func NewSignal(network Network) Signal {
+	if client, isClient := network.(*Client); isClient {
+		return &futexSignal{queue: &client.wakeQueue}
+	}
+	return make(channelSignal, 1)
+}
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-s:
+		return true
+	case <-timer.C:
+		return false
+	}
+}
+
+// The states of a futexSignal.
+const (
+	signalClear uint32 = iota
+	signalWaiting
+	signalSet
+)
+
+// sharedWakeCount is the number of other threads that a woken thread wakes.
+const sharedWakeCount = 2
+
+// futexSignal wakes a thread with one system call. Through the Go scheduler, a
+// locked thread needs a second thread to be woken, only to hand over its processor.
+type futexSignal struct {
+	state atomic.Uint32
+	queue *wakeQueue
+}
+
+func (s *futexSignal) Notify() {
+	if s.state.Swap(signalSet) == signalWaiting {
+		s.queue.addSignal(s)
+	}
+}
+
+func (s *futexSignal) Wait(timeout time.Duration) bool {
+	if s.state.CompareAndSwap(signalClear, signalWaiting) {
+		startTime := time.Now()
+		for elapsed := time.Duration(0); elapsed < timeout && s.state.Load() == signalWaiting; elapsed = time.Since(startTime) {
+			waitFutex(&s.state, signalWaiting, timeout-elapsed)
+		}
+		for range sharedWakeCount {
+			s.queue.wakeNext()
+		}
+	}
+	return s.state.Swap(signalClear) == signalSet
+}
+
+// wakeQueue defers the wake-ups of a poller's batch to its end, and shares them
+// with the threads that are already awake. A wake-up costs the waker up to 20 us
+// in a virtual machine, which would limit one poller to 50,000 commits per second.
+type wakeQueue struct {
+	mutex      sync.Mutex
+	batchCount int
+	signals    []*futexSignal
+	nextIndex  int
+}
+
+func (q *wakeQueue) startBatch() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batchCount++
+}
+
+func (q *wakeQueue) finishBatch() {
+	q.mutex.Lock()
+	q.batchCount--
+	q.mutex.Unlock()
+	for hasWoken := true; hasWoken; {
+		hasWoken = q.wakeNext()
+	}
+}
+
+func (q *wakeQueue) addSignal(signal *futexSignal) {
+	q.mutex.Lock()
+	isDeferred := q.batchCount > 0
+	if isDeferred {
+		q.signals = append(q.signals, signal)
+	}
+	q.mutex.Unlock()
+	if !isDeferred {
+		wakeFutex(&signal.state)
+	}
+}
+
+func (q *wakeQueue) wakeNext() (hasWoken bool) {
+	q.mutex.Lock()
+	if len(q.signals) == 0 {
+		q.mutex.Unlock()
+		return false
+	}
+	signal := q.signals[q.nextIndex]
+	if q.nextIndex++; q.nextIndex == len(q.signals) {
+		clear(q.signals)
+		q.signals, q.nextIndex = q.signals[:0], 0
+	}
+	q.mutex.Unlock()
+	wakeFutex(&signal.state)
+	return true
+}
