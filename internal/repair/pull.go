@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
+	maxPassCount = 8
+	// inFlightDelay is the wait for a source to finish the batch that this replica has refused.
+	inFlightDelay = 20 * time.Millisecond
+)
+
+// repairShard catches up with the first source that works, and then patches lost blocks.
+func (r *Repairer) repairShard(ctx context.Context, t *task) error {
+	var failures error
+	for _, source := range t.sources {
+		if state, _ := r.store.GetState(t.key); state.Version < source.version {
+			failures = errors.Join(failures, r.catchUp(ctx, t.key, source.node))
+		}
+	}
+	if !r.isBehind(t) {
+		failures = nil
+	}
+	return errors.Join(failures, r.patchShard(ctx, t))
+}
+
+// catchUp transfers changes until the replica is ready for its owner's next batch.
+// Each pass copies what changed during the previous one.
+func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+	for range maxPassCount {
+		err := r.transferChanges(ctx, key, source)
+		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
+			return fmt.Errorf("pull from node %d: %w", source.ID, err)
+		}
+		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.Version {
+			return nil
+		}
+		if err != nil {
+			sleepFor(ctx, inFlightDelay)
+		}
+	}
+	return nil
+}
+
+func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+	for transfer := r.store.StartTransfer(key); ; {
+		page, err := r.fetchPage(ctx, source, transfer.GetRequest())
+		if err == nil {
+			err = transfer.ApplyPage(page)
+		}
+		if err != nil {
+			return err
+		}
+		if page.IsLastPage {
+			r.transferCount.Add(1)
+			return nil
+		}
+	}
+}
+
+// fetchPage reads a page, after the throttle has paid for the earlier ones. Waiting
+// before the read keeps the page fresh, which the last pass of a catch-up needs.
+func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges) (*wire.ChangePage, error) {
+	if err := r.limiter.Wait(ctx); err != nil {
+		return nil, err
+	}
+	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.LaneBulk, request)
+	if err != nil {
+		return nil, err
+	}
+	r.pulledBytes.Add(uint64(len(page.Deltas)))
+	r.limiter.ReserveN(time.Now(), min(len(page.Deltas), r.limiter.Burst()))
+	return page, nil
+}
+
+// patchShard tries every source for every damaged range.
+func (r *Repairer) patchShard(ctx context.Context, t *task) (err error) {
+	isUnpatchable := true
+	for block, isFound := r.store.FindDamage(t.key, 0); isFound && ctx.Err() == nil; block, isFound = r.store.FindDamage(t.key, block+1) {
+		if isLostEverywhere, patchErr := r.patchRange(ctx, t, block); patchErr != nil {
+			err, isUnpatchable = patchErr, isUnpatchable && isLostEverywhere
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if delete(r.unpatchable, t.key); err != nil && isUnpatchable {
+		r.unpatchable[t.key] = true
+	}
+	return err
+}
+
+// patchRange patches the damaged range at block. isLostEverywhere says that it has
+// failed only because no source has a usable copy.
+func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLostEverywhere bool, err error) {
+	isLostEverywhere, err = true, fmt.Errorf("%w: no peer has block %d", wire.StatusCorrupt, block)
+	for _, source := range t.sources {
+		var page *wire.ChangePage
+		if page, err = r.fetchPage(ctx, source.node, &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}); err == nil {
+			err = r.store.PatchBlocks(t.key, block, page)
+		}
+		if err == nil {
+			r.patchCount.Add(1)
+			return false, nil
+		}
+		isLostEverywhere = isLostEverywhere && (errors.Is(err, wire.StatusCorrupt) || source.version < t.version)
+	}
+	return isLostEverywhere, err
+}

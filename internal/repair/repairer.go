@@ -1,0 +1,159 @@
+// Package repair keeps a node's shard replicas in step with those of its peers.
+//
+// In each round the node lists the shards of the other nodes of its groups. It
+// then pulls the changes of the shards that are behind, patches lost blocks, and
+// drops the shards that it has handed over. A scrubber finds lost blocks that
+// nobody reads. None of this involves a database's owner.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// intervalPerShard stretches the interval, so that idle rounds take a constant share of a core.
+	intervalPerShard = 500 * time.Microsecond
+	// urgentRoundDivisor is the factor by which a signal shortens the interval.
+	urgentRoundDivisor = 32
+)
+
+// Options configure a Repairer. A zero duration or rate selects the default.
+type Options struct {
+	NodeID  placement.NodeID
+	Store   *shardstore.Store
+	Network transport.Network
+	// GetMap returns the node's current map, or nil if it has none.
+	GetMap func() *placement.Map
+	// OnProgress, if not nil, is called when a group's shard generation rises. It must not block.
+	OnProgress func()
+	Seed       uint64
+	Logger     *slog.Logger
+	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
+	Interval time.Duration
+	// SettleDelay is the time that a checkpoint in flight gets to reach this replica. The default is 200 ms.
+	SettleDelay time.Duration
+	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
+	RepairRate int
+	// ScrubRate limits the bytes per second that the scrubber reads. The default is 12 MiB.
+	ScrubRate int
+	// ScrubPause is the time before each pass of the scrubber. The default is 30 s.
+	ScrubPause time.Duration
+}
+
+// Repairer repairs the shards of one node.
+type Repairer struct {
+	options     Options
+	store       *shardstore.Store
+	limiter     *rate.Limiter
+	roundSignal chan struct{}
+	// random is used by the rounds only.
+	random *rand.Rand
+	// Full copies have their own workers, so that they cannot delay short repairs.
+	shortQueue, copyQueue *taskQueue
+
+	pulledBytes   atomic.Uint64
+	transferCount atomic.Uint64
+	patchCount    atomic.Uint64
+	dropCount     atomic.Uint64
+	scrubbedBytes atomic.Uint64
+
+	mutex    sync.Mutex
+	progress map[placement.GroupIndex]groupProgress
+	// unpatchable holds the damaged shards for which the last patch had an answer from every peer.
+	unpatchable map[shardstore.Key]bool
+}
+
+// New returns a Repairer that does nothing until Run.
+func New(options Options) *Repairer {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Interval = cmp.Or(options.Interval, 3*time.Second)
+	options.SettleDelay = cmp.Or(options.SettleDelay, 200*time.Millisecond)
+	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
+	options.ScrubRate = cmp.Or(options.ScrubRate, 12<<20)
+	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
+	return &Repairer{
+		options:     options,
+		store:       options.Store,
+		limiter:     newLimiter(options.RepairRate),
+		roundSignal: make(chan struct{}, 1),
+		random:      rand.New(rand.NewPCG(options.Seed, 0)),
+		shortQueue:  newTaskQueue(),
+		copyQueue:   newTaskQueue(),
+		unpatchable: make(map[shardstore.Key]bool),
+	}
+}
+
+// Run repairs until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { r.runScrubber(ctx) })
+	for range workersPerQueue {
+		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
+		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
+	}
+	for ctx.Err() == nil {
+		shardCount := r.runRound(ctx)
+		interval := max(r.options.Interval, time.Duration(shardCount)*intervalPerShard)
+		sleepFor(ctx, interval/urgentRoundDivisor)
+		select {
+		case <-ctx.Done():
+		case <-r.roundSignal:
+		case <-r.store.GetRepairSignal():
+		case <-time.After(interval):
+		}
+	}
+}
+
+// NotifyMapChanged starts a round soon. It never blocks.
+func (r *Repairer) NotifyMapChanged() { sendSignal(r.roundSignal) }
+
+// GetProgress returns the fields of the same names in wire.GroupReport.
+func (r *Repairer) GetProgress(group placement.GroupIndex) (shardGeneration uint64, staleShardCount uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.progress[group].shardGeneration, r.progress[group].staleShardCount
+}
+
+// GetCounters returns the repairer's measurements.
+func (r *Repairer) GetCounters() []wire.Counter {
+	return []wire.Counter{
+		{Name: "repair_pulled_bytes", Value: r.pulledBytes.Load()},
+		{Name: "repair_transfers", Value: r.transferCount.Load()},
+		{Name: "repair_patches", Value: r.patchCount.Load()},
+		{Name: "repair_dropped_shards", Value: r.dropCount.Load()},
+		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
+	}
+}
+
+func newLimiter(bytesPerSecond int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), wire.MaxPayloadSize)
+}
+
+// sleepFor returns early if ctx ends.
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func sendSignal(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// groupProgress is the node's progress in a group of which it is a holder.
+type groupProgress struct {
+	shardGeneration uint64
+	staleShardCount uint32
+	// Once no shard in goal is behind, shardGeneration becomes goalGeneration. Keeping
+	// the goal for the next round lets that happen while checkpoints continue.
+	goal           []task
+	goalGeneration uint64
+}
+
+// runRound compares the node's shards with its peers' and queues their repair.
+// It returns the number of shards that it has compared.
+func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
+	clusterMap := r.options.GetMap()
+	if clusterMap == nil {
+		return 0
+	}
+	var held []*groupSurvey
+	var differences [][]task
+	for _, survey := range r.surveyGroups(ctx, clusterMap) {
+		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
+		shardCount += len(own)
+		if isHolder(survey.group, r.options.NodeID) {
+			held, differences = append(held, survey), append(differences, r.compareShards(survey, own))
+		} else {
+			r.dropHandedOverShards(clusterMap, survey, own)
+		}
+	}
+	if slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 }) {
+		sleepFor(ctx, r.options.SettleDelay)
+	}
+	var tasks []task
+	progress := make(map[placement.GroupIndex]groupProgress, len(held))
+	for index, survey := range held {
+		stale := slices.DeleteFunc(differences[index], func(t task) bool {
+			r.adoptEpoch(&t)
+			return !r.isBehind(&t) && !r.isDamaged(t.key)
+		})
+		progress[survey.group.Index] = r.advanceProgress(clusterMap, survey, stale)
+		tasks = append(tasks, stale...)
+	}
+	r.publishProgress(progress)
+	r.queueTasks(tasks)
+	return shardCount
+}
+
+// compareShards returns a task for each shard that is damaged, or that a peer has
+// at a higher version or epoch.
+func (r *Repairer) compareShards(survey *groupSurvey, own []wire.ShardState) []task {
+	tasks := make(map[shardstore.Key]*task)
+	ownStates := make(map[shardstore.Key]*wire.ShardState, len(own))
+	for index := range own {
+		ownStates[shardstore.GetKey(&own[index])] = &own[index]
+	}
+	for _, key := range r.store.ListDamagedShards(survey.group.Index) {
+		tasks[key] = &task{key: key}
+	}
+	for _, answer := range survey.listings {
+		for _, state := range answer.shards {
+			key := shardstore.GetKey(&state)
+			local := cmp.Or(ownStates[key], &wire.ShardState{})
+			if tasks[key] == nil && (state.Version > local.Version || state.Epoch > local.Epoch) {
+				tasks[key] = &task{key: key}
+			}
+			if t := tasks[key]; t != nil {
+				t.version, t.epoch = max(t.version, state.Version), max(t.epoch, state.Epoch)
+				t.sources = append(t.sources, source{answer.node, state.Version})
+			}
+		}
+	}
+	result := make([]task, 0, len(tasks))
+	for _, key := range slices.SortedFunc(maps.Keys(tasks), shardstore.Key.Compare) {
+		t := tasks[key]
+		// The shuffle spreads the load over the sources that are equally new.
+		r.random.Shuffle(len(t.sources), func(i, j int) { t.sources[i], t.sources[j] = t.sources[j], t.sources[i] })
+		slices.SortStableFunc(t.sources, func(a, b source) int { return cmp.Compare(b.version, a.version) })
+		result = append(result, *t)
+	}
+	return result
+}
+
+func (r *Repairer) adoptEpoch(t *task) {
+	if state, _ := r.store.GetState(t.key); state.Epoch < t.epoch {
+		if err := r.store.Fence(t.key.Name, t.key.Shard, t.epoch); err != nil && !errors.Is(err, wire.StatusStaleEpoch) {
+			r.options.Logger.Warn("adopting an epoch failed", "epoch", t.epoch, "error", err)
+		}
+	}
+}
+
+func (r *Repairer) isBehind(t *task) bool {
+	state, _ := r.store.GetState(t.key)
+	return state.Version < t.version
+}
+
+func (r *Repairer) isDamaged(key shardstore.Key) bool {
+	_, isFound := r.store.FindDamage(key, 0)
+	return isFound
+}
+
+// isOutstanding reports whether a peer has data of the task that the node lacks.
+func (r *Repairer) isOutstanding(t task) bool {
+	r.mutex.Lock()
+	isUnpatchable := r.unpatchable[t.key]
+	r.mutex.Unlock()
+	return r.isBehind(&t) || r.isDamaged(t.key) && !isUnpatchable
+}
+
+// advanceProgress returns the group's progress after a round that has found the shards in stale.
+func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurvey, stale []task) groupProgress {
+	r.mutex.Lock()
+	progress := r.progress[survey.group.Index]
+	r.mutex.Unlock()
+	checkGoal := func() {
+		if !slices.ContainsFunc(progress.goal, r.isOutstanding) {
+			progress.shardGeneration, progress.goal = progress.goalGeneration, nil
+		}
+	}
+	checkGoal()
+	if survey.coversCheckpoints(clusterMap, r.options.NodeID) {
+		progress.goal, progress.goalGeneration = stale, survey.group.Generation
+		checkGoal()
+	} else if progress.shardGeneration < survey.group.Generation && len(survey.listings) == len(listPeers(survey.group, r.options.NodeID)) {
+		sendSignal(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
+	}
+	progress.staleShardCount = uint32(len(stale))
+	return progress
+}
+
+func (r *Repairer) publishProgress(progress map[placement.GroupIndex]groupProgress) {
+	r.mutex.Lock()
+	hasAdvanced := false
+	for group, next := range progress {
+		hasAdvanced = hasAdvanced || next.shardGeneration > r.progress[group].shardGeneration
+	}
+	r.progress = progress
+	r.mutex.Unlock()
+	if hasAdvanced && r.options.OnProgress != nil {
+		r.options.OnProgress()
+	}
+}
+
+// dropHandedOverShards deletes each shard that all three replicas have at the same or a higher version.
+func (r *Repairer) dropHandedOverShards(clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
+	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
+	for index := range replicaVersions {
+		// In a newer map the replica may have given its place to this node.
+		answer := survey.findListing(survey.group.Members[index].Node)
+		if answer == nil || answer.mapVersion > clusterMap.Version {
+			return
+		}
+		replicaVersions[index] = make(map[shardstore.Key]uint64, len(answer.shards))
+		for _, state := range answer.shards {
+			replicaVersions[index][shardstore.GetKey(&state)] = state.Version
+		}
+	}
+	for _, state := range own {
+		if r.options.GetMap().Groups[survey.group.Index].Generation != survey.group.Generation {
+			return
+		}
+		key := shardstore.GetKey(&state)
+		err := r.store.DropShard(key, min(replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]))
+		if err == nil {
+			r.dropCount.Add(1)
+		} else if !errors.Is(err, wire.StatusShardAhead) {
+			r.options.Logger.Warn("dropping a shard failed", "error", err)
+		}
+	}
+}

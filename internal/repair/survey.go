@@ -1,0 +1,151 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// maxGroupsPerList keeps a ShardList far below the size limit of a message.
+	maxGroupsPerList = 32
+	listTimeout      = 3 * time.Second
+	// downListTimeout is short, because every round waits for the nodes that are down.
+	downListTimeout = 300 * time.Millisecond
+)
+
+// listing is one peer's shards in one group.
+type listing struct {
+	node       *placement.Node
+	mapVersion uint64
+	shards     []wire.ShardState
+}
+
+// groupSurvey is what the peers of a group have answered, in node order.
+type groupSurvey struct {
+	group    *placement.Group
+	listings []listing
+}
+
+func (s *groupSurvey) findListing(node placement.NodeID) *listing {
+	for index := range s.listings {
+		if s.listings[index].node.ID == node {
+			return &s.listings[index]
+		}
+	}
+	return nil
+}
+
+// listPeers returns the other nodes that can have shards of group. A standby may be a former replica.
+func listPeers(group *placement.Group, self placement.NodeID) []placement.NodeID {
+	peers := group.ListShardHolders()
+	for _, standby := range group.Members[placement.ReplicaCount:] {
+		if standby.Node != group.Leaving {
+			peers = append(peers, standby.Node)
+		}
+	}
+	return slices.DeleteFunc(peers, func(node placement.NodeID) bool { return node == self })
+}
+
+func isHolder(group *placement.Group, node placement.NodeID) bool {
+	isNode := func(member placement.Member) bool { return member.Node == node }
+	return group.Leaving == node || slices.ContainsFunc(group.Members[:placement.ReplicaCount], isNode)
+}
+
+// surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
+func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) []*groupSurvey {
+	var surveys []*groupSurvey
+	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
+	storedGroups := r.store.ListGroups()
+	for index := range clusterMap.Groups {
+		group := &clusterMap.Groups[index]
+		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
+			survey := &groupSurvey{group: group}
+			surveys = append(surveys, survey)
+			for _, peer := range listPeers(group, r.options.NodeID) {
+				surveysByPeer[peer] = append(surveysByPeer[peer], survey)
+			}
+		}
+	}
+	peers := slices.Sorted(maps.Keys(surveysByPeer))
+	answers := make([]map[placement.GroupIndex]*listing, len(peers))
+	var requests sync.WaitGroup
+	for index, peer := range peers {
+		requests.Go(func() { answers[index] = r.listPeer(ctx, clusterMap, clusterMap.GetNode(peer), surveysByPeer[peer]) })
+	}
+	requests.Wait()
+	for index, peer := range peers {
+		for _, survey := range surveysByPeer[peer] {
+			if answer := answers[index][survey.group.Index]; answer != nil {
+				survey.listings = append(survey.listings, *answer)
+			}
+		}
+	}
+	return surveys
+}
+
+// listPeer returns the listings of the groups for which node has answered.
+func (r *Repairer) listPeer(ctx context.Context, clusterMap *placement.Map, node *placement.Node, surveys []*groupSurvey) map[placement.GroupIndex]*listing {
+	listings := make(map[placement.GroupIndex]*listing, len(surveys))
+	for chunk := range slices.Chunk(surveys, maxGroupsPerList) {
+		request := &wire.ListShards{}
+		for _, survey := range chunk {
+			request.Groups = append(request.Groups, survey.group.Index)
+		}
+		list, mapVersion, err := r.fetchList(ctx, node, request)
+		if err != nil {
+			r.options.Logger.Debug("listing shards failed", "peer", node.ID, "error", err)
+			break
+		}
+		for _, group := range request.Groups {
+			listings[group] = &listing{node: node, mapVersion: mapVersion}
+		}
+		for _, state := range list.Shards {
+			if target := listings[clusterMap.Layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
+				target.shards = append(target.shards, state)
+			}
+		}
+	}
+	return listings
+}
+
+func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64, err error) {
+	timeout := listTimeout
+	if !node.IsUp {
+		timeout = downListTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(node), transport.LaneBulk, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	list, err = wire.GetBody[*wire.ShardList](&reply)
+	return list, reply.MapVersion, err
+}
+
+// coversCheckpoints reports whether the listings include every checkpoint that
+// self can have missed. A checkpoint reaches at least two replicas, so one replica
+// that is down may be absent. A peer that answers with an older map could still
+// accept a checkpoint that is not addressed to self.
+func (s *groupSurvey) coversCheckpoints(clusterMap *placement.Map, self placement.NodeID) bool {
+	absentCount := 0
+	for index, holder := range s.group.ListShardHolders() {
+		if answer := s.findListing(holder); holder == self || answer != nil && answer.mapVersion >= s.group.Generation {
+			continue
+		}
+		if clusterMap.GetNode(holder).IsUp {
+			return false
+		}
+		if index < placement.ReplicaCount {
+			absentCount++
+		}
+	}
+	return absentCount <= 1
+}

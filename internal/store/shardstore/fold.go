@@ -1,0 +1,129 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// foldFlushSize bounds the dirty bytes of one fold, and so the burst of writes
+// that a flush of the commit log can queue behind.
+const foldFlushSize = 2 << 20
+
+// foldShard moves the shard's runs into its file, trims the file, and rewrites
+// the header at the end of the log. Parts and reads continue meanwhile.
+func (s *Store) foldShard(ctx context.Context, shard *shard) error {
+	shard.fileLock.acquire()
+	defer shard.fileLock.release()
+	shard.mutex.RLock()
+	folded, runs, extent := shard.header, shard.runs, shard.extent
+	shard.mutex.RUnlock()
+	if folded.IsDropped {
+		return nil
+	}
+	err := s.writeRuns(ctx, shard, &folded, runs, extent)
+	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
+	if err == nil && extent < folded.FileExtent {
+		err = s.truncateFile(&folded, extent)
+	}
+
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	if errors.Is(err, errInvalidFile) {
+		return s.resetShard(shard, err)
+	} else if err != nil {
+		return err
+	}
+	next := shard.header
+	next.FoldedSerial, next.FoldedVersion = folded.Serial, folded.Version
+	next.FileGeneration, next.FileExtent = folded.FileGeneration, min(folded.FileExtent, extent)
+	if err := s.commitHeader(shard, next, nil, s.log.AppendCopy); err != nil {
+		return err
+	}
+	s.counters.folds.Add(1)
+	if extent == 0 && folded.FileExtent > 0 {
+		return s.removeFile(getFileName(shard.key))
+	}
+	return nil
+}
+
+// writeRuns durably writes the blocks of runs below end into the shard's file,
+// and records the file's new state in state. The caller holds fileLock. Repeating
+// an interrupted call is safe, because deltas hold final bytes.
+func (s *Store) writeRuns(ctx context.Context, shard *shard, state *header, runs []*run, end slot) error {
+	deltas := newOverlay(runs, span{0, end})
+	if len(deltas) == 0 {
+		return nil
+	}
+	isNew, open := state.FileExtent == 0, s.openFile
+	if isNew {
+		open = s.createFile
+	}
+	file, err := open(state)
+	if err != nil {
+		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
+	}
+	defer file.closeFile()
+	buffer := s.borrowWindow(shard, file, state.Begun, deltas)
+	defer s.returnWindow(buffer)
+	if err := s.writeWindows(ctx, buffer, end); err != nil {
+		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.
+		err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent))
+		return fmt.Errorf("write the file of %v: %w", shard.key, err)
+	}
+	if isNew {
+		if err := s.checkFlush(s.fileSystem.SyncDirectory(s.fileDirectory)); err != nil {
+			return err
+		}
+	}
+	state.FileGeneration, state.FileExtent = file.generation, max(state.FileExtent, min(getRunsEnd(runs), end))
+	return nil
+}
+
+// writeWindows writes every overlaid block below end, and then a new generation.
+func (s *Store) writeWindows(ctx context.Context, w *window, end slot) error {
+	dirtySize := 0
+	for next := w.overlay.getNextSlot(); next < end; next = w.overlay.getNextSlot() {
+		if dirtySize >= foldFlushSize {
+			if err := errors.Join(ctx.Err(), s.checkFlush(w.file.Sync())); err != nil {
+				return err
+			}
+			dirtySize = 0
+		}
+		w.loadTable(getWindowSpan(next, end), func(block *windowBlock) bool { return block.isOverlaid })
+		s.loadContent(w, w.getBuffer())
+		writtenSize, err := w.storeContent(w.buffer)
+		if err != nil {
+			return err
+		}
+		dirtySize += writtenSize
+		s.counters.fileWrittenBytes.Add(uint64(writtenSize))
+	}
+	w.file.generation++
+	w.shard.mutex.Lock() // A reader must not see half of the header.
+	_, err := w.file.WriteAt(encodeFileHeader(w.file.path, w.file.generation), 0)
+	w.shard.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.counters.fileWrittenBytes.Add(blockSize)
+	return s.checkFlush(w.file.Sync())
+}
+
+// checkFlush reports a failed flush as fatal: the kernel may have dropped the dirty pages.
+func (s *Store) checkFlush(err error) error {
+	if err != nil {
+		err = fmt.Errorf("flush in %q: %w", s.fileDirectory, err)
+		s.options.OnFatalError(err)
+	}
+	return err
+}
+
+func (s *Store) truncateFile(state *header, extent slot) error {
+	file, err := s.openFile(state)
+	if err != nil {
+		return err
+	}
+	defer file.closeFile()
+	return file.trimSlots(extent)
+}

@@ -1,0 +1,129 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
+const maxScannedWindowCount = 256
+
+// readSnapshot calls read with a window on the slots of blocks below the
+// replica's BlockCount. The replica's state does not change during the call.
+func (s *Store) readSnapshot(shard *shard, blocks span, read func(*window, span) error) error {
+	err := func() (err error) {
+		shard.mutex.RLock()
+		defer shard.mutex.RUnlock()
+		var file *shardFile
+		if shard.header.FileExtent > 0 {
+			if file, err = s.openFile(&shard.header); err != nil {
+				return err
+			}
+			defer file.closeFile()
+		}
+		blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
+		buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
+		defer s.returnWindow(buffer)
+		return read(buffer, blocks)
+	}()
+	if errors.Is(err, errInvalidFile) {
+		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.resetIfInvalid(shard))
+	}
+	return err
+}
+
+// getReadableShard returns the shard of key. An absent shard is empty and at version 0.
+func (s *Store) getReadableShard(key Key) (*shard, error) {
+	if shard := s.findShard(key); shard != nil {
+		return shard, nil
+	}
+	return newShard(key, s.options.Layout), s.validateKey(key)
+}
+
+// ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
+// is lost, or beyond the replica's BlockCount, has checksum 0.
+func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
+	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
+	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
+		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
+		return nil, fmt.Errorf("%w: read of %d blocks from block %d, expected 1 to %d blocks within a stripe of %d",
+			wire.StatusInvalid, count, first, wire.MaxPayloadSize/blockSize, layout.StripeBlockCount)
+	}
+	shard, err := s.getReadableShard(Key{request.Name, layout.GetShard(first)})
+	if err != nil {
+		return nil, err
+	}
+	var result *wire.BlockRange
+	firstSlot := shard.countSlots(first)
+	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, func(w *window, blocks span) error {
+		state := &shard.header
+		if state.Version < request.MinVersion {
+			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)
+		}
+		if state.Begun > request.MaxVersion {
+			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, request.MaxVersion)
+		}
+		result = &wire.BlockRange{
+			Version: state.Version, Begun: state.Begun, Checksums: make([]uint64, count), Data: make([]byte, count*blockSize),
+		}
+		for next := blocks.first; next < blocks.end; next = w.end {
+			offset := int(next - firstSlot)
+			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
+			s.loadContent(w, result.Data[offset*blockSize:])
+			for index, block := range w.blocks[:w.getSize()] {
+				if !block.isLost {
+					result.Checksums[offset+index] = block.checksum
+				}
+			}
+		}
+		return nil
+	})
+	return result, err
+}
+
+// ReadChanges returns one snapshot of a page of the blocks that may have changed
+// after request.Since. A lost block is a delta without ranges whose checksum is
+// that of the correct content, or 0 if that is unknown. So the receiver's copy
+// either is identical to the correct content or becomes lost too.
+func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error) {
+	shard, err := s.getReadableShard(Key{request.Name, request.Shard})
+	if err != nil {
+		return nil, err
+	}
+	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > request.Since }
+	page := &wire.ChangePage{}
+	next := shard.countSlots(request.FirstBlock)
+	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
+	err = s.readSnapshot(shard, scanned, func(w *window, blocks span) error {
+		for blockCount, limit := 0, s.options.PageBlockCount; next < blocks.end && blockCount < limit; next = w.end {
+			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), isChanged)
+			s.loadContent(w, w.getBuffer())
+			blockCount += appendSelectedBlocks(page, w)
+		}
+		page.State, page.NextBlock = shard.header.ShardState, shard.getBlockIndex(next)
+		page.IsLastPage = next >= shard.countSlots(page.State.BlockCount)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int) {
+	for index, block := range w.blocks[:w.getSize()] {
+		if !block.isSelected {
+			continue
+		}
+		blockCount++
+		if blockIndex := w.shard.getBlockIndex(w.first + slot(index)); block.isLost {
+			page.Deltas = delta.AppendBlock(page.Deltas, delta.Block{Index: blockIndex, Checksum: block.checksum})
+		} else {
+			page.Deltas = delta.AppendWholeBlock(page.Deltas, blockIndex, block.checksum, getBlockContent(w.buffer, index))
+		}
+	}
+	return blockCount
+}

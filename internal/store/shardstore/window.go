@@ -1,0 +1,153 @@
+package shardstore
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+)
+
+// span is the slots in [first, end).
+type span struct {
+	first, end slot
+}
+
+func (s span) getSize() int { return int(s.end - s.first) }
+
+// getWindowSpan returns the slots from first to the end of its window, or to limit if that is lower.
+func getWindowSpan(first, limit slot) span {
+	return span{first, min(first-first%windowSize+windowSize, limit)}
+}
+
+// window combines the file and the overlay for a span of slots that share a
+// table page. It is the unit of all file I/O.
+//
+// A fold can write the file while a window reads it. That is harmless: the fold
+// only changes bytes and table entries that the reader's overlay replaces.
+type window struct {
+	shard *shard
+	file  *shardFile
+	// begun is the highest valid stamp. A higher one means that the log has lost entries.
+	begun   uint64
+	overlay overlay
+
+	span
+	table  [blockSize]byte
+	blocks [windowSize]windowBlock
+	deltas []overlayDelta
+	buffer []byte
+}
+
+type windowBlock struct {
+	tableEntry
+	isOverlaid bool
+	// isWhole says that the overlay replaces every byte.
+	isWhole bool
+	// isSelected is set by the user of the window to request the block's content.
+	isSelected bool
+	// isLost says that the block is selected and fails its checksum.
+	isLost bool
+}
+
+func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
+	w := s.windows.Get().(*window)
+	w.shard, w.file, w.begun, w.overlay = shard, file, begun, deltas
+	return w
+}
+
+func (s *Store) returnWindow(w *window) {
+	w.shard, w.file, w.overlay = nil, nil, nil
+	clear(w.deltas)
+	s.windows.Put(w)
+}
+
+// getBuffer returns reusable room for the window's content.
+func (w *window) getBuffer() []byte {
+	size := w.getSize() * blockSize
+	w.buffer = slices.Grow(w.buffer[:0], size)[:size]
+	return w.buffer
+}
+
+// loadTable moves the window forward to blocks, and selects those for which isSelected is true.
+func (w *window) loadTable(blocks span, isSelected func(*windowBlock) bool) {
+	w.span = blocks
+	w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+	clear(w.blocks[:w.getSize()])
+	clear(w.deltas)
+	w.deltas = w.overlay.consumeDeltas(w.deltas[:0], w.end)
+	for _, change := range w.deltas {
+		block := &w.blocks[change.slot-w.first]
+		block.tableEntry = tableEntry{change.Checksum, change.stamp}
+		block.isOverlaid, block.isWhole = true, block.isWhole || change.IsWhole()
+	}
+	for index := range w.getSize() {
+		block := &w.blocks[index]
+		if !block.isOverlaid {
+			if stored := decodeTableEntry(w.table[index*tableEntrySize:]); stored.stamp <= w.begun {
+				block.tableEntry = stored
+			}
+		}
+		block.isSelected = isSelected(block)
+	}
+}
+
+func selectAll(*windowBlock) bool { return true }
+
+// loadContent puts the selected blocks into content, which starts at the
+// window's first slot. It reports the lost ones for repair.
+func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
+	for first, end := range w.findRanges(func(block *windowBlock) bool { return block.isSelected && !block.isWhole }) {
+		w.file.readOrClear(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
+	}
+	for _, change := range w.deltas {
+		if index := int(change.slot - w.first); w.blocks[index].isSelected {
+			change.Apply(getBlockContent(content, index))
+		}
+	}
+	for index := range w.getSize() {
+		block, blockSlot := &w.blocks[index], w.first+slot(index)
+		if block.isSelected &&
+			block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index)) {
+			block.isLost = true
+			lostCount++
+			s.markDamage(w.shard, blockSlot)
+		}
+	}
+	return lostCount
+}
+
+// storeContent writes the selected blocks and their table entries. A lost block
+// keeps the checksum that it ought to have, and so stays lost.
+func (w *window) storeContent(content []byte) (writtenSize int, err error) {
+	for first, end := range w.findRanges(func(block *windowBlock) bool { return block.isSelected }) {
+		if _, err := w.file.WriteAt(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
+			return 0, err
+		}
+		for index := first; index < end; index++ {
+			w.blocks[index].encodeEntry(w.table[index*tableEntrySize:])
+		}
+		writtenSize += (end - first) * blockSize
+	}
+	_, err = w.file.WriteAt(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+	return writtenSize + blockSize, err
+}
+
+// findRanges yields the bounds in w.blocks of each maximal range of blocks that satisfy predicate.
+func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		first := 0
+		for end := 0; end <= w.getSize(); end++ {
+			if end < w.getSize() && predicate(&w.blocks[end]) {
+				continue
+			}
+			if first < end && !yield(first, end) {
+				return
+			}
+			first = end + 1
+		}
+	}
+}
+
+func getBlockContent(content []byte, index int) []byte {
+	return content[index*blockSize : (index+1)*blockSize]
+}
