@@ -1,0 +1,96 @@
+// Package metrics serves a process's Prometheus metrics, health check and profiles over HTTP.
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// requestTimeout bounds reading a request's header, and a Source call.
+const requestTimeout = 3 * time.Second
+
+// Sample is the value of one time series.
+type Sample struct {
+	// Name lacks the prefix picket_SUBSYSTEM_.
+	Name   string
+	Labels prometheus.Labels
+	Value  float64
+}
+
+// Source returns the current samples, and an error if the process is not healthy.
+type Source func(ctx context.Context) ([]Sample, error)
+
+// Serve answers /metrics, /health and /debug/pprof/ on address until ctx ends.
+// It returns at once if address is empty.
+func Serve(ctx context.Context, address, subsystem string, source Source) error {
+	if address == "" {
+		return nil
+	}
+	server := &http.Server{Addr: address, Handler: newHandler(subsystem, source), ReadHeaderTimeout: requestTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve metrics_address: %w", err)
+	}
+	return nil
+}
+
+func newHandler(subsystem string, source Source) http.Handler {
+	collector := &collector{subsystem: subsystem, source: source}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	router := http.NewServeMux()
+	router.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	router.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
+		if _, err := collector.readSamples(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	})
+	router.HandleFunc("GET /debug/pprof/", pprof.Index)
+	router.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	router.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return router
+}
+
+type collector struct {
+	subsystem string
+	source    Source
+}
+
+func (c *collector) readSamples() ([]Sample, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	return c.source(ctx)
+}
+
+// Describe implements prometheus.Collector. It is empty because the names are known only at run time.
+func (*collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c *collector) Collect(metrics chan<- prometheus.Metric) {
+	samples, err := c.readSamples()
+	for _, sample := range append(samples, Sample{Name: "healthy", Value: convertBool(err == nil)}) {
+		description := prometheus.NewDesc(prometheus.BuildFQName("picket", c.subsystem, sample.Name), "", nil, sample.Labels)
+		metric, err := prometheus.NewConstMetric(description, prometheus.UntypedValue, sample.Value)
+		if err != nil {
+			metric = prometheus.NewInvalidMetric(description, err)
+		}
+		metrics <- metric
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,173 @@
+package monitor
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// minFreeSpaceDivisor gives the fraction of its disk that a node must have free to receive groups.
+	minFreeSpaceDivisor = 50
+	// restoreVersionGap puts a restored map above the versions that unreachable nodes may hold.
+	restoreVersionGap = 1 << 20
+)
+
+// command is a request whose reply waits for the next map version.
+type command struct {
+	request   wire.Message
+	responder transport.Responder
+	result    wire.Message
+	err       error
+}
+
+func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
+	reply := wire.NewReply(body, err)
+	reply.MapVersion = mapVersion
+	c.responder.QueueReply(&reply)
+	c.responder.FlushReplies()
+}
+
+// change computes one map version from a snapshot of the leader's state,
+// outside of Monitor.mutex. It is the planner's placement.Observer.
+type change struct {
+	logger   *slog.Logger
+	base     *placement.Map
+	commands []*command
+	reports  status.Reports
+	failures failures
+	// obsoleteError is set if only a RestoreMap may change base.
+	obsoleteError error
+}
+
+// GetProgress implements placement.Observer.
+func (c *change) GetProgress(group *placement.Group, member placement.Member) placement.Progress {
+	return c.reports.GetProgress(c.base, group, member)
+}
+
+// IsOverdue implements placement.Observer.
+func (c *change) IsOverdue(node placement.NodeID) bool { return c.failures.overdue[node] }
+
+// HasFreeSpace implements placement.Observer.
+func (c *change) HasFreeSpace(node placement.NodeID) bool {
+	report, hasReport := c.reports[node]
+	return hasReport && report.DiskAvailable >= report.DiskCapacity/minFreeSpaceDivisor
+}
+
+// buildMap sets the outcome of each command, and returns base if nothing changes.
+func (c *change) buildMap() *placement.Map {
+	if c.obsoleteError != nil {
+		return c.restoreMap()
+	}
+	editor := placement.NewEditor(c.base)
+	for _, row := range c.failures.rows {
+		editor.SetNode(row)
+	}
+	bootedNodes := map[placement.NodeID]bool{}
+	for _, command := range c.commands {
+		switch request := command.request.(type) {
+		case *wire.Heartbeat:
+			if applyHeartbeat(editor, request) {
+				bootedNodes[request.Report.Node] = true
+			}
+		case *wire.DrainNode:
+			command.err = drainNode(editor, request)
+		case *wire.AbandonDisks:
+			command.result = c.abandonDisks(editor, request)
+		case *wire.RestoreMap:
+			command.err = fmt.Errorf("%w: no node has reported a map above the monitors' version %d", wire.StatusInvalid, c.base.Version)
+		}
+	}
+	editor.RaiseGenerations(bootedNodes)
+	placement.Plan(editor, c)
+	return editor.GetMap()
+}
+
+// registerNode returns row as the heartbeat of an initialized node describes it.
+func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node {
+	row.IsUp, row.IsInitialized, row.BootID = true, true, heartbeat.Report.BootID
+	row.Address, row.Rack = heartbeat.Address, heartbeat.Rack
+	if row.State == placement.NodeLost {
+		row.State = placement.NodeActive
+	}
+	return row
+}
+
+// applyHeartbeat adds or updates the node's row, and reports whether it registers a new process.
+func applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
+	row := placement.Node{ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, State: placement.NodeLost}
+	if existing := editor.GetMap().GetNode(row.ID); existing != nil && existing.Address != "" {
+		row = *existing
+	}
+	if !heartbeat.Report.IsInitialized {
+		editor.SetNode(row)
+		return false
+	}
+	editor.SetNode(registerNode(row, heartbeat))
+	return !row.IsInitialized || row.BootID != heartbeat.Report.BootID
+}
+
+func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
+	m := editor.GetMap()
+	existing := m.GetNode(request.Node)
+	if existing == nil || existing.Address == "" {
+		return fmt.Errorf("%w: the cluster has no node %d", wire.StatusNotFound, request.Node)
+	}
+	row := *existing
+	if request.Cancels {
+		if row.State == placement.NodeDraining {
+			row.State = placement.NodeActive
+			editor.SetNode(row)
+		}
+		return nil
+	}
+	remainingCount := 0
+	for _, node := range m.Nodes {
+		if node.State == placement.NodeActive && node.ID != row.ID {
+			remainingCount++
+		}
+	}
+	if remainingCount < placement.ReplicaCount {
+		return fmt.Errorf("%w: draining node %d would leave %d active nodes, and a cluster needs %d; add a node first",
+			wire.StatusInvalid, row.ID, remainingCount, placement.ReplicaCount)
+	}
+	row.State = placement.NodeDraining
+	editor.SetNode(row)
+	return nil
+}
+
+func (c *change) abandonDisks(editor *placement.Editor, request *wire.AbandonDisks) *wire.GroupList {
+	if !request.IsForced {
+		return &wire.GroupList{Groups: placement.AbandonDisks(placement.NewEditor(editor.GetMap()), c, request.Nodes)}
+	}
+	groups := placement.AbandonDisks(editor, c, request.Nodes)
+	c.logger.Warn("an operator abandoned disks; commits may be lost", "nodes", request.Nodes, "groups", groups)
+	return &wire.GroupList{Groups: groups}
+}
+
+// restoreMap executes the first valid RestoreMap, and refuses every other command.
+func (c *change) restoreMap() *placement.Map {
+	next := c.base
+	for _, command := range c.commands {
+		request, isRestore := command.request.(*wire.RestoreMap)
+		if !isRestore || next != c.base {
+			command.err = c.obsoleteError
+			continue
+		}
+		restored, err := (*placement.Map)(nil).ApplyUpdate(&request.Update)
+		switch {
+		case err != nil:
+			command.err = fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+		case restored.GetVersion() <= c.base.Version:
+			command.err = fmt.Errorf("%w: map version %d is not above the monitors' version %d",
+				wire.StatusInvalid, restored.GetVersion(), c.base.Version)
+		default:
+			next = restored.Reissue(restored.Version + restoreVersionGap)
+		}
+	}
+	return next
+}

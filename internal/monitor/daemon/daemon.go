@@ -1,0 +1,153 @@
+// Package daemon is the monitor process: a monitor.Monitor on an etcdstore.Store behind a TLS server.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/metrics"
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// storeTimeout bounds the etcd calls of one request.
+const storeTimeout = 5 * time.Second
+
+// member is what runs once etcd has started.
+type member struct {
+	store   *etcdstore.Store
+	monitor *monitor.Monitor
+}
+
+// daemon is the transport.Handler of the process.
+type daemon struct {
+	settings *config.Monitor
+	logger   *slog.Logger
+	// isBlank says that the data directory was empty when the process started.
+	isBlank bool
+	member  atomic.Pointer[member]
+}
+
+// Run runs a monitor until ctx ends or etcd fails.
+func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) error {
+	tlsConfig, err := settings.LoadTLS()
+	if err != nil {
+		return err
+	}
+	if peer, err := settings.LoadPeer(); err != nil || peer.Role != transport.RoleMonitor {
+		return errors.Join(fmt.Errorf("%s is not a monitor's certificate", settings.CertificateFile), err)
+	}
+	listener, err := net.Listen("tcp", cmp.Or(settings.ListenAddress, settings.GetSelf().Address))
+	if err != nil {
+		return err
+	}
+	d := &daemon{settings: settings, logger: logger, isBlank: !etcdstore.HasData(settings.DataDirectory)}
+	server := transport.NewServer(tlsConfig, d, logger)
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	defer network.Close()
+	logger.Info("monitor is listening", "name", settings.Name, "address", listener.Addr().String())
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Serve(listener) })
+	tasks.Go(func() error { return metrics.Serve(ctx, settings.MetricsAddress, "monitor", d.collectMetrics) })
+	tasks.Go(func() error {
+		defer server.Close()
+		return d.runMember(ctx, network)
+	})
+	return tasks.Wait()
+}
+
+func (d *daemon) runMember(ctx context.Context, network transport.Network) error {
+	initialMap, err := d.settings.InitialMap.CreateMap()
+	if err != nil {
+		return fmt.Errorf("initial_map: %w", err)
+	}
+	store, err := d.startStore(ctx, network)
+	if store == nil {
+		return err
+	}
+	defer store.Close()
+	timeouts := d.settings.FailureTimeouts
+	running := &member{store: store, monitor: monitor.New(monitor.Options{
+		Store: store, InitialMap: initialMap, Logger: d.logger,
+		Timeouts: monitor.Timeouts{
+			Down: time.Duration(timeouts.DownTimeout), Promote: time.Duration(timeouts.PromoteTimeout), Lost: time.Duration(timeouts.LostTimeout),
+		},
+	})}
+	d.member.Store(running)
+	defer d.member.Store(nil)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return store.WaitForFailure(ctx) })
+	running.monitor.Run(ctx)
+	return tasks.Wait()
+}
+
+// HandleRequest implements transport.Handler.
+func (d *daemon) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	sendReply := func(body wire.Message, err error) {
+		reply := wire.NewReply(body, err)
+		responder.QueueReply(&reply)
+		responder.FlushReplies()
+	}
+	running := d.member.Load()
+	switch request := request.(type) {
+	case *wire.GetMonitorReport:
+		go func() { sendReply(d.createReport(running)) }()
+	case *wire.JoinMonitors:
+		role := peer.Role
+		go func() { sendReply(admitPeer(running, role, request.Peer)) }()
+	default:
+		if running == nil {
+			sendReply(nil, wire.StatusNotLeader)
+		} else {
+			running.monitor.HandleRequest(peer, request, responder)
+		}
+	}
+}
+
+// FinishBatch implements transport.Handler.
+func (*daemon) FinishBatch(transport.Lane) {}
+
+func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
+	if running == nil {
+		return &wire.MonitorReport{HasMap: !d.isBlank}, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	defer cancel()
+	report := running.monitor.GetReport()
+	var err error
+	report.HasMap, err = running.store.HasMap(ctx)
+	return &report, err
+}
+
+func admitPeer(running *member, role transport.Role, peer wire.MonitorPeer) (*wire.MonitorPeerList, error) {
+	if role != transport.RoleMonitor {
+		return nil, fmt.Errorf("%w: joining needs a monitor certificate, not a %s certificate", wire.StatusDenied, role)
+	}
+	if running == nil || !running.monitor.GetReport().IsLeader {
+		return nil, wire.StatusNotLeader
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	defer cancel()
+	peers, err := running.store.AdmitPeer(ctx, peer)
+	return &wire.MonitorPeerList{Peers: peers}, err
+}
+
+func (d *daemon) collectMetrics(context.Context) ([]metrics.Sample, error) {
+	running := d.member.Load()
+	if running == nil || !running.store.HasLeader() {
+		return nil, errors.New("the monitor is not part of a quorum")
+	}
+	return metrics.ListClusterSamples(running.monitor.GetStatus()), nil
+}

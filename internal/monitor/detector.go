@@ -1,0 +1,88 @@
+package monitor
+
+import (
+	"maps"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// detector turns missing heartbeats into failures. It counts only the time
+// during which this monitor was listening and most nodes were alive.
+type detector struct {
+	timeouts       Timeouts
+	heartbeatTimes map[placement.NodeID]time.Time
+	// listenTime is the start of this term, or the end of the latest stall of this process.
+	listenTime time.Time
+	// outageTime is the latest time at which half of the nodes were silent.
+	outageTime time.Time
+	checkTime  time.Time
+	overdue    map[placement.NodeID]bool
+}
+
+// failures is the result of one check.
+type failures struct {
+	// rows holds the nodes that are newly down or lost.
+	rows []placement.Node
+	// overdue holds the nodes that have been silent for Timeouts.Promote.
+	overdue map[placement.NodeID]bool
+	// isNew says that the check found something that the previous one did not.
+	isNew bool
+}
+
+func newDetector(timeouts Timeouts, now time.Time) *detector {
+	return &detector{timeouts: timeouts, heartbeatTimes: map[placement.NodeID]time.Time{}, listenTime: now, checkTime: now}
+}
+
+func (d *detector) recordHeartbeat(node placement.NodeID, now time.Time) { d.heartbeatTimes[node] = now }
+
+func (d *detector) measureSilence(node placement.NodeID, now time.Time) time.Duration {
+	return min(now.Sub(d.heartbeatTimes[node]), now.Sub(d.listenTime))
+}
+
+// isOutage reports whether at least half of the active nodes are silent. The
+// cause is then more likely the network or the power than the nodes' disks.
+func (d *detector) isOutage(m *placement.Map, now time.Time) bool {
+	activeCount, silentCount := 0, 0
+	for _, node := range m.Nodes {
+		if node.State == placement.NodeActive {
+			activeCount++
+			if d.measureSilence(node.ID, now) >= d.timeouts.Down {
+				silentCount++
+			}
+		}
+	}
+	return 2*silentCount >= activeCount
+}
+
+func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
+	if now.Sub(d.checkTime) > max(d.timeouts.Down/2, 2*tickInterval) {
+		d.listenTime = now
+	}
+	d.checkTime = now
+	if d.isOutage(m, now) {
+		d.outageTime = now
+	}
+	result := failures{overdue: map[placement.NodeID]bool{}}
+	for _, node := range m.Nodes {
+		silence := d.measureSilence(node.ID, now)
+		if silence < d.timeouts.Down {
+			continue
+		}
+		row := node
+		row.IsUp = false
+		silence = min(silence, now.Sub(d.outageTime))
+		if silence >= d.timeouts.Promote {
+			result.overdue[node.ID] = true
+		}
+		if silence >= d.timeouts.Lost && node.State == placement.NodeActive {
+			row.State = placement.NodeLost
+		}
+		if row != node {
+			result.rows = append(result.rows, row)
+		}
+	}
+	result.isNew = len(result.rows) > 0 || !maps.Equal(result.overdue, d.overdue)
+	d.overdue = result.overdue
+	return result
+}

@@ -1,0 +1,117 @@
+package etcdstore
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// The map is stored as a log, so that a version costs the rows that changed:
+//
+//	version                  the latest map version, in decimal
+//	entries/<16 hex digits>  the update that yields that version; the first is a whole map
+//
+// An entry is: formatVersion (1 byte) | placement.Update | XXH3 of the preceding bytes (8, little-endian).
+const (
+	versionKey    = "version"
+	entryPrefix   = "entries/"
+	formatVersion = 1
+	checksumSize  = 8
+)
+
+// minUpdateSize is the size in bytes that the updates must reach before a whole map replaces them.
+const minUpdateSize = 64 << 10
+
+func getEntryKey(version uint64) string { return fmt.Sprintf("%s%016x", entryPrefix, version) }
+
+func encodeEntry(m *placement.Map, since uint64) []byte {
+	update := m.CreateUpdate(since)
+	entry := codec.AppendValue([]byte{formatVersion}, &update)
+	return binary.LittleEndian.AppendUint64(entry, xxh3.Hash(entry))
+}
+
+func applyEntry(m *placement.Map, entry []byte) (*placement.Map, error) {
+	size := len(entry) - checksumSize
+	if size < 1 || binary.LittleEndian.Uint64(entry[size:]) != xxh3.Hash(entry[:size]) {
+		return nil, fmt.Errorf("entry of %d bytes has a wrong checksum", len(entry))
+	}
+	if entry[0] != formatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", entry[0], formatVersion)
+	}
+	var update placement.Update
+	if err := codec.DecodeValue(entry[1:size], &update); err != nil {
+		return nil, err
+	}
+	return m.ApplyUpdate(&update)
+}
+
+// HasMap reports whether this member's own copy holds a map. It needs no quorum.
+func (s *Store) HasMap(ctx context.Context) (bool, error) {
+	response, err := s.client.Get(ctx, versionKey, clientv3.WithSerializable(), clientv3.WithCountOnly())
+	return err == nil && response.Count > 0, err
+}
+
+// LoadMap implements monitor.MapStore.
+func (s *Store) LoadMap(ctx context.Context) (*placement.Map, error) {
+	response, err := s.client.Get(ctx, entryPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("read the map from etcd: %w", err)
+	}
+	var m *placement.Map
+	for index, entry := range response.Kvs {
+		if m, err = applyEntry(m, entry.Value); err != nil {
+			return nil, fmt.Errorf("read etcd key %s: %w", entry.Key, err)
+		}
+		s.countEntry(entry.Value, index == 0)
+	}
+	return m, nil
+}
+
+func (s *Store) countEntry(entry []byte, isWholeMap bool) {
+	if isWholeMap {
+		s.wholeMapSize, s.updateSize = len(entry), 0
+	} else {
+		s.updateSize += len(entry)
+	}
+}
+
+// SaveMap implements monitor.MapStore.
+func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) error {
+	condition := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
+	if previous != nil {
+		condition = clientv3.Compare(clientv3.Value(versionKey), "=", strconv.FormatUint(previous.Version, 10))
+	}
+	operations := []clientv3.Op{clientv3.OpPut(versionKey, strconv.FormatUint(next.Version, 10))}
+	since := previous.GetVersion()
+	// A version that is not the successor of previous is a restored map, unrelated to it.
+	isWholeMap := previous == nil || next.Version != since+1 || s.updateSize > max(s.wholeMapSize, minUpdateSize)
+	if isWholeMap {
+		since = 0
+		operations = append(operations, clientv3.OpDelete(entryPrefix, clientv3.WithRange(getEntryKey(next.Version))))
+	}
+	entry := encodeEntry(next, since)
+	operations = append(operations, clientv3.OpPut(getEntryKey(next.Version), string(entry)))
+	response, err := s.client.Txn(ctx).If(condition).Then(operations...).Commit()
+	if err != nil {
+		return fmt.Errorf("write the map to etcd: %w", err)
+	}
+	if !response.Succeeded {
+		return fmt.Errorf("%w: expected %d", monitor.ErrVersionConflict, previous.GetVersion())
+	}
+	s.countEntry(entry, isWholeMap)
+	if isWholeMap {
+		// The next whole map repeats a compaction that fails.
+		if _, err := s.client.Compact(ctx, response.Header.Revision); err != nil {
+			s.logger.Warn("etcd compaction failed", "revision", response.Header.Revision, "error", err)
+		}
+	}
+	return nil
+}

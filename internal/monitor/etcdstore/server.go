@@ -1,0 +1,159 @@
+// Package etcdstore keeps the cluster map in an embedded etcd server.
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"path/filepath"
+	"strings"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// raftSnapshotCount bounds the Raft entries in memory; etcd's default suits much smaller entries.
+const raftSnapshotCount = 500
+
+// Options configures a Store.
+type Options struct {
+	Directory   string
+	Credentials config.Credentials
+	Self        wire.MonitorPeer
+	// PeerListenAddress must have an IP address as its host.
+	PeerListenAddress string
+	// Peers lists every member, Self included. It and IsJoining matter only if Directory is empty.
+	Peers []wire.MonitorPeer
+	// IsJoining says that the members already form a cluster, which has admitted Self.
+	IsJoining bool
+	Logger    *slog.Logger
+}
+
+// Store is one etcd member. It implements monitor.MapStore; LoadMap and SaveMap must not run concurrently.
+type Store struct {
+	etcd   *embed.Etcd
+	client *clientv3.Client
+	logger *slog.Logger
+	// wholeMapSize and updateSize are the bytes of the first stored entry and of those after it.
+	wholeMapSize, updateSize int
+}
+
+// HasData reports whether directory holds the state of a member.
+func HasData(directory string) bool { return wal.Exist(filepath.Join(directory, "member", "wal")) }
+
+func getPeerURL(address string) url.URL { return url.URL{Scheme: "https", Host: address} }
+
+// Start starts the member. It does not wait for a quorum.
+func Start(options Options) (*Store, error) {
+	settings := embed.NewConfig()
+	settings.Name, settings.Dir = options.Self.Name, options.Directory
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
+	settings.ListenPeerUrls = []url.URL{getPeerURL(options.PeerListenAddress)}
+	settings.AdvertisePeerUrls = []url.URL{getPeerURL(options.Self.PeerAddress)}
+	// The only client is in this process. The advertised URL is never dialed; it marks a member that has started.
+	settings.ListenClientUrls, settings.AdvertiseClientUrls = nil, settings.AdvertisePeerUrls
+	settings.TlsMinVersion = "TLS1.3"
+	settings.PeerTLSInfo = etcdtransport.TLSInfo{
+		CertFile: options.Credentials.CertificateFile, KeyFile: options.Credentials.KeyFile,
+		TrustedCAFile: options.Credentials.AuthorityFile, ClientCertAuth: true,
+		// Certificates name a role and not a host, so etcd must not match them against the remote address.
+		ServerName: transport.AnyMonitorName, AllowedHostnames: []string{transport.AnyMonitorName}, SkipClientSANVerify: true,
+	}
+	var members []string
+	for _, peer := range options.Peers {
+		peerURL := getPeerURL(peer.PeerAddress)
+		members = append(members, peer.Name+"="+peerURL.String())
+	}
+	settings.InitialCluster = strings.Join(members, ",")
+	if options.IsJoining {
+		settings.ClusterState = embed.ClusterStateFlagExisting
+	}
+	settings.MaxRequestBytes = wire.MaxMessageSize
+	settings.SnapshotCount, settings.SnapshotCatchUpEntries = raftSnapshotCount, raftSnapshotCount
+	settings.MaxWalFiles, settings.MaxSnapFiles = 2, 2
+	etcd, err := embed.StartEtcd(settings)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
+	}
+	return &Store{etcd: etcd, client: v3client.New(etcd.Server), logger: options.Logger}, nil
+}
+
+// newEtcdLogger forwards etcd's errors to logger. Its warnings repeat for as long as a peer is down.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	writer := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(writer), zap.ErrorLevel))
+}
+
+// WaitForFailure returns nil when ctx ends, and an error if the member stops before.
+func (s *Store) WaitForFailure(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-s.etcd.Err():
+		return fmt.Errorf("etcd failed: %w", err)
+	case <-s.etcd.Server.StopNotify():
+		return errors.New("etcd stopped; if another monitor has replaced this one, empty its data directory")
+	}
+}
+
+// Close stops the member.
+func (s *Store) Close() {
+	// A graceful stop first offers the leadership to a peer, and waits 7 s if that peer is stopping too.
+	s.etcd.Server.HardStop()
+	s.etcd.Close()
+}
+
+// GetLeaderTerm implements monitor.MapStore.
+func (s *Store) GetLeaderTerm() uint64 {
+	if server := s.etcd.Server; server.Leader() == server.MemberID() {
+		return server.Term()
+	}
+	return 0
+}
+
+// HasLeader reports whether the member is part of a quorum.
+func (s *Store) HasLeader() bool { return s.etcd.Server.Leader() != 0 }
+
+// AdmitPeer makes peer, whose disk is empty, a member, and returns all members.
+// A member with the same name or address that has ever started is removed first:
+// Raft is not safe if a member forgets its votes.
+func (s *Store) AdmitPeer(ctx context.Context, peer wire.MonitorPeer) ([]wire.MonitorPeer, error) {
+	peerURL := getPeerURL(peer.PeerAddress)
+	peers, isMember := []wire.MonitorPeer{peer}, false
+	for _, member := range s.etcd.Server.Cluster().Members() {
+		hasSameAddress := member.PeerURLs[0] == peerURL.String()
+		switch {
+		case hasSameAddress && len(member.ClientURLs) == 0:
+			isMember = true
+		case hasSameAddress || member.Name == peer.Name:
+			if member.ID == s.etcd.Server.MemberID() {
+				return nil, fmt.Errorf("%w: monitor %s at %s is running", wire.StatusInvalid, member.Name, member.PeerURLs[0])
+			}
+			if _, err := s.client.MemberRemove(ctx, uint64(member.ID)); err != nil {
+				return nil, fmt.Errorf("remove the previous %s: %w", peer.Name, err)
+			}
+			s.logger.Warn("removed a monitor that is being replaced", "name", member.Name, "peer_url", member.PeerURLs[0])
+		default:
+			// etcd matches members by URL; one that has not started has no name yet.
+			peers = append(peers, wire.MonitorPeer{Name: member.ID.String(), PeerAddress: strings.TrimPrefix(member.PeerURLs[0], "https://")})
+		}
+	}
+	if !isMember {
+		if _, err := s.client.MemberAdd(ctx, []string{peerURL.String()}); err != nil {
+			return nil, fmt.Errorf("add %s: %w", peer.Name, err)
+		}
+	}
+	return peers, nil
+}

@@ -1,0 +1,116 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxLabelSize is the limit in bytes of a node's address and of its rack name.
+const maxLabelSize = 255
+
+// HandleRequest implements transport.Handler.
+func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	command := &command{request: request, responder: responder}
+	if err := validateRequest(peer, request); err != nil {
+		command.sendReply(0, nil, err)
+		return
+	}
+	var mapVersion uint64
+	m.mutex.Lock()
+	body, err := m.executeRequestLocked(command)
+	if m.leader != nil {
+		mapVersion = m.leader.current.Version
+		if m.leader.needsPlan || len(m.leader.commands) > 0 {
+			select {
+			case m.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+	m.mutex.Unlock()
+	if body != nil || err != nil {
+		command.sendReply(mapVersion, body, err)
+	}
+}
+
+// FinishBatch implements transport.Handler.
+func (*Monitor) FinishBatch(transport.Lane) {}
+
+func validateRequest(peer *transport.Peer, request wire.Message) error {
+	switch request := request.(type) {
+	case *wire.GetMap, *wire.GetMonitorReport:
+		return nil
+	case *wire.Heartbeat:
+		id := request.Report.Node
+		if peer.Role != transport.RoleNode || peer.Node != id {
+			return fmt.Errorf("%w: a heartbeat of node %d needs the certificate of that node", wire.StatusDenied, id)
+		}
+		if id == 0 || id > placement.MaxNodeID || request.Address == "" || max(len(request.Address), len(request.Rack)) > maxLabelSize {
+			return fmt.Errorf("%w: expected a node ID from 1 to %d, an address, and labels of at most %d bytes",
+				wire.StatusInvalid, placement.MaxNodeID, maxLabelSize)
+		}
+		return nil
+	case *wire.DrainNode, *wire.AbandonDisks, *wire.RestoreMap:
+		if peer.Role != transport.RoleAdmin {
+			return fmt.Errorf("%w: this command needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
+		}
+		return nil
+	}
+	return fmt.Errorf("%w: a monitor does not serve %T", wire.StatusInvalid, request)
+}
+
+// executeRequestLocked returns neither a body nor an error if it has queued command.
+func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
+	leader := m.leader
+	if _, isReport := command.request.(*wire.GetMonitorReport); isReport {
+		return new(m.getReportLocked()), nil
+	}
+	if leader == nil {
+		return nil, wire.StatusNotLeader
+	}
+	switch request := command.request.(type) {
+	case *wire.GetMap:
+		return leader.getUpdate(request.Since), leader.checkMapCurrent()
+	case *wire.Heartbeat:
+		if needsChange, err := leader.recordHeartbeat(request, time.Now()); !needsChange {
+			return leader.getUpdate(request.Report.MapVersion), err
+		}
+	}
+	return nil, leader.queueCommand(command)
+}
+
+// GetReport returns the monitor's state. HasMap is known only while it leads.
+func (m *Monitor) GetReport() wire.MonitorReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getReportLocked()
+}
+
+func (m *Monitor) getReportLocked() wire.MonitorReport {
+	if m.leader == nil {
+		return wire.MonitorReport{}
+	}
+	return wire.MonitorReport{IsLeader: true, HasMap: true, IsMapObsolete: m.leader.isMapObsolete}
+}
+
+// GetStatus returns the cluster's status according to the heartbeats, or nil if this monitor does not lead.
+func (m *Monitor) GetStatus() *status.Cluster {
+	m.mutex.Lock()
+	if m.leader == nil {
+		m.mutex.Unlock()
+		return nil
+	}
+	current, reports := m.leader.current, maps.Clone(m.leader.reports)
+	m.mutex.Unlock()
+	maps.DeleteFunc(reports, func(id placement.NodeID, _ status.Report) bool {
+		node := current.GetNode(id)
+		return node == nil || !node.IsUp
+	})
+	return status.Evaluate(current, reports)
+}

@@ -1,0 +1,187 @@
+// Package monitor owns the cluster map: it registers nodes, detects failures,
+// runs the planner and executes operators' commands. It sees no commit or lease.
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// tickInterval is the period of the leadership and timeout checks.
+	tickInterval = 100 * time.Millisecond
+	// batchDelay is the minimum time between two map versions; it batches registrations and progress.
+	batchDelay = 20 * time.Millisecond
+	// storeTimeout bounds one MapStore call.
+	storeTimeout = 5 * time.Second
+)
+
+// Timeouts are measured from a node's last heartbeat. A zero field means its default.
+type Timeouts struct {
+	// Down marks the node down.
+	Down time.Duration
+	// Promote gives the node's replica roles to standbys.
+	Promote time.Duration
+	// Lost gives the node's memberships to other nodes.
+	Lost time.Duration
+}
+
+// The default timeouts.
+const (
+	DefaultDownTimeout    = 3 * time.Second
+	DefaultPromoteTimeout = 15 * time.Second
+	DefaultLostTimeout    = 5 * time.Minute
+)
+
+// Options configures a Monitor.
+type Options struct {
+	Store MapStore
+	// InitialMap is saved if Store is empty.
+	InitialMap *placement.Map
+	Timeouts   Timeouts
+	Logger     *slog.Logger
+}
+
+// Monitor is a transport.Handler that serves requests while Run runs and Options.Store says that it leads.
+type Monitor struct {
+	options Options
+	// wake tells Run that there is a command or progress.
+	wake chan struct{}
+
+	mutex sync.Mutex
+	// leader is nil unless this monitor leads.
+	leader *leader
+}
+
+// New returns a Monitor that does not lead yet.
+func New(options Options) *Monitor {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	timeouts := &options.Timeouts
+	timeouts.Down = cmp.Or(timeouts.Down, DefaultDownTimeout)
+	timeouts.Lost = max(timeouts.Down, cmp.Or(timeouts.Lost, DefaultLostTimeout))
+	timeouts.Promote = min(timeouts.Lost, max(timeouts.Down, cmp.Or(timeouts.Promote, DefaultPromoteTimeout)))
+	return &Monitor{options: options, wake: make(chan struct{}, 1)}
+}
+
+// Run leads the cluster whenever the store elects this monitor, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if term := m.options.Store.GetLeaderTerm(); term != 0 {
+			if err := m.leadTerm(ctx, term); ctx.Err() == nil {
+				m.options.Logger.Warn("stopped leading", "term", term, "error", err)
+			}
+		}
+		waitForTimeout(ctx, tickInterval, nil)
+	}
+}
+
+// waitForTimeout returns after timeout, when ctx ends, or when wake receives.
+func waitForTimeout(ctx context.Context, timeout time.Duration, wake <-chan struct{}) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	case <-wake:
+	}
+}
+
+// leadTerm returns at the first error, since a failed save leaves the stored version unknown.
+func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
+	current, err := m.loadMap(ctx)
+	if err != nil {
+		return err
+	}
+	m.options.Logger.Info("leading", "term", term, "map_version", current.Version)
+	leader := newLeader(current, m.options)
+	m.mutex.Lock()
+	m.leader = leader
+	m.mutex.Unlock()
+	defer m.resignLeadership()
+	for ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term {
+		if err := m.advanceMap(ctx, leader); err != nil {
+			return err
+		}
+		waitForTimeout(ctx, batchDelay, nil)
+		waitForTimeout(ctx, tickInterval-batchDelay, m.wake)
+	}
+	return wire.StatusNotLeader
+}
+
+func (m *Monitor) loadMap(ctx context.Context) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	current, err := m.options.Store.LoadMap(ctx)
+	if current != nil || err != nil {
+		return current, err
+	}
+	return m.options.InitialMap, m.options.Store.SaveMap(ctx, nil, m.options.InitialMap)
+}
+
+func (m *Monitor) resignLeadership() {
+	m.mutex.Lock()
+	commands := m.leader.commands
+	m.leader = nil
+	m.mutex.Unlock()
+	for _, command := range commands {
+		command.sendReply(0, nil, wire.StatusNotLeader)
+	}
+}
+
+// advanceMap puts the queued commands, the expired timeouts and the planner's next steps into one version.
+func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
+	m.mutex.Lock()
+	change := leader.startChange(time.Now())
+	m.mutex.Unlock()
+	if change == nil {
+		return nil
+	}
+	next := change.buildMap()
+	var err error
+	if next != change.base {
+		saveContext, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		err = m.options.Store.SaveMap(saveContext, change.base, next)
+	}
+	if err != nil {
+		for _, command := range change.commands {
+			command.sendReply(0, nil, fmt.Errorf("%w: save map version %d: %w", wire.StatusNotLeader, next.Version, err))
+		}
+		return err
+	}
+	m.mutex.Lock()
+	leader.publishMap(next)
+	for _, command := range change.commands {
+		if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat {
+			command.result = leader.getUpdate(heartbeat.Report.MapVersion)
+		}
+	}
+	m.mutex.Unlock()
+	logChanges(m.options.Logger, change.base, next)
+	for _, command := range change.commands {
+		command.sendReply(next.Version, command.result, command.err)
+	}
+	return nil
+}
+
+func logChanges(logger *slog.Logger, previous, next *placement.Map) {
+	if previous == next {
+		return
+	}
+	update := next.CreateUpdate(previous.Version)
+	for _, node := range update.Nodes {
+		logger.Info("node changed", "map_version", next.Version, "node", node.ID, "address", node.Address, "is_up", node.IsUp,
+			"is_draining", node.State == placement.NodeDraining, "is_lost", node.State == placement.NodeLost,
+			"boot_id", fmt.Sprintf("%016x", node.BootID))
+	}
+	if len(update.Groups) > 0 {
+		logger.Info("groups changed", "map_version", next.Version, "group_count", len(update.Groups))
+	}
+}

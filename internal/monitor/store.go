@@ -1,0 +1,52 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// ErrVersionConflict reports that the stored map is not the one that SaveMap was to replace.
+var ErrVersionConflict = errors.New("the stored map has another version")
+
+// MapStore is the replicated home of the map, as one monitor sees it. Leadership
+// only chooses who writes; the compare-and-swap keeps two leaders safe.
+type MapStore interface {
+	// GetLeaderTerm returns 0 unless this monitor leads, and a new number each time it is elected.
+	GetLeaderTerm() uint64
+	// LoadMap returns the latest saved map, or nil if there is none.
+	LoadMap(ctx context.Context) (*placement.Map, error)
+	// SaveMap stores next if previous, which may be nil, is the latest saved map.
+	// After an error other than ErrVersionConflict it may still take effect.
+	SaveMap(ctx context.Context, previous, next *placement.Map) error
+}
+
+// MemoryStore is the MapStore of a single monitor in a simulation. The zero value is empty.
+type MemoryStore struct {
+	mutex  sync.Mutex
+	latest *placement.Map
+}
+
+// GetLeaderTerm implements MapStore.
+func (*MemoryStore) GetLeaderTerm() uint64 { return 1 }
+
+// LoadMap implements MapStore.
+func (s *MemoryStore) LoadMap(context.Context) (*placement.Map, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.latest, nil
+}
+
+// SaveMap implements MapStore.
+func (s *MemoryStore) SaveMap(_ context.Context, previous, next *placement.Map) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.latest.GetVersion() != previous.GetVersion() {
+		return fmt.Errorf("%w: %d, expected %d", ErrVersionConflict, s.latest.GetVersion(), previous.GetVersion())
+	}
+	s.latest = next
+	return nil
+}

@@ -1,0 +1,127 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// Health is the state of a group, or the worst state in a cluster.
+type Health string
+
+// The health values, from best to worst.
+const (
+	// Healthy means that every member votes and every shard has three copies.
+	Healthy Health = "healthy"
+	// Rebalancing means that data is moving and has all its copies.
+	Rebalancing Health = "rebalancing"
+	// Degraded means that every operation works, with less redundancy than configured.
+	Degraded Health = "degraded"
+	// Unavailable means that a group lacks a majority of its members or of its replicas.
+	Unavailable Health = "unavailable"
+)
+
+// NodeState is the state of a node as an operator sees it.
+type NodeState string
+
+// The node states.
+const (
+	NodeUp         NodeState = "up"
+	NodeSlow       NodeState = "slow"
+	NodeCatchingUp NodeState = "catching_up"
+	NodeDraining   NodeState = "draining"
+	NodeDrained    NodeState = "drained"
+	NodeDown       NodeState = "down"
+	NodeLost       NodeState = "lost"
+)
+
+// Cluster is the output of `picket status --json`.
+type Cluster struct {
+	Health       Health       `json:"health"`
+	MapVersion   uint64       `json:"map_version"`
+	LeaseSeconds float64      `json:"lease_seconds"`
+	StripeSize   uint64       `json:"stripe_size"`
+	ShardCount   uint8        `json:"shard_count"`
+	Groups       GroupSummary `json:"groups"`
+	// StaleShardCount counts the shard copies that repair has yet to bring up to date.
+	StaleShardCount uint64 `json:"stale_shard_count"`
+	// DiskCapacity and DiskAvailable are sums in bytes over the nodes that answer.
+	DiskCapacity  uint64    `json:"disk_capacity"`
+	DiskAvailable uint64    `json:"disk_available"`
+	Monitors      []Monitor `json:"monitors"`
+	Nodes         []Node    `json:"nodes"`
+	// Map is the map that the status describes.
+	Map *placement.Map `json:"-"`
+}
+
+// GroupSummary counts the groups by Health, and those with a particular problem.
+type GroupSummary struct {
+	Total       int `json:"total"`
+	Healthy     int `json:"healthy"`
+	Rebalancing int `json:"rebalancing"`
+	Degraded    int `json:"degraded"`
+	Unavailable int `json:"unavailable"`
+	// Waiting counts the groups with a member that cannot catch up; see Node.AwaitedByCount.
+	Waiting int `json:"waiting"`
+	// TwoCopy counts the three-member groups that commit on two copies.
+	TwoCopy int `json:"two_copy"`
+}
+
+// Monitor is the status of one monitor.
+type Monitor struct {
+	Address     string `json:"address"`
+	IsReachable bool   `json:"is_reachable"`
+	IsLeader    bool   `json:"is_leader"`
+	// HasMap is false for a monitor that has yet to join.
+	HasMap        bool `json:"has_map"`
+	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
+}
+
+// Node is the status of one storage node.
+type Node struct {
+	ID           placement.NodeID `json:"id"`
+	Address      string           `json:"address"`
+	Rack         string           `json:"rack"`
+	State        NodeState        `json:"state"`
+	IsReachable  bool             `json:"is_reachable"`
+	MemberCount  int              `json:"member_count"`
+	ReplicaCount int              `json:"replica_count"`
+	// LeavingCount counts the groups whose shards the node keeps until a successor has copied them.
+	LeavingCount int `json:"leaving_count"`
+	// UnmergedCount counts the groups in which the node is a member and does not vote.
+	UnmergedCount int `json:"unmerged_count"`
+	// AwaitedByCount counts the groups that wait for this node's disk.
+	AwaitedByCount  int               `json:"awaited_by_count"`
+	StaleShardCount uint64            `json:"stale_shard_count"`
+	Uptime          time.Duration     `json:"uptime_nanoseconds"`
+	FlushLatency    time.Duration     `json:"flush_latency_nanoseconds"`
+	DiskCapacity    uint64            `json:"disk_capacity"`
+	DiskAvailable   uint64            `json:"disk_available"`
+	Counters        map[string]uint64 `json:"counters,omitempty"`
+}
+
+// AreMonitorsHealthy reports whether every monitor has joined and one of them leads.
+func (c *Cluster) AreMonitorsHealthy() bool {
+	return slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return monitor.IsLeader && !monitor.IsMapObsolete }) &&
+		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap })
+}
+
+// GetNode returns the status of node id, or nil if the cluster has no such node.
+func (c *Cluster) GetNode(id placement.NodeID) *Node {
+	for index := range c.Nodes {
+		if c.Nodes[index].ID == id {
+			return &c.Nodes[index]
+		}
+	}
+	return nil
+}
+
+// CountNodesByState returns the number of nodes in each state that some node is in.
+func (c *Cluster) CountNodesByState() map[NodeState]int {
+	counts := map[NodeState]int{}
+	for _, node := range c.Nodes {
+		counts[node.State]++
+	}
+	return counts
+}

@@ -1,0 +1,156 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// requestTimeout is the time after which a silent server counts as unreachable.
+const requestTimeout = 3 * time.Second
+
+// Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map.
+func Collect(ctx context.Context, network transport.Network, client *config.Client) (*Cluster, error) {
+	collector := &collector{network: network, reports: Reports{}}
+	monitorEndpoints := ListEndpoints(client.Monitors, transport.AnyMonitorName)
+	monitors := make([]Monitor, len(monitorEndpoints))
+	var requests sync.WaitGroup
+	for index, endpoint := range monitorEndpoints {
+		requests.Go(func() { monitors[index] = collector.queryMonitor(ctx, endpoint) })
+	}
+	m, err := fetchMap(ctx, network, append(ListEndpoints(client.Nodes, transport.AnyNodeName), monitorEndpoints...))
+	if err == nil {
+		collector.queryNodes(ctx, m.Nodes)
+	}
+	requests.Wait()
+	if err != nil {
+		return nil, err
+	}
+	if collector.newestVersion > m.Version {
+		if newest, err := fetchMap(ctx, network, []transport.Endpoint{collector.newestEndpoint}); err == nil {
+			collector.queryNodes(ctx, listMovedNodes(m, newest))
+			m = newest
+		}
+	}
+	cluster := Evaluate(m, collector.reports)
+	cluster.Monitors = monitors
+	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
+		cluster.Health = Degraded
+	}
+	return cluster, ctx.Err()
+}
+
+// ListEndpoints pairs each address with serverName.
+func ListEndpoints(addresses []string, serverName string) []transport.Endpoint {
+	endpoints := make([]transport.Endpoint, len(addresses))
+	for index, address := range addresses {
+		endpoints[index] = transport.Endpoint{Address: address, ServerName: serverName}
+	}
+	return endpoints
+}
+
+// fetchMap returns the first map that one of endpoints sends.
+func fetchMap(ctx context.Context, network transport.Network, endpoints []transport.Endpoint) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, fmt.Errorf("no reply within %v", requestTimeout))
+	defer cancel()
+	type result struct {
+		m   *placement.Map
+		err error
+	}
+	results := make(chan result, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			var m *placement.Map
+			reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.LaneControl, &wire.GetMap{})
+			if err == nil {
+				m, err = m.ApplyUpdate(&reply.Update)
+			}
+			if err == nil && m == nil {
+				err = wire.StatusNotReady
+			}
+			if err != nil {
+				err = fmt.Errorf("%s: %w", endpoint.Address, err)
+			}
+			results <- result{m, err}
+		}()
+	}
+	var errs []error
+	for range endpoints {
+		result := <-results
+		if result.err == nil {
+			return result.m, nil
+		}
+		errs = append(errs, result.err)
+	}
+	return nil, fmt.Errorf("no node or monitor sent the cluster map:\n%w", errors.Join(errs...))
+}
+
+// listMovedNodes returns the nodes of next that previous lacks or has at another address.
+func listMovedNodes(previous, next *placement.Map) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(next.Nodes), func(node placement.Node) bool {
+		row := previous.GetNode(node.ID)
+		return row != nil && row.Address == node.Address
+	})
+}
+
+type collector struct {
+	network transport.Network
+
+	mutex          sync.Mutex
+	reports        Reports
+	newestVersion  uint64
+	newestEndpoint transport.Endpoint
+}
+
+// queryServer returns the body of the reply, or nil, and notes the server's map version.
+func (c *collector) queryServer(ctx context.Context, endpoint transport.Endpoint, request wire.Message) wire.Message {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := transport.Call(ctx, c.network, endpoint, transport.LaneControl, request)
+	if err != nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if reply.MapVersion > c.newestVersion {
+		c.newestVersion, c.newestEndpoint = reply.MapVersion, endpoint
+	}
+	return reply.Body
+}
+
+func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoint) Monitor {
+	report, isReachable := c.queryServer(ctx, endpoint, &wire.GetMonitorReport{}).(*wire.MonitorReport)
+	if !isReachable {
+		return Monitor{Address: endpoint.Address}
+	}
+	return Monitor{
+		Address: endpoint.Address, IsReachable: true,
+		IsLeader: report.IsLeader, HasMap: report.HasMap, IsMapObsolete: report.IsMapObsolete,
+	}
+}
+
+func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
+	var requests sync.WaitGroup
+	for _, node := range nodes {
+		if node.Address == "" {
+			continue
+		}
+		requests.Go(func() {
+			body := c.queryServer(ctx, transport.GetNodeEndpoint(&node), &wire.GetNodeReport{IncludesGroups: true})
+			if report, isReachable := body.(*wire.NodeReport); isReachable && report.Node == node.ID {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.reports.AddReport(report)
+			}
+		})
+	}
+	requests.Wait()
+}

@@ -1,0 +1,160 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// A node is slow if its flushes take minSlowLatency, and slowFactor times the median.
+const (
+	minSlowLatency = 10 * time.Millisecond
+	slowFactor     = 5
+)
+
+// Evaluate returns the status of the nodes and groups of m. A node without a report is unreachable.
+func Evaluate(m *placement.Map, reports Reports) *Cluster {
+	cluster := &Cluster{
+		Map: m, MapVersion: m.Version, LeaseSeconds: m.LeaseDuration.Seconds(), ShardCount: m.Layout.ShardCount,
+		StripeSize: uint64(m.Layout.StripeBlockCount) * placement.BlockSize,
+		Groups:     GroupSummary{Total: len(m.Groups)},
+	}
+	for _, row := range m.Nodes {
+		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
+	}
+	for index := range m.Groups {
+		cluster.addGroup(&m.Groups[index], reports)
+	}
+	slowLatency := computeSlowLatency(cluster.Nodes)
+	isDraining := false
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		node.State = classifyNode(node, m.Nodes[index].State, slowLatency)
+		isDraining = isDraining || node.State == NodeDraining
+		cluster.StaleShardCount += node.StaleShardCount
+		cluster.DiskCapacity += node.DiskCapacity
+		cluster.DiskAvailable += node.DiskAvailable
+	}
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node Node) bool { return node.Address == "" })
+	switch groups := cluster.Groups; {
+	case groups.Unavailable > 0:
+		cluster.Health = Unavailable
+	case groups.Degraded > 0:
+		cluster.Health = Degraded
+	case groups.Rebalancing > 0 || isDraining:
+		cluster.Health = Rebalancing
+	default:
+		cluster.Health = Healthy
+	}
+	return cluster
+}
+
+func describeNode(row *placement.Node, report Report) Node {
+	node := Node{ID: row.ID, Address: row.Address, Rack: row.Rack, IsReachable: report.NodeReport != nil}
+	if node.IsReachable {
+		node.Uptime, node.FlushLatency = report.Uptime, report.FlushLatency
+		node.DiskCapacity, node.DiskAvailable = report.DiskCapacity, report.DiskAvailable
+		node.Counters = make(map[string]uint64, len(report.Counters))
+		for _, counter := range report.Counters {
+			node.Counters[counter.Name] = counter.Value
+		}
+	}
+	return node
+}
+
+// addGroup counts group in the summary and in its nodes. Nodes must be indexed by ID-1.
+func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
+	var voterCount, reachableReplicaCount, completeCopyCount int
+	var awaitedNodes []placement.NodeID
+	isMemberMissing := false
+	for index, member := range group.Members {
+		node := &c.Nodes[member.Node-1]
+		progress := reports.GetProgress(c.Map, group, member)
+		node.MemberCount++
+		if progress.IsVoting {
+			voterCount++
+		} else {
+			node.UnmergedCount++
+			isMemberMissing = isMemberMissing || !node.IsReachable || member.Joined != group.ChangeGeneration
+		}
+		awaitedNodes = append(awaitedNodes, progress.AwaitedNodes...)
+		if index < placement.ReplicaCount {
+			node.ReplicaCount++
+			node.StaleShardCount += uint64(progress.StaleShardCount)
+			if node.IsReachable {
+				reachableReplicaCount++
+			}
+			if node.IsReachable && progress.StaleShardCount == 0 {
+				completeCopyCount++
+			}
+		}
+	}
+	if group.Leaving != 0 {
+		// The successor does not count until the move ends; the leaving replica does instead.
+		completeCopyCount = min(completeCopyCount, placement.ReplicaCount-1)
+		leaving := &c.Nodes[group.Leaving-1]
+		leaving.LeavingCount++
+		if leaving.IsReachable {
+			completeCopyCount++
+		}
+	}
+	c.addAwaitedNodes(awaitedNodes)
+	if len(group.Members) == placement.ReplicaCount && voterCount == placement.ReplicaCount-1 {
+		c.Groups.TwoCopy++
+	}
+	switch {
+	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2:
+		c.Groups.Unavailable++
+	case isMemberMissing || completeCopyCount < placement.ReplicaCount:
+		c.Groups.Degraded++
+	case group.ChangeGeneration != 0 || group.Leaving != 0:
+		c.Groups.Rebalancing++
+	default:
+		c.Groups.Healthy++
+	}
+}
+
+func (c *Cluster) addAwaitedNodes(awaitedNodes []placement.NodeID) {
+	if len(awaitedNodes) > 0 {
+		c.Groups.Waiting++
+	}
+	slices.Sort(awaitedNodes)
+	for _, id := range slices.Compact(awaitedNodes) {
+		if c.Map.GetNode(id) != nil {
+			c.Nodes[id-1].AwaitedByCount++
+		}
+	}
+}
+
+func computeSlowLatency(nodes []Node) time.Duration {
+	var latencies []time.Duration
+	for _, node := range nodes {
+		if node.IsReachable {
+			latencies = append(latencies, node.FlushLatency)
+		}
+	}
+	if len(latencies) == 0 {
+		return minSlowLatency
+	}
+	slices.Sort(latencies)
+	return max(minSlowLatency, slowFactor*latencies[(len(latencies)-1)/2])
+}
+
+func classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
+	switch {
+	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount == 0:
+		return NodeDrained
+	case state == placement.NodeDraining:
+		return NodeDraining
+	case !node.IsReachable && state == placement.NodeLost:
+		return NodeLost
+	case !node.IsReachable:
+		return NodeDown
+	case node.UnmergedCount > 0 || node.StaleShardCount > 0:
+		return NodeCatchingUp
+	case node.FlushLatency >= slowLatency:
+		return NodeSlow
+	}
+	return NodeUp
+}
