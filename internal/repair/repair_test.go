@@ -1,0 +1,161 @@
+package repair_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/repair"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+func runWithCluster(t *testing.T, options repair.Options, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, options)) })
+}
+
+func TestMissedCheckpointAndFenceAreRepairedIncrementally(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.commitTo(600, 0, 1, 2, 3)
+		c.commitTo(600, 300, 1, 2)
+		c.requireSuccess(c.nodes[1].store.Fence(testKey.Name, 0, 8))
+		c.requireProgress(3, 1, 0)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[3].store))
+		if size := c.getCounter(3, "repair_pulled_bytes"); size/placement.BlockSize != 1 {
+			t.Errorf("repair pulled %d bytes, expected one block", size)
+		}
+		if state, _ := c.nodes[3].store.GetState(testKey); state.Epoch != 8 {
+			t.Errorf("epoch = %d, expected 8", state.Epoch)
+		}
+	})
+}
+
+func TestCheckpointsInFlightAreNotRepaired(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		for range 200 {
+			c.commitTo(4, 1, 1, 2)
+			time.Sleep(70 * time.Millisecond)
+			c.requireSuccess(c.WriteBatch(c.nodes[3].store, c.GetLSN()-1))
+		}
+		if size := c.getCounter(3, "repair_pulled_bytes"); size != 0 {
+			t.Errorf("repair pulled %d bytes, expected 0", size)
+		}
+	})
+}
+
+func TestThrottledCopyCatchesUpWhileCheckpointsContinue(t *testing.T) {
+	runWithCluster(t, repair.Options{RepairRate: 1 << 20}, func(t *testing.T, c *testCluster) {
+		const blockCount = 2560
+		c.commitTo(blockCount, 0, 1, 2, 3)
+		generation, start := c.setGroup([]placement.NodeID{1, 2, 4}, 3), time.Now()
+		for reported := uint64(0); reported != generation; reported, _ = c.nodes[4].GetProgress(0) {
+			if time.Since(start) > 15*time.Second {
+				t.Fatal("the new replica has not caught up")
+			}
+			c.commitTo(blockCount, int(c.GetLSN()*97%blockCount), 1, 2, 3)
+			if err := c.WriteBatch(c.nodes[4].store, c.GetLSN()-1); !errors.Is(err, wire.StatusShardBehind) {
+				c.requireSuccess(err)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		if elapsed := time.Since(start); elapsed < 5*time.Second {
+			t.Errorf("10 MiB took %v of simulated time at 1 MiB/s", elapsed)
+		}
+		c.commitTo(blockCount, 5, 4)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+	})
+}
+
+func TestGenerationNeedsAnswersThatCoverEveryCheckpoint(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
+		members := []placement.NodeID{1, 2, 4}
+		c.commitTo(10, 0, 1, 2, 3)
+		c.nodes[1].isUnreachable.Store(true)
+		c.setGroup(members, 3)
+		c.requireProgress(4, 0, 0)
+
+		c.nodes[2].isUnreachable.Store(true)
+		c.setGroup(members, 3, 1, 2)
+		c.requireProgress(4, 0, 0)
+
+		c.nodes[2].hasOldMap.Store(true)
+		c.nodes[2].isUnreachable.Store(false)
+		c.nodes[3].isUnreachable.Store(true)
+		generation := c.setGroup(members, 3, 1, 3)
+		c.requireProgress(4, 0, 0)
+
+		c.nodes[2].hasOldMap.Store(false)
+		c.requireProgress(4, generation, 0)
+	})
+}
+
+func TestFormerHolderKeepsShardUntilThreeReplicasHaveIt(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.commitTo(100, 0, 1, 2, 3)
+		c.nodes[4].fileSystem.SetCapacity(1)
+		generation := c.setGroup([]placement.NodeID{1, 2, 4}, 0)
+		c.requireProgress(4, 0, 1)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[3].store))
+
+		c.nodes[4].fileSystem.SetCapacity(1 << 30)
+		c.requireProgress(4, generation, 0)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+		if groups := c.nodes[3].store.ListGroups(); len(groups) > 0 {
+			t.Errorf("the former holder still has shards in groups %v", groups)
+		}
+	})
+}
+
+func TestScrubberRepairsEachReplicaFromTheOthers(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
+		c.commitTo(300, 0, 1, 2, 3)
+		c.corruptBlock(1, 7)
+		c.corruptBlock(2, 7)
+		c.corruptBlock(3, 200)
+		time.Sleep(time.Minute)
+		for id := placement.NodeID(1); id <= 3; id++ {
+			c.requireSuccess(c.VerifyCurrent(c.nodes[id].store))
+			c.requireProgress(id, 1, 0)
+		}
+	})
+}
+
+func TestBlockLostEverywhereIsReportedButDoesNotStopAMove(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.commitTo(100, 0, 1, 2, 3)
+		for id := placement.NodeID(1); id <= 3; id++ {
+			c.corruptBlock(id, 7)
+		}
+		c.requireProgress(4, c.setGroup([]placement.NodeID{1, 2, 4}, 3), 1)
+		if lostBlocks, err := c.VerifyReplica(c.nodes[4].store); err != nil || len(lostBlocks) != 1 {
+			t.Errorf("lost blocks = %v, %v; expected [7]", lostBlocks, err)
+		}
+	})
+}
+
+func TestReportedBlockIsPatched(t *testing.T) {
+	runWithCluster(t, repair.Options{ScrubPause: time.Hour}, func(_ *testing.T, c *testCluster) {
+		c.commitTo(100, 0, 1, 2, 3)
+		c.corruptBlock(2, 7)
+		c.nodes[2].store.ReportCorruption(testKey.Name, 7)
+		time.Sleep(time.Second)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[2].store))
+	})
+}
+
+func TestIdleNodeDoesNotWrite(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.commitTo(100, 0, 1, 2, 3)
+		time.Sleep(time.Second)
+		c.nodes[1].fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Kind != memdisk.OperationOpen && operation.Kind != memdisk.OperationRead {
+				t.Errorf("an idle node performs %+v", operation)
+			}
+			return nil
+		})
+		time.Sleep(20 * time.Minute)
+		c.nodes[1].fileSystem.SetFaultHook(nil)
+	})
+}

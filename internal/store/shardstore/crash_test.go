@@ -1,0 +1,123 @@
+package shardstore_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// TestCrashAtEveryOperation cuts the power before each I/O operation of loads,
+// updates, folds, truncations and a delete.
+func TestCrashAtEveryOperation(t *testing.T) {
+	history := shardtest.NewHistory(testKey, testLayout, 1)
+	var parts []*wire.ShardPart
+	for _, blockCount := range []int{14, 15, 48, 48, 48, 13, 40, 40, 0, 16, 44, 44} {
+		history.Commit(blockCount, 12, 14, 20, 37)
+		parts = append(parts, history.CreateBatch(history.GetLSN()-1, 8)...)
+	}
+	for crashIndex, hasCrashed := int64(1), true; hasCrashed && !t.Failed(); crashIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			r := openReplica(t, memdisk.New(memdisk.Options{Seed: uint64(crashIndex)}), earlyFoldOptions)
+			var operationCount atomic.Int64
+			var survivor atomic.Pointer[memdisk.FileSystem]
+			original := r.fileSystem
+			original.SetFaultHook(func(memdisk.Operation) error {
+				if operationCount.Add(1) == crashIndex {
+					survivor.Store(original.Crash())
+				}
+				return nil
+			})
+			var acknowledged uint64
+			for _, part := range parts {
+				if history.WriteParts(r.Store, part) != nil {
+					break
+				}
+				if part.IsLast {
+					acknowledged = part.Target
+				}
+				synctest.Wait()
+			}
+			_ = r.Close()
+			if hasCrashed = survivor.Load() != nil; !hasCrashed {
+				t.Logf("the workload has %d operations", operationCount.Load())
+				return
+			}
+			r.openStore(survivor.Load())
+			if version := r.getState().Version; version < acknowledged {
+				t.Fatalf("crash at operation %d: version %d, expected at least %d", crashIndex, version, acknowledged)
+			}
+			r.requireLostBlocks(history)
+			requireSuccess(t, history.WriteBatch(r.Store, acknowledged))
+			requireSuccess(t, r.FoldAll())
+			requireSuccess(t, history.VerifyCurrent(r.Store))
+		})
+	}
+}
+
+// TestRandomBatchesTransfersAndCrashes interleaves unfinished batches and transfers on three replicas.
+func TestRandomBatchesTransfersAndCrashes(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runRandomOperations(t, seed) })
+		})
+	}
+}
+
+func runRandomOperations(t *testing.T, seed uint64) {
+	random, history := rand.New(rand.NewPCG(seed, 1)), shardtest.NewHistory(testKey, testLayout, seed)
+	replicas := []*replica{
+		openReplica(t, memdisk.New(memdisk.Options{Seed: seed}), earlyFoldOptions),
+		openReplica(t, memdisk.New(memdisk.Options{Seed: seed}), earlyFoldOptions),
+		openReplica(t, memdisk.New(memdisk.Options{Seed: seed}), lateFoldOptions),
+	}
+	// Each step is one message of a batch or a transfer, and reports whether another follows.
+	var steps []func() (bool, error)
+	for range 300 {
+		target, source := replicas[random.IntN(3)], replicas[random.IntN(3)]
+		switch choice := random.IntN(20); {
+		case choice < 3:
+			history.CommitRandomly(120)
+		case choice < 5:
+			parts := history.CreateBatch(random.Uint64N(source.getState().Version+1), 10)
+			steps = append(steps, func() (bool, error) {
+				part := parts[0]
+				parts = parts[1:]
+				return !part.IsLast, history.WriteParts(target.Store, part)
+			})
+		case choice < 7:
+			store, transfer := target.Store, target.StartTransfer(testKey)
+			steps = append(steps, func() (bool, error) {
+				if store != target.Store {
+					return false, nil
+				}
+				isDone, err := transferFrom(source, transfer, 1)
+				return !isDone, err
+			})
+		case choice < 8:
+			target.restartOn(target.fileSystem.Crash())
+		case len(steps) > 0:
+			index := random.IntN(len(steps))
+			hasNext, err := steps[index]()
+			if !errors.Is(err, wire.StatusShardBehind) && !errors.Is(err, wire.StatusShardAhead) && !errors.Is(err, wire.StatusOutOfSequence) {
+				requireSuccess(t, err)
+			}
+			if !hasNext || err != nil {
+				steps = append(steps[:index], steps[index+1:]...)
+			}
+		}
+		target.requireLostBlocks(history)
+	}
+	history.CommitRandomly(120)
+	for _, target := range replicas {
+		requireSuccess(t, history.WriteBatch(target.Store, target.getState().Version))
+		requireSuccess(t, history.VerifyCurrent(target.Store))
+	}
+}

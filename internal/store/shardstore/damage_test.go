@@ -1,0 +1,218 @@
+package shardstore_test
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// createPair returns two replicas with version 1 of a database.
+func createPair(t *testing.T, blockCount int) (first, second *replica, history *shardtest.History) {
+	first, history = createReplica(t, blockCount)
+	return first, openReplica(t, first.fileSystem.Clone(), lateFoldOptions), history
+}
+
+func commitToAll(t *testing.T, history *shardtest.History, changedBlock int, replicas ...*replica) {
+	t.Helper()
+	history.Commit(history.GetBlockCount(), changedBlock)
+	for _, r := range replicas {
+		requireSuccess(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+	}
+}
+
+func copyFile(t *testing.T, source, target disk.FileSystem, path string) {
+	useFile(t, source, path, func(input disk.File) error {
+		useFile(t, target, path, func(output disk.File) error {
+			_, err := io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(input, 0, 1<<30))
+			return err
+		})
+		return nil
+	})
+}
+
+func TestFlippedBitLosesBlockUntilPatched(t *testing.T) {
+	for _, field := range []string{"content", "checksum", "stamp"} {
+		t.Run(field, func(t *testing.T) {
+			r, peer, history := createPair(t, 48)
+			path, blockOffset, tableOffset := r.GetBlockLocation(testKey, 40)
+			offsets := map[string]int64{"content": blockOffset + 4095, "checksum": tableOffset, "stamp": tableOffset + 8}
+			requireSuccess(t, r.fileSystem.FlipBit(path, offsets[field]))
+			r.requireLostBlocks(history, 40)
+			requireSuccess(t, r.patchFrom(peer))
+			requireSuccess(t, history.VerifyCurrent(r.Store))
+		})
+	}
+}
+
+func TestDeltaOverCorruptBlockStaysLost(t *testing.T) {
+	r, peer, history := createPair(t, 48)
+	path, blockOffset, _ := r.GetBlockLocation(testKey, 40)
+	requireSuccess(t, r.fileSystem.FlipBit(path, blockOffset+4095))
+	commitToAll(t, history, 40, r)
+	r.requireLostBlocks(history, 40)
+	requireSuccess(t, r.FoldAll())
+	r.requireLostBlocks(history, 40)
+	requireError(t, r.patchFrom(peer), wire.StatusShardBehind)
+	requireSuccess(t, history.WriteBatch(peer.Store, 1))
+	requireSuccess(t, r.patchFrom(peer))
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+}
+
+func TestTruncatedFileIsPatchedToItsEnd(t *testing.T) {
+	r, peer, history := createPair(t, 1200)
+	path, blockOffset, _ := r.GetBlockLocation(testKey, 40)
+	useFile(t, r.fileSystem, path, func(file disk.File) error { return file.Truncate(blockOffset) })
+	_, _, err := r.VerifyBlocks(testKey, 0)
+	requireSuccess(t, err)
+	peer.options.PageBlockCount = 0
+	peer.restartOn(peer.fileSystem.Kill())
+	requireSuccess(t, r.patchFrom(peer))
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+}
+
+func TestInvalidFileResetsVersion(t *testing.T) {
+	for _, fault := range []string{"deleted", "stale", "header"} {
+		for _, detector := range []string{"read", "fold", "restart"} {
+			t.Run(fault+"/"+detector, func(t *testing.T) {
+				r, peer, history := createPair(t, 48)
+				path, _, _ := r.GetBlockLocation(testKey, 12)
+				commitToAll(t, history, 12, r, peer)
+				requireSuccess(t, r.FoldAll())
+				commitToAll(t, history, 13, r, peer)
+				switch fault {
+				case "deleted":
+					requireSuccess(t, r.fileSystem.RemoveFile(path))
+				case "stale":
+					copyFile(t, peer.fileSystem, r.fileSystem, path)
+				case "header":
+					requireSuccess(t, r.fileSystem.FlipBit(path, 10))
+				}
+				switch detector {
+				case "fold":
+					requireSuccess(t, r.FoldAll())
+				case "restart":
+					r.restartOn(r.fileSystem.Kill())
+				}
+				if _, err := history.VerifyReplica(r.Store); err != nil {
+					requireError(t, err, wire.StatusCorrupt)
+				}
+				if state := r.getState(); state.Version != 0 || state.Epoch != 1 {
+					t.Fatalf("state = %+v, expected version 0 and epoch 1", state)
+				}
+				requireSuccess(t, r.pullFrom(peer))
+				requireSuccess(t, history.VerifyCurrent(r.Store))
+			})
+		}
+	}
+}
+
+func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
+	original, peer, history := createPair(t, 48)
+	for index := range 40 {
+		commitToAll(t, history, 12+index%12, original, peer)
+		if index == 20 {
+			requireSuccess(t, original.FoldAll())
+		}
+	}
+	loweredCount := 0
+	for _, path := range original.fileSystem.ListFiles() {
+		for offset := int64(0); offset < 16<<10 && strings.HasPrefix(path, "shards/log/"); offset += 211 {
+			fileSystem := original.fileSystem.Clone()
+			if fileSystem.FlipBit(path, offset) != nil {
+				break
+			}
+			r := openReplica(t, fileSystem, lateFoldOptions)
+			_, err := history.VerifyReplica(r.Store)
+			requireSuccess(t, err)
+			if r.getState().Version < history.GetLSN() {
+				loweredCount++
+				requireSuccess(t, r.pullFrom(peer))
+			}
+			requireSuccess(t, history.VerifyCurrent(r.Store))
+		}
+	}
+	if loweredCount == 0 {
+		t.Error("no flipped bit has lowered the version")
+	}
+}
+
+func TestLogOlderThanFileLosesNewerBlocks(t *testing.T) {
+	r, peer, history := createPair(t, 48)
+	commitToAll(t, history, 13, peer)
+	requireSuccess(t, peer.FoldAll())
+	path, _, _ := r.GetBlockLocation(testKey, 13)
+	copyFile(t, peer.fileSystem, r.fileSystem, path)
+	r.requireLostBlocks(history, 13)
+}
+
+func TestTransferCopiesOnlyChangedBlocks(t *testing.T) {
+	r, peer, history := createPair(t, 1200)
+	commitToAll(t, history, 13, peer)
+	requireSuccess(t, peer.FoldAll())
+	commitToAll(t, history, 1190, peer)
+	page, err := peer.ReadChanges(r.StartTransfer(testKey).GetRequest())
+	if err != nil || !page.IsLastPage || len(page.Deltas)/4096 != 2 {
+		t.Fatalf("ReadChanges returned %d bytes, %v; expected one page of 2 blocks", len(page.Deltas), err)
+	}
+	requireSuccess(t, r.pullFrom(peer))
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+	requireError(t, r.pullFrom(peer), wire.StatusShardAhead)
+}
+
+func TestTransferDoesNotSkipLostBlocksOfSource(t *testing.T) {
+	r, peer, history := createPair(t, 48)
+	history.Commit(48, 13, 14)
+	requireSuccess(t, history.WriteBatch(peer.Store, 1))
+	requireSuccess(t, peer.FoldAll())
+	path, blockOffset, _ := peer.GetBlockLocation(testKey, 13)
+	_, _, tableOffset := peer.GetBlockLocation(testKey, 14)
+	requireSuccess(t, peer.fileSystem.FlipBit(path, blockOffset))
+	requireSuccess(t, peer.fileSystem.FlipBit(path, tableOffset+8))
+	requireSuccess(t, r.pullFrom(peer))
+	if block, _ := r.FindDamage(testKey, 0); block != 13 {
+		t.Errorf("first damaged block = %d, expected 13", block)
+	}
+	r.requireLostBlocks(history, 13, 14)
+	requireError(t, r.patchFrom(peer), wire.StatusCorrupt)
+}
+
+func TestDropShardIsDurable(t *testing.T) {
+	r, history := createReplica(t, 48)
+	commitToAll(t, history, 12, r)
+	requireError(t, r.DropShard(testKey, 1), wire.StatusShardAhead)
+	requireSuccess(t, r.DropShard(testKey, 2))
+	r.restartOn(r.fileSystem.CloneDurable())
+	path, _, _ := r.GetBlockLocation(testKey, 12)
+	if groups, paths := r.ListGroups(), r.fileSystem.ListFiles(); len(groups) > 0 || slices.Contains(paths, path) {
+		t.Fatalf("groups %v and files %v remain after a drop", groups, paths)
+	}
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	r.restartOn(r.fileSystem.Crash())
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+}
+
+// FuzzShardFile overwrites part of a shard file. No read may return wrong content.
+func FuzzShardFile(f *testing.F) {
+	f.Add(uint16(0), []byte{2})
+	f.Add(uint16(4096), make([]byte, 64))
+	f.Add(uint16(9000), []byte("garbage"))
+	f.Fuzz(func(t *testing.T, offset uint16, data []byte) {
+		r, history := openReplica(t, memdisk.New(memdisk.Options{}), earlyFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
+		history.Commit(24)
+		requireSuccess(t, history.WriteBatch(r.Store, 0))
+		path, _, _ := r.GetBlockLocation(testKey, 12)
+		useFile(t, r.fileSystem, path, func(file disk.File) error {
+			_, err := file.WriteAt(data, int64(offset))
+			return err
+		})
+		if _, err := history.VerifyReplica(r.Store); err != nil {
+			requireError(t, err, wire.StatusCorrupt)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+package shardstore
+
+import (
+	"context"
+	"math"
+)
+
+// FoldAll folds every shard.
+func (s *Store) FoldAll() error { return s.evacuateSegment(context.Background(), math.MaxUint64) }
+
+// GetBlockLocation returns the file of a block, and the offsets of its content and table entry.
+func (s *Store) GetBlockLocation(key Key, block uint64) (path string, blockOffset, tableOffset int64) {
+	index := newShard(key, s.options.Layout).countSlots(block)
+	return s.getFilePath(key), getBlockOffset(index), getTableOffset(index)
+}
