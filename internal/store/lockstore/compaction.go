@@ -144,7 +144,7 @@ func (d *Database) copyChunk(id wire.ChunkID) error {
 		return err
 	}
 	log := d.store.chunkLog
-	location, sequence, err := log.AppendBlocking(data)
+	location, sequence, err := log.AppendCopy(data)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	}
 	commitReplay.freeDeadEntries(s.commitLog)
 
-	logOptions.IsBulk, logOptions.OmitsReserve, logOptions.MustExist = true, true, len(s.groups) > 0
+	logOptions.IsBulk, logOptions.IsLazy, logOptions.MustExist = true, true, len(s.groups) > 0
 	chunkReplay := replayer{store: s}
 	if s.chunkLog, err = wal.Open(fileSystem, path.Join(directory, "chunks"), logOptions, chunkReplay.applyChunkEntry); err != nil {
 		return nil, errors.Join(err, s.commitLog.Close())

@@ -60,6 +60,9 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isDiskFull && level == priorityReserved {
+		l.restoreReserveLocked()
+	}
 	if err := l.checkSpaceLocked(len(entry), level); err != nil {
 		l.statistics.RefusalCount++
 		return Location{}, 0, err
@@ -97,13 +100,14 @@ func (l *Log) addEntryLocked(position uint64, size uint32) Location {
 
 // getReserveSize returns the prepared space that an append of the priority must leave.
 func (l *Log) getReserveSize(level priority) uint64 {
-	switch {
-	case l.options.OmitsReserve || level == priorityCopy:
+	switch level {
+	case priorityCopy:
 		return 0
-	case level == priorityReserved:
+	case priorityReserved:
 		return l.segmentSize + l.segmentSize/4
 	default:
-		return 2 * l.segmentSize
+		// Evacuating a segment takes one of these until that segment is released.
+		return 3 * l.segmentSize
 	}
 }
 

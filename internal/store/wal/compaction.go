@@ -26,7 +26,8 @@ func (l *Log) Free(location Location) {
 	target := &l.segments[location.Segment-l.firstSegment]
 	target.liveBytes -= size
 	l.statistics.LiveBytes -= size
-	if location.Segment == l.firstSegment && target.liveBytes == 0 && location.Segment < l.end/l.segmentSize {
+	isReleasable := location.Segment == l.firstSegment && target.liveBytes == 0 && location.Segment < l.end/l.segmentSize
+	if isReleasable || l.options.IsLazy && l.statistics.LiveBytes == 0 {
 		sendSignal(l.maintenanceSignal)
 	}
 	l.requestCompactionLocked()
@@ -53,6 +54,16 @@ func (l *Log) requestCompactionLocked() {
 	}
 }
 
+// restoreReserveLocked starts a pass over the whole log if appends have used half
+// a segment of the reserve. However little the pass gains, nothing else can keep
+// fences and checkpoints working while the disk is full.
+func (l *Log) restoreReserveLocked() {
+	if l.start >= l.evacuationEnd && l.end+l.getReserveSize(priorityNormal) > l.getPreparedEndLocked()+l.segmentSize/2 {
+		l.evacuationEnd = alignDown(l.end, l.segmentSize)
+		l.requestCompactionLocked()
+	}
+}
+
 // needsCompactionLocked reports whether the oldest segment should be evacuated.
 func (l *Log) needsCompactionLocked() bool {
 	if l.firstSegment >= l.end/l.segmentSize || l.segments[0].liveBytes == 0 {
@@ -64,7 +75,7 @@ func (l *Log) needsCompactionLocked() bool {
 		// Copying adds up to a sector of padding per segment, which must not count as reclaimable.
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + 2*liveBytes/l.segmentSize*l.sectorSize
 	}
-	return l.start < l.damagedEnd || l.end-l.start-liveBytes > maxDeadBytes
+	return l.start < l.evacuationEnd || l.end-l.start-liveBytes > maxDeadBytes
 }
 
 func (l *Log) runCompaction(evacuate func(segment uint64) error) {

@@ -35,8 +35,8 @@ type Options struct {
 	// IsBulk skips the zeroing of new files. That halves the bytes written while
 	// the log grows, but the first writes to a file also flush metadata.
 	IsBulk bool
-	// OmitsReserve keeps no disk space for AppendReserved and AppendCopy, and none at all before the first append.
-	OmitsReserve bool
+	// IsLazy prepares no segments, not even the reserve, while the log is idle and has no live entry.
+	IsLazy bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
 	Logger    *slog.Logger
@@ -116,9 +116,10 @@ type Log struct {
 	isClosed   bool
 	// isReleasing is set by StartCompaction.
 	isReleasing bool
-	// hasDamageFlag is saved in the manifest until start has reached damagedEnd.
+	// hasDamageFlag is saved in the manifest until start has reached evacuationEnd.
 	hasDamageFlag bool
-	damagedEnd    uint64
+	// evacuationEnd is a position up to which compaction runs whatever it gains.
+	evacuationEnd uint64
 	statistics    Statistics
 }
 

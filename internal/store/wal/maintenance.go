@@ -58,7 +58,7 @@ func (l *Log) runMaintenance() {
 
 func (l *Log) getMinSpareTarget() uint64 {
 	switch {
-	case l.options.OmitsReserve:
+	case l.options.IsLazy:
 		return 0
 	case l.options.IsBulk:
 		return minBulkSpareSegmentCount * l.segmentSize
@@ -69,7 +69,10 @@ func (l *Log) getMinSpareTarget() uint64 {
 
 // getMissingSegmentCountLocked returns the number of segments to prepare. It is negative if there are too many.
 func (l *Log) getMissingSegmentCountLocked() int {
-	targetEnd := l.pending.getEnd() + l.getReserveSize(priorityNormal) + l.spareTarget
+	targetEnd := l.pending.getEnd()
+	if l.spareTarget > 0 || l.statistics.LiveBytes > 0 {
+		targetEnd += l.getReserveSize(priorityNormal) + l.spareTarget
+	}
 	return int(alignUp(targetEnd, l.segmentSize)/l.segmentSize-l.firstSegment) - len(l.segments)
 }
 
@@ -162,10 +165,9 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 	for len(l.runs) > 1 && l.runs[0].durableEnd <= l.start {
 		l.runs = l.runs[1:]
 	}
-	if l.hasDamageFlag && l.start >= l.damagedEnd {
+	if l.hasDamageFlag && l.start >= l.evacuationEnd {
 		l.hasDamageFlag, isChanged = false, true
 	}
-	l.requestCompactionLocked()
 	return isChanged
 }
 

@@ -119,7 +119,8 @@ func (f *manifestFiles) load(fileSystem disk.FileSystem, directory string) (*man
 		}
 	}
 	f.files[1], f.files[latestIndex] = f.files[latestIndex], f.files[1]
-	return latest, fileSystem.SyncDirectory(directory)
+	// A process that was killed while it wrote the latest copy may not have made it durable.
+	return latest, errors.Join(f.files[1].Sync(), fileSystem.SyncDirectory(directory))
 }
 
 func readManifest(file disk.File) (*manifest, error) {

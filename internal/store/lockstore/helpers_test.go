@@ -1,0 +1,80 @@
+package lockstore
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const testSegmentSize = 16 << 10
+
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openStore(t testing.TB, fileSystem disk.FileSystem) *Store {
+	t.Helper()
+	store, err := Open(fileSystem, "locks", Options{SegmentSize: testSegmentSize})
+	checkError(t, err)
+	// Close fails after a simulated crash. Tests that depend on its result call it themselves.
+	t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+// createPayload returns size pseudorandom bytes, or nil for size 0.
+func createPayload(seed uint64, size int) []byte {
+	random := rand.NewPCG(seed, 0)
+	var payload []byte
+	for range size {
+		payload = append(payload, byte(random.Uint64()))
+	}
+	return payload
+}
+
+func createRecord(lsn, epoch uint64, size int) *wire.Record {
+	record := &wire.Record{
+		Position:         wire.Position{LSN: lsn, Size: 4096 * lsn, Exists: true},
+		PreviousChecksum: lsn - 1, OriginEpoch: epoch, Payload: createPayload(lsn<<16+epoch, size),
+	}
+	record.Checksum = record.ComputeChecksum()
+	return record
+}
+
+func createCheckpoint(lsn uint64) wire.Checkpoint {
+	return wire.Checkpoint{Position: wire.Position{LSN: lsn, Exists: true}, ShardVersions: []uint64{lsn, 0}}
+}
+
+// createCommitter returns a function that takes the results of a mutator and waits until it is durable.
+func createCommitter(t testing.TB, store *Store) func(wal.Sequence, error) {
+	return func(sequence wal.Sequence, err error) {
+		t.Helper()
+		checkError(t, err)
+		checkError(t, store.WaitDurable(sequence))
+		checkError(t, store.WaitForSpace(testSegmentSize))
+	}
+}
+
+func readWholeLog(t testing.TB, database *Database, omitsPayloads bool) *wire.LogPage {
+	t.Helper()
+	page, err := database.ReadLog(0, math.MaxUint64, omitsPayloads)
+	checkError(t, err)
+	if !page.IsLastPage {
+		t.Fatalf("the log of %q has more than one page", database.GetName())
+	}
+	return page
+}
+
+// waitUntilIdle advances the simulated clock until compaction and shrinking have ended.
+func waitUntilIdle() {
+	time.Sleep(time.Minute)
+	synctest.Wait()
+}
