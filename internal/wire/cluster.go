@@ -20,7 +20,7 @@ func (g *GetMap) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*GetMap) GetType() Type { return 1 }
 
-// MapUpdate answers GetMap and Heartbeat. As a request from a node, it advances the receiver's map.
+// MapUpdate answers GetMap and Heartbeat.
 type MapUpdate struct {
 	Update placement.Update
 }

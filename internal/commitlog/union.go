@@ -1,0 +1,186 @@
+// Package commitlog combines the copies of a database's commit log that the
+// members of its group hold. A new owner and a merging node both use it.
+package commitlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// Source reads one member's log. It sets the route of request.
+type Source func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error)
+
+// Union is the most recent state that a set of members hold between them.
+type Union struct {
+	// Checkpoint is the highest checkpoint of any member.
+	Checkpoint wire.Checkpoint
+	// Entries has, for each higher LSN, the entry accepted under the highest
+	// epoch, in LSN order. Payloads are absent until FetchPayloads.
+	Entries []wire.LogEntry
+
+	sources []Source
+	// headers holds all pages of each source as one.
+	headers []wire.LogPage
+}
+
+// ReadUnion reads the record headers of all sources.
+func ReadUnion(ctx context.Context, sources []Source) (*Union, error) {
+	union := &Union{sources: sources, headers: make([]wire.LogPage, len(sources))}
+	readers, ctx := errgroup.WithContext(ctx)
+	for index, source := range sources {
+		readers.Go(func() error {
+			header := &union.headers[index]
+			request := wire.ReadLog{FirstLSN: 1, LastLSN: math.MaxUint64, OmitsPayloads: true}
+			return readPages(ctx, source, request, func(page *wire.LogPage) {
+				header.Checkpoint, header.Chunks = page.Checkpoint, page.Chunks
+				header.Entries = append(header.Entries, page.Entries...)
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, fmt.Errorf("read log headers: %w", err)
+	}
+	for _, header := range union.headers {
+		union.Entries = append(union.Entries, header.Entries...)
+	}
+	slices.SortStableFunc(union.Entries, func(left, right wire.LogEntry) int {
+		return cmp.Or(cmp.Compare(left.Record.LSN, right.Record.LSN), cmp.Compare(right.Epoch, left.Epoch))
+	})
+	union.Entries = slices.CompactFunc(union.Entries, func(left, right wire.LogEntry) bool {
+		return left.Record.LSN == right.Record.LSN
+	})
+	for _, header := range union.headers {
+		union.advanceCheckpoint(header.Checkpoint)
+	}
+	return union, nil
+}
+
+func readPages(ctx context.Context, source Source, request wire.ReadLog, visit func(*wire.LogPage)) error {
+	for {
+		page, err := source(ctx, request)
+		if err != nil {
+			return err
+		}
+		visit(page)
+		if page.IsLastPage {
+			return nil
+		}
+		if len(page.Entries) == 0 {
+			return fmt.Errorf("log page at LSN %d is empty but not the last", request.FirstLSN)
+		}
+		request.FirstLSN = page.Entries[len(page.Entries)-1].Record.LSN + 1
+	}
+}
+
+// FindEntry returns the index of the entry at lsn in entries, which are in LSN order.
+func FindEntry(entries []wire.LogEntry, lsn uint64) (int, bool) {
+	return slices.BinarySearchFunc(entries, lsn, func(entry wire.LogEntry, lsn uint64) int {
+		return cmp.Compare(entry.Record.LSN, lsn)
+	})
+}
+
+func (u *Union) advanceCheckpoint(checkpoint wire.Checkpoint) {
+	if checkpoint.LSN > u.Checkpoint.LSN {
+		firstIndex, _ := FindEntry(u.Entries, checkpoint.LSN+1)
+		u.Checkpoint, u.Entries = checkpoint, u.Entries[firstIndex:]
+	}
+}
+
+// FetchPayloads completes every element of Entries from any source that holds
+// an intact copy. If a source has trimmed its log since ReadUnion, Checkpoint
+// advances and Entries shrinks.
+func (u *Union) FetchPayloads(ctx context.Context) error {
+	var causes []error
+	missing := u.listIncomplete()
+	for index, source := range u.sources {
+		for _, request := range planRequests(missing, u.headers[index].Entries) {
+			if err := readPages(ctx, source, request, u.copyPayloads); err != nil {
+				causes = append(causes, err)
+				break
+			}
+		}
+		if missing = u.listIncomplete(); len(missing) == 0 {
+			return nil
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return errors.Join(append(causes, fmt.Errorf("no member returned the record at LSN %d", missing[0].LSN))...)
+}
+
+func (u *Union) listIncomplete() []wire.Position {
+	var positions []wire.Position
+	for index := range u.Entries {
+		if record := &u.Entries[index].Record; record.Payload == nil && record.ComputeChecksum() != record.Checksum {
+			positions = append(positions, record.Position)
+		}
+	}
+	return positions
+}
+
+// planRequests returns one request for each run of available entries that are all missing.
+func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.ReadLog {
+	var requests []wire.ReadLog
+	previousIndex := -2
+	for _, position := range missing {
+		index, isFound := FindEntry(available, position.LSN)
+		if !isFound || available[index].Record.Position != position {
+			continue
+		}
+		if index != previousIndex+1 {
+			requests = append(requests, wire.ReadLog{FirstLSN: position.LSN})
+		}
+		requests[len(requests)-1].LastLSN, previousIndex = position.LSN, index
+	}
+	return requests
+}
+
+func (u *Union) copyPayloads(page *wire.LogPage) {
+	u.advanceCheckpoint(page.Checkpoint)
+	for _, entry := range page.Entries {
+		index, isFound := FindEntry(u.Entries, entry.Record.LSN)
+		if isFound && entry.Record.ComputeChecksum() == u.Entries[index].Record.Checksum {
+			u.Entries[index].Record.Payload = entry.Record.Payload
+		}
+	}
+}
+
+// ListChunks returns the chunks above Checkpoint that any source holds, each once.
+func (u *Union) ListChunks() []wire.ChunkID {
+	var chunks []wire.ChunkID
+	for _, header := range u.headers {
+		chunks = append(chunks, header.Chunks...)
+	}
+	chunks = slices.DeleteFunc(chunks, func(id wire.ChunkID) bool { return id.LSN <= u.Checkpoint.LSN })
+	slices.SortFunc(chunks, func(left, right wire.ChunkID) int {
+		return cmp.Or(cmp.Compare(left.LSN, right.LSN), cmp.Compare(left.Checksum, right.Checksum))
+	})
+	return slices.Compact(chunks)
+}
+
+// ErrBrokenChain reports a log with a gap or with a record that does not follow its predecessor.
+var ErrBrokenChain = errors.New("commit log is not a chain")
+
+// VerifyChain returns the records, which must follow Checkpoint without a gap.
+func (u *Union) VerifyChain() ([]wire.Record, error) {
+	records := make([]wire.Record, 0, len(u.Entries)+1)
+	previous := u.Checkpoint.Position
+	for _, entry := range u.Entries {
+		record := entry.Record
+		if record.LSN != previous.LSN+1 || record.PreviousChecksum != previous.Checksum {
+			return nil, fmt.Errorf("%w: LSN %d with previous checksum %016x follows LSN %d with checksum %016x",
+				ErrBrokenChain, record.LSN, record.PreviousChecksum, previous.LSN, previous.Checksum)
+		}
+		records, previous = append(records, record), record.Position
+	}
+	return records, nil
+}

@@ -1,0 +1,156 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// shardMajority is the number of replicas that a fence or a batch needs.
+	shardMajority = placement.ReplicaCount/2 + 1
+	// lateReplicaTimeout is the wait for the other replicas once a majority has a part.
+	lateReplicaTimeout = time.Second
+	// maxCorrectionCount limits the resends of a part to a minority that refused its guard.
+	maxCorrectionCount = 4
+)
+
+// fenceShard returns once a majority of the shard's replicas reject earlier epochs.
+func (s *Session) fenceShard(ctx context.Context, shard placement.ShardIndex) error {
+	err := s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+		group := view.getShardGroup(s.name, shard)
+		route := wire.Route{Name: s.name, Generation: group.Generation}
+		request := &wire.FenceShard{Claim: wire.Claim{Route: route, Epoch: s.epoch.Load(), Token: s.owner.Token}, Shard: shard}
+		holders := group.ListShardHolders()
+		collector := fanout.NewCollector(len(holders))
+		for _, node := range holders {
+			s.client.sendRequest(view, node, transport.LaneControl, request, collector.AddRequest(node))
+		}
+		// Every set of shardMajority holders must contain a fenced one.
+		return collector.AwaitSuccesses(ctx, len(holders)-shardMajority+1)
+	})
+	if err != nil {
+		return fmt.Errorf("fence shard %d: %w", shard, err)
+	}
+	return nil
+}
+
+// Batch takes the replicas of one shard to a new version.
+type Batch struct {
+	session *Session
+	shard   placement.ShardIndex
+	part    wire.ShardPart
+	// leftBehind lists the replicas that missed a part. They repair from the others.
+	leftBehind []placement.NodeID
+}
+
+// StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
+func (s *Session) StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) *Batch {
+	return &Batch{session: s, shard: shard, part: wire.ShardPart{
+		Base: base, Target: target.LSN, BlockCount: placement.CountBlocks(target.Size), StreamID: s.client.generateRandom(),
+	}}
+}
+
+// WritePart returns once every replica has deltas on disk, or a majority has and the rest failed or are late.
+func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error {
+	b.part.Deltas, b.part.IsLast = deltas, isLast
+	defer func() { b.part.Deltas = nil }()
+	var acknowledged []placement.NodeID
+	correctionCount := 0
+	err := b.session.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+		group := view.getShardGroup(b.session.name, b.shard)
+		holders := group.ListShardHolders()
+		acknowledged = slices.DeleteFunc(acknowledged, func(node placement.NodeID) bool { return !slices.Contains(holders, node) })
+		receivers := slices.DeleteFunc(holders, func(node placement.NodeID) bool {
+			return slices.Contains(acknowledged, node) || slices.Contains(b.leftBehind, node)
+		})
+		collector := b.sendPart(view, group, receivers)
+		err := collector.AwaitSuccesses(ctx, shardMajority-len(acknowledged))
+		if err == nil {
+			awaitRemainingReplicas(ctx, view, collector, receivers)
+		}
+		for _, success := range collector.Successes {
+			acknowledged = append(acknowledged, success.Node)
+		}
+		if err != nil {
+			return classifyPartError(err, len(acknowledged)+len(receivers)-len(collector.Successes), collector)
+		}
+		if correctionCount < maxCorrectionCount && (collector.HasFailure(wire.StatusDeadlineExpired) || collector.HasFailure(wire.StatusStaleGeneration)) {
+			correctionCount++
+			return errors.New("a replica refused the deadline or the generation")
+		}
+		b.leftBehind = append(b.leftBehind, slices.DeleteFunc(receivers, func(node placement.NodeID) bool {
+			return slices.Contains(acknowledged, node)
+		})...)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("write part %d of version %d to shard %d of %q: %w", b.part.Index, b.part.Target, b.shard, b.session.name, err)
+	}
+	b.part.Index++
+	return nil
+}
+
+func (b *Batch) sendPart(view *clusterView, group *placement.Group, receivers []placement.NodeID) *fanout.Collector {
+	s := b.session
+	route, epoch := wire.Route{Name: s.name, Generation: group.Generation}, s.epoch.Load()
+	collector := fanout.NewCollector(len(receivers))
+	start := time.Now()
+	for _, node := range receivers {
+		receiver, completion := view.getPeer(node), collector.AddRequest(node)
+		request := &wire.WriteShard{Guard: s.buildGuard(route, epoch, receiver), Shard: b.shard, Part: b.part}
+		s.client.sendRequest(view, node, transport.LaneBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil && time.Since(start) < lateReplicaTimeout {
+				setFlag(&receiver.missesBatches, false)
+			}
+			completion.Complete(reply, err)
+		}))
+	}
+	return collector
+}
+
+// awaitRemainingReplicas waits for the receivers outside the majority. A node
+// that was late before gets only a short wait, until it answers in time again.
+func awaitRemainingReplicas(ctx context.Context, view *clusterView, collector *fanout.Collector, receivers []placement.NodeID) {
+	listPending := func() (pending []*peer) {
+		responses := slices.Concat(collector.Successes, collector.Failures)
+		for _, node := range receivers {
+			if !slices.ContainsFunc(responses, func(response fanout.Response) bool { return response.Node == node }) {
+				pending = append(pending, view.getPeer(node))
+			}
+		}
+		return pending
+	}
+	timeout := stragglerTimeout
+	if slices.ContainsFunc(listPending(), func(p *peer) bool { return !p.missesBatches.Load() }) {
+		timeout = lateReplicaTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	collector.AwaitAll(ctx)
+	for _, late := range listPending() {
+		setFlag(&late.missesBatches, true)
+	}
+}
+
+// classifyPartError makes err permanent if too few of candidateCount replicas can still continue the batch.
+func classifyPartError(err error, candidateCount int, collector *fanout.Collector) error {
+	for _, failure := range collector.Failures {
+		switch wire.GetStatus(failure.Err) {
+		case wire.StatusOutOfSequence, wire.StatusShardAhead, wire.StatusDiskFull:
+			candidateCount--
+		default:
+		}
+	}
+	if candidateCount < shardMajority {
+		return permanentError{fmt.Errorf("%w: %w", ErrUnavailable, err)}
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// listConcurrency is the number of groups that ListDatabases reads at a time.
+const listConcurrency = 64
+
+// DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
+func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockState, error) {
+	var merged wire.LockState
+	if err := errors.Join(wire.ValidateName(name), c.ensureMap(ctx)); err != nil {
+		return merged, err
+	}
+	err := c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		collector := c.sendToMembers(view, name, func(route wire.Route, _ *peer) wire.Message { return &wire.Probe{Route: route} })
+		collector.Check = fanout.RequireBody[*wire.LockState]
+		err := collector.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
+		for _, state := range listStates(collector.Successes) {
+			merged = commitlog.MergeStates(merged, *state)
+		}
+		return err
+	})
+	if err == nil && !merged.Last.Exists {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return merged, fmt.Errorf("describe %q: %w", name, err)
+	}
+	return merged, nil
+}
+
+// ListDatabases returns the state of every existing database that the client's certificate may open, in name order.
+func (c *Client) ListDatabases(ctx context.Context) ([]wire.LockState, error) {
+	if err := c.ensureMap(ctx); err != nil {
+		return nil, err
+	}
+	statesByGroup := make([][]wire.LockState, c.view.Load().Layout.GroupCount)
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(listConcurrency)
+	for index := range statesByGroup {
+		readers.Go(func() error {
+			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
+				group := &view.Groups[index]
+				request := wire.ListLocks{Group: group.Index}
+				collector := fanout.NewCollector(len(group.Members))
+				for _, member := range group.Members {
+					c.sendRequest(view, member.Node, transport.LaneControl, &request, collector.AddRequest(member.Node))
+				}
+				if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+					return fmt.Errorf("list group %d: %w", index, err)
+				}
+				statesByGroup[index], err = commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+				return err
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	states := slices.DeleteFunc(slices.Concat(statesByGroup...), func(state wire.LockState) bool { return !state.Last.Exists })
+	slices.SortFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
+	return states, nil
+}

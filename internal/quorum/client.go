@@ -1,0 +1,152 @@
+// Package quorum is the client side of the storage protocol: it takes and
+// renews leases, recovers and appends to commit logs, and reads and writes
+// shards. docs/architecture.md explains the protocol.
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+var (
+	// ErrLocked reports that another owner holds the lease.
+	ErrLocked = errors.New("database is locked by another owner")
+	// ErrNotFound reports a database that does not exist.
+	ErrNotFound = errors.New("database does not exist")
+	// ErrUnavailable reports that there is no reachable majority or no valid
+	// lease. Nothing was committed, and a later call may succeed.
+	ErrUnavailable = errors.New("cluster is unavailable")
+	// ErrFailed reports a session that was fenced, or whose last commit has an
+	// unknown outcome. Every later call on it fails too.
+	ErrFailed = errors.New("database must be reopened")
+)
+
+// Options configure a Client.
+type Options struct {
+	Network transport.Network
+	Clock   clock.Clock
+	// Seeds are the servers from which the first cluster map is fetched.
+	Seeds []transport.Endpoint
+	// Seed initializes the generator of owner tokens. It must differ between processes.
+	Seed uint64
+	// Host and ProcessID describe this process to operators.
+	Host      string
+	ProcessID int
+	Logger    *slog.Logger
+}
+
+// Client is one process's access to one cluster. It is safe for concurrent use.
+type Client struct {
+	options Options
+	view    atomic.Pointer[clusterView]
+	// hedgeCredit is the budget for hedged appends; see hedgeCost.
+	hedgeCredit atomic.Int64
+
+	ctx            context.Context
+	cancel         context.CancelFunc
+	background     sync.WaitGroup
+	closeNetwork   func()
+	renewalRequest chan struct{}
+
+	mutex    sync.Mutex
+	random   *rand.Rand
+	sessions []*Session
+	// mapRequestTime is the start of the outstanding map request, or zero.
+	mapRequestTime time.Time
+}
+
+// Connect returns a client for the configured cluster. It contacts no server yet.
+func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error) {
+	tlsConfig, err := configuration.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	var seeds []transport.Endpoint
+	for _, index := range rand.Perm(len(configuration.Nodes)) {
+		seeds = append(seeds, transport.Endpoint{Address: configuration.Nodes[index], ServerName: transport.AnyNodeName})
+	}
+	for _, address := range configuration.Monitors {
+		seeds = append(seeds, transport.Endpoint{Address: address, ServerName: transport.AnyMonitorName})
+	}
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: configuration.AddressOverrides})
+	client := NewClient(Options{
+		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: rand.Uint64(),
+		Host: host, ProcessID: os.Getpid(), Logger: logger,
+	})
+	client.closeNetwork = func() { network.Close() }
+	return client, nil
+}
+
+// NewClient returns a client that uses the network and the clock of options.
+func NewClient(options Options) *Client {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	client := &Client{
+		options:        options,
+		random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		renewalRequest: make(chan struct{}, 1),
+	}
+	client.hedgeCredit.Store(maxHedgeCredit)
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.background.Go(client.runRenewals)
+	return client
+}
+
+// Close stops renewing leases. Sessions that are still open fail, without releasing their leases.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	for _, session := range c.listSessions() {
+		session.endSession()
+	}
+	c.background.Wait()
+	if c.closeNetwork != nil {
+		c.closeNetwork()
+	}
+}
+
+// GetNetwork returns the client's connections, for requests outside this package.
+func (c *Client) GetNetwork() transport.Network { return c.options.Network }
+
+// startBackground runs task on a goroutine that Close waits for, unless the client is closed.
+func (c *Client) startBackground(task func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() == nil {
+		c.background.Go(task)
+	}
+}
+
+func (c *Client) generateRandom() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.random.Uint64()
+}
+
+// addJitter returns a random duration in [duration/2, duration].
+func (c *Client) addJitter(duration time.Duration) time.Duration {
+	return duration/2 + time.Duration(c.generateRandom()%uint64(duration/2+1))
+}
+
+// notify wakes the receiver of a channel of capacity 1 without blocking.
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,161 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// pollsPerLease is the number of probes in one lease duration while another owner holds the lease.
+const pollsPerLease = 40
+
+// OpenOptions configure Client.Open.
+type OpenOptions struct {
+	// Creates makes Open create a database that does not exist.
+	Creates bool
+	// LockTimeout is how long to wait for another owner's lease. If it is nil,
+	// Open waits out a dead owner and gives up when it sees a live one renew.
+	LockTimeout *time.Duration
+}
+
+// Open takes the lease of a database, fences all earlier owners, and returns the commits that the stripes may lack.
+func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
+	if err := wire.ValidateName(name); err != nil {
+		return nil, nil, err
+	}
+	if err := c.ensureMap(ctx); err != nil {
+		return nil, nil, err
+	}
+	session, recovery, err := c.contendForLease(ctx, name, options)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open %q: %w", name, err)
+	}
+	return session, recovery, nil
+}
+
+func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
+	leaseDuration := c.view.Load().LeaseDuration
+	deadline := time.Now().Add(leaseDuration + operationTimeout)
+	if options.LockTimeout != nil {
+		deadline = time.Now().Add(*options.LockTimeout)
+	}
+	watcher := ownerWatcher{}
+	var recoveryDeadline time.Time
+	for delay := firstRetryDelay; ; delay = min(2*delay, leaseDuration/pollsPerLease) {
+		session := c.newSession(name)
+		grants, err := session.takeLease(ctx, options.Creates, watcher)
+		switch {
+		case err == nil:
+			if recoveryDeadline.IsZero() {
+				recoveryDeadline = time.Now().Add(operationTimeout)
+			}
+			recovery, err := session.recoverDatabase(ctx, grants, options.Creates)
+			if err == nil {
+				return session, recovery, nil
+			}
+			session.endSession()
+			session.releaseGrants(ctx)
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
+				return nil, nil, err
+			}
+			if time.Now().After(recoveryDeadline) {
+				// The session that failed was never the caller's, so the chain omits ErrFailed.
+				return nil, nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+			}
+		case !errors.Is(err, ErrLocked), time.Now().After(deadline):
+			return nil, nil, err
+		case options.LockTimeout == nil && watcher.countRenewed() >= c.view.Load().getLockGroup(name).CountMajority():
+			return nil, nil, err
+		}
+		if err := clock.Sleep(ctx, c.addJitter(delay)); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func (c *Client) newSession(name string) *Session {
+	layout := c.view.Load().Layout
+	return &Session{
+		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name), appendAlarm: newAlarm(),
+		owner: wire.Owner{Token: c.generateRandom(), Host: c.options.Host, ProcessID: c.options.ProcessID},
+	}
+}
+
+// takeLease returns the grants of a majority, or ErrLocked if another owner or contender has the lease.
+func (s *Session) takeLease(ctx context.Context, creates bool, watcher ownerWatcher) (grants []fanout.Response, err error) {
+	err = s.client.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		majority := view.Groups[s.groupIndex].CountMajority()
+		probes := s.probeLock(view)
+		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
+			return watcher.explainRefusal(ctx, probes, majority, err)
+		}
+		epoch, sendTime := max(chooseEpoch(probes), s.epoch.Load()+1), s.client.options.Clock()
+		if epoch == 1 && !creates {
+			return permanentError{ErrNotFound}
+		}
+		s.epoch.Store(epoch)
+		var err error
+		if grants, err = s.acquireEpoch(ctx, view, epoch); errors.Is(err, wire.StatusLeaseHeld) {
+			return permanentError{fmt.Errorf("%w: %w", ErrLocked, err)}
+		} else if err != nil {
+			return err
+		}
+		s.extendLease(sendTime, view.LeaseDuration)
+		return nil
+	})
+	if err != nil && s.epoch.Load() > 0 {
+		s.releaseGrants(ctx)
+	}
+	return grants, err
+}
+
+// ownerObservation is what a contender has seen of the lease on one member.
+type ownerObservation struct {
+	bootID, token, renewalCount uint64
+	hasRenewed                  bool
+}
+
+// ownerWatcher tells a live owner from a dead one by its renewals.
+type ownerWatcher map[placement.NodeID]ownerObservation
+
+// explainRefusal returns ErrLocked if a majority answered the probes, and otherwise cause.
+func (w ownerWatcher) explainRefusal(ctx context.Context, probes *fanout.Collector, majority int, cause error) error {
+	for len(listStates(probes.Successes, probes.Failures)) < majority {
+		if probes.CountPending() == 0 || probes.ReceiveResponse(ctx) != nil {
+			return cause
+		}
+	}
+	var holder wire.Lock
+	for _, response := range probes.Failures {
+		state, isState := response.Reply.Body.(*wire.LockState)
+		if !isState {
+			continue
+		}
+		holder = commitlog.MergeLocks(holder, state.Lock)
+		observation := ownerObservation{response.Reply.Clock.BootID, state.Lock.Owner.Token, state.RenewalCount, false}
+		if previous := w[response.Node]; previous.bootID == observation.bootID && previous.token == observation.token {
+			observation.hasRenewed = previous.hasRenewed || observation.renewalCount > previous.renewalCount
+		}
+		w[response.Node] = observation
+	}
+	if holder.Epoch == 0 {
+		return cause
+	}
+	return permanentError{fmt.Errorf("%w: process %d on %q, epoch %d", ErrLocked, holder.Owner.ProcessID, holder.Owner.Host, holder.Epoch)}
+}
+
+func (w ownerWatcher) countRenewed() (count int) {
+	for _, observation := range w {
+		if observation.hasRenewed {
+			count++
+		}
+	}
+	return count
+}

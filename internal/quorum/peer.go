@@ -1,0 +1,80 @@
+package quorum
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// driftDivisor gives the tolerated difference between two clocks' rates, 1 in 256.
+// NTP slews a clock by at most 1 in 2,000.
+const driftDivisor = 256
+
+// subtractDrift returns a duration that, on another clock, has passed no later than duration has on this one.
+func subtractDrift(duration time.Duration) time.Duration {
+	return duration - duration.Abs()/driftDivisor
+}
+
+// clockReading pairs a node's clock with a later moment on the client's clock.
+type clockReading struct {
+	node   wire.NodeTime
+	client time.Duration
+}
+
+// peer is what the client has observed of one node.
+type peer struct {
+	reading atomic.Pointer[clockReading]
+	// isUnreachable is set while the latest request has ended with a transport error.
+	isUnreachable atomic.Bool
+	appends       appendHealth
+	// missesAppends is set in a three-node cluster while commits do not wait for the node.
+	missesAppends atomic.Bool
+	// missesBatches is set while checkpoints wait only briefly for the node.
+	missesBatches atomic.Bool
+	// readAvoidanceEnd is the client time until which reads prefer other replicas.
+	readAvoidanceEnd atomic.Int64
+}
+
+// convertDeadline returns a time on the node's clock that is no later than
+// deadline on the client's. Without a reading it returns a time that the node
+// refuses, with a reply that carries a reading.
+func (p *peer) convertDeadline(deadline time.Duration) wire.NodeTime {
+	reading := p.reading.Load()
+	if reading == nil {
+		return wire.NodeTime{}
+	}
+	return wire.NodeTime{BootID: reading.node.BootID, Time: reading.node.Time + subtractDrift(deadline-reading.client)}
+}
+
+// setFlag avoids writing to a shared cache line when the value is unchanged.
+func setFlag(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
+}
+
+// observeReply learns the node's reachability and map version from the outcome of a request.
+func (c *Client) observeReply(node placement.NodeID, reply *wire.Reply, err error) {
+	view := c.view.Load()
+	setFlag(&view.getPeer(node).isUnreachable, err != nil)
+	if err == nil && reply.MapVersion > view.Version {
+		c.requestMap(node)
+	}
+}
+
+func (c *Client) observeClock(node placement.NodeID, reply *wire.Reply) {
+	c.view.Load().getPeer(node).reading.Store(&clockReading{reply.Clock, c.options.Clock()})
+}
+
+// sendRequest sends request to node, and observes the outcome before completion does.
+func (c *Client) sendRequest(view *clusterView, node placement.NodeID, lane transport.Lane, request wire.Message, completion transport.Completion) {
+	c.options.Network.Send(view.endpoints[node-1], lane, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		if c.observeReply(node, reply, err); err == nil {
+			c.observeClock(node, reply)
+		}
+		completion.Complete(reply, err)
+	}))
+}

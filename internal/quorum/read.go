@@ -1,0 +1,175 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// A read goes to the next replica too after readHedgeDelay plus readHedgeDelayPerBlock for each block.
+	readHedgeDelay         = 3 * time.Millisecond
+	readHedgeDelayPerBlock = 100 * time.Microsecond
+	chunkHedgeDelay        = 50 * time.Millisecond
+	// readAvoidanceDuration is how long reads prefer other replicas to one that was overtaken.
+	readAvoidanceDuration = time.Second
+	// maxControlLaneBlockCount is the size above which a read takes the bulk lane.
+	maxControlLaneBlockCount = 16
+)
+
+// BlockRead selects consecutive blocks of one stripe; see wire.ReadBlocks.
+type BlockRead struct {
+	FirstBlock uint64
+	BlockCount int
+	MinVersion uint64
+	MaxVersion uint64
+}
+
+// CorruptBlockError is returned by the verify function of ReadBlocks for a block whose checksum is wrong.
+type CorruptBlockError struct {
+	Block uint64
+}
+
+func (e *CorruptBlockError) Error() string { return fmt.Sprintf("block %d fails its checksum", e.Block) }
+
+// Unwrap classifies the error as corruption.
+func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
+
+// ReadBlocks passes one replica's answer after another to verify, until it returns nil.
+func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+	lane := transport.LaneControl
+	if read.BlockCount > maxControlLaneBlockCount {
+		lane = transport.LaneBulk
+	}
+	return s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+		group := view.getShardGroup(s.name, s.layout.GetShard(read.FirstBlock))
+		holders := group.ListShardHolders()
+		if err := s.client.checkMajorityReachable(ctx, view, holders); err != nil {
+			return err
+		}
+		route := wire.Route{Name: s.name, Generation: group.Generation}
+		request := &wire.ReadBlocks{
+			Route: route, FirstBlock: read.FirstBlock, BlockCount: uint32(read.BlockCount),
+			MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
+		}
+		return s.client.readFromAny(ctx, view, hedgedRead{
+			nodes: holders, lane: lane, hedgeDelay: readHedgeDelay + time.Duration(read.BlockCount)*readHedgeDelayPerBlock,
+			buildRequest: func(placement.NodeID) wire.Message { return request },
+			check: func(response *fanout.Response) error {
+				blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
+				if err != nil {
+					return err
+				}
+				if len(blocks.Checksums) != read.BlockCount || len(blocks.Data) != read.BlockCount*placement.BlockSize {
+					return fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), read.BlockCount)
+				}
+				err = verify(blocks)
+				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
+					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
+					s.client.sendRequest(view, response.Node, transport.LaneControl, report, transport.CompletionFunc(func(*wire.Reply, error) {}))
+				}
+				return err
+			},
+		})
+	})
+}
+
+// ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
+func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
+	err = s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+		group := &view.Groups[s.groupIndex]
+		var nodes []placement.NodeID
+		for _, member := range group.Members {
+			nodes = append(nodes, member.Node)
+		}
+		return s.client.readFromAny(ctx, view, hedgedRead{
+			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: chunkHedgeDelay,
+			buildRequest: func(node placement.NodeID) wire.Message {
+				member, _ := group.FindMember(node)
+				return &wire.ReadChunk{Route: getMemberRoute(s.name, group, member), ID: id}
+			},
+			check: func(response *fanout.Response) error {
+				chunk, err := wire.GetBody[*wire.Chunk](&response.Reply)
+				if err != nil {
+					return err
+				}
+				if payload = chunk.Payload; wire.ComputeChunkChecksum(payload) != id.Checksum {
+					return fmt.Errorf("%w: chunk %016x fails its checksum", wire.StatusCorrupt, id.Checksum)
+				}
+				return nil
+			},
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read chunk %016x of LSN %d of %q: %w", id.Checksum, id.LSN, s.name, err)
+	}
+	return payload, nil
+}
+
+// checkMajorityReachable fails if too many of nodes are known to be unreachable and still do not answer.
+func (c *Client) checkMajorityReachable(ctx context.Context, view *clusterView, nodes []placement.NodeID) error {
+	reachableCount := 0
+	for _, node := range nodes {
+		if !view.getPeer(node).isUnreachable.Load() && view.GetNode(node).IsUp {
+			reachableCount++
+		}
+	}
+	if reachableCount >= shardMajority {
+		return nil
+	}
+	collector := fanout.NewCollector(len(nodes))
+	for _, node := range nodes {
+		c.sendRequest(view, node, transport.LaneControl, &wire.GetMap{Since: view.Version}, collector.AddRequest(node))
+	}
+	return collector.AwaitSuccesses(ctx, shardMajority)
+}
+
+// hedgedRead is a request that any one of nodes can answer.
+type hedgedRead struct {
+	nodes        []placement.NodeID
+	lane         transport.Lane
+	hedgeDelay   time.Duration
+	buildRequest func(placement.NodeID) wire.Message
+	check        func(*fanout.Response) error
+}
+
+// readFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
+func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedgedRead) error {
+	now := c.options.Clock()
+	getRank := func(node placement.NodeID) time.Duration {
+		p := view.getPeer(node)
+		return max(time.Duration(p.readAvoidanceEnd.Load())-now, 0) + p.appends.getPenalty()/pollInterval*pollInterval
+	}
+	slices.SortStableFunc(read.nodes, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	collector := fanout.NewCollector(len(read.nodes))
+	collector.Check = read.check
+	for _, node := range read.nodes {
+		c.sendRequest(view, node, read.lane, read.buildRequest(node), collector.AddRequest(node))
+		if receiveWithin(ctx, collector, read.hedgeDelay); len(collector.Successes) > 0 {
+			break
+		}
+	}
+	err := collector.AwaitSuccesses(ctx, 1)
+	if err == nil {
+		for _, node := range read.nodes[:slices.Index(read.nodes, collector.Successes[0].Node)] {
+			view.getPeer(node).readAvoidanceEnd.Store(int64(now + readAvoidanceDuration))
+		}
+		return nil
+	}
+	isFinal := func(failure fanout.Response) bool {
+		return errors.Is(failure.Err, wire.StatusCorrupt) || errors.Is(failure.Err, wire.StatusNotFound)
+	}
+	hasOnlyFinalFailures := collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
+	if hasOnlyFinalFailures || collector.HasFailure(wire.StatusShardAhead) {
+		return permanentError{err}
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// logPageTimeout bounds the read of one log page, after which the open starts again with another majority.
+const logPageTimeout = 4 * time.Second
+
+// Recovery is the state of a database that a new owner finds.
+type Recovery struct {
+	Checkpoint wire.Checkpoint
+	// Records holds every record above Checkpoint. The last one is the new owner's barrier.
+	Records []wire.Record
+}
+
+// recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's Acquire.
+func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, creates bool) (*Recovery, error) {
+	// Until the end of the log is known, a refused epoch ends the attempt.
+	s.isReacquiring.Store(true)
+	s.startRenewals()
+	recovery, err := s.readLog(ctx, grants)
+	if err != nil {
+		return nil, err
+	}
+	s.committed = recovery.Checkpoint.Position
+	fences, fenceCtx := errgroup.WithContext(ctx)
+	for shard := range s.countUsedShards(recovery) {
+		fences.Go(func() error { return s.fenceShard(fenceCtx, placement.ShardIndex(shard)) })
+	}
+	err = s.appendBarrier(recovery, creates)
+	if fenceErr := fences.Wait(); err == nil {
+		err = fenceErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !s.committed.Exists {
+		return nil, ErrNotFound
+	}
+	s.isReacquiring.Store(false)
+	return recovery, nil
+}
+
+func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recovery, error) {
+	var merged wire.LockState
+	for _, state := range listStates(grants) {
+		merged = commitlog.MergeStates(merged, *state)
+	}
+	if merged.Last.LSN <= merged.Checkpoint.LSN {
+		return &Recovery{Checkpoint: merged.Checkpoint}, nil
+	}
+	view := s.client.view.Load()
+	group := &view.Groups[s.groupIndex]
+	sources := make([]commitlog.Source, len(grants))
+	for index, grant := range grants {
+		member, _ := group.FindMember(grant.Node) // A node that has left the group refuses the zero Member.
+		sources[index] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+			ctx, cancel := context.WithTimeout(ctx, logPageTimeout)
+			defer cancel()
+			request.Route = getMemberRoute(s.name, group, member)
+			return transport.Fetch[*wire.LogPage](ctx, s.client.options.Network, view.endpoints[grant.Node-1], transport.LaneBulk, &request)
+		}
+	}
+	union, err := commitlog.ReadUnion(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	if err := union.FetchPayloads(ctx); err != nil {
+		return nil, err
+	}
+	records, err := union.VerifyChain()
+	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, err
+}
+
+// appendBarrier gives the last record its quorum under the new epoch, and then
+// commits an empty record, which outranks any record that recovery did not see.
+func (s *Session) appendBarrier(recovery *Recovery, creates bool) error {
+	// Three copies under an old epoch do not make the rewrite unnecessary: merges
+	// can add copies after a higher epoch has put another record at that LSN.
+	if recordCount := len(recovery.Records); recordCount > 0 {
+		if err := s.replicateRecord(recovery.Records[recordCount-1]); err != nil {
+			return fmt.Errorf("rewrite the last record: %w", err)
+		}
+	}
+	barrier := s.buildRecord(Commit{Size: s.committed.Size, Exists: s.committed.Exists || creates})
+	if err := s.replicateRecord(barrier); err != nil {
+		return fmt.Errorf("write the barrier: %w", err)
+	}
+	recovery.Records = append(recovery.Records, barrier)
+	return nil
+}
+
+// countUsedShards returns how many shards an earlier owner can have written.
+// Batches hold only committed blocks, so the largest committed size bounds them.
+func (s *Session) countUsedShards(recovery *Recovery) int {
+	size := recovery.Checkpoint.Size
+	for _, record := range recovery.Records {
+		size = max(size, record.Size)
+	}
+	var count int
+	if size > 0 {
+		count = int(min(s.layout.GetStripe(placement.CountBlocks(size)-1)+1, uint64(s.layout.ShardCount)))
+	}
+	for shard, version := range recovery.Checkpoint.ShardVersions {
+		if version > 0 {
+			count = max(count, shard+1)
+		}
+	}
+	return count
+}

@@ -1,0 +1,87 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// operationTimeout bounds every operation that needs a majority.
+	operationTimeout = 10 * time.Second
+	// firstAttemptTimeout doubles with each attempt that reaches it.
+	firstAttemptTimeout = time.Second
+	firstRetryDelay     = time.Millisecond
+	maxRetryDelay       = 250 * time.Millisecond
+)
+
+// permanentError ends retryOperation with the wrapped error.
+type permanentError struct{ error }
+
+// isRejected reports whether err would recur on every attempt.
+func isRejected(err error) bool {
+	return errors.Is(err, transport.ErrUntrusted) || errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.StatusInvalid)
+}
+
+// retryOperation calls attempt with the current view until it succeeds or operationTimeout passes.
+func (c *Client) retryOperation(ctx context.Context, attempt func(context.Context, *clusterView) error) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	attemptTimeout := firstAttemptTimeout
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		view := c.view.Load()
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		err := attempt(attemptCtx, view)
+		if attemptCtx.Err() != nil {
+			attemptTimeout *= 2
+		}
+		cancelAttempt()
+		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent {
+			return permanent.error
+		}
+		if err == nil || isRejected(err) {
+			return err
+		}
+		if delay > firstRetryDelay {
+			c.requestMapFromAnyNode()
+		}
+		if !c.waitForRetry(ctx, view, delay) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+}
+
+// waitForRetry waits for about delay or for a view newer than view. It returns false if ctx or the client ends.
+func (c *Client) waitForRetry(ctx context.Context, view *clusterView, delay time.Duration) bool {
+	timer := time.NewTimer(c.addJitter(delay))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-view.superseded:
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	}
+	return ctx.Err() == nil && c.ctx.Err() == nil
+}
+
+func getMemberRoute(name string, group *placement.Group, member placement.Member) wire.Route {
+	return wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
+}
+
+// sendToMembers sends a request to every member of the lock group of name. All
+// requests carry one generation, so any majority of the replies is a quorum.
+func (c *Client) sendToMembers(view *clusterView, name string, buildRequest func(wire.Route, *peer) wire.Message) *fanout.Collector {
+	group := view.getLockGroup(name)
+	collector := fanout.NewCollector(len(group.Members))
+	for _, member := range group.Members {
+		request := buildRequest(getMemberRoute(name, group, member), view.getPeer(member.Node))
+		c.sendRequest(view, member.Node, transport.LaneControl, request, collector.AddRequest(member.Node))
+	}
+	return collector
+}

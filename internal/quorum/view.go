@@ -1,0 +1,151 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// seedTimeout bounds the first fetch of the cluster map.
+	seedTimeout = 5 * time.Second
+	// seedInterval is the wait for one seed before the next one is asked too.
+	seedInterval = 100 * time.Millisecond
+	// mapRequestInterval is the wait for a map update before another node is asked.
+	mapRequestInterval = 10 * time.Millisecond
+)
+
+// clusterView is a cluster map with this client's state for each node.
+type clusterView struct {
+	*placement.Map
+	// peers and endpoints are indexed like Map.Nodes. Views share their peers.
+	peers     []*peer
+	endpoints []transport.Endpoint
+	// superseded is closed when a newer view is installed.
+	superseded chan struct{}
+}
+
+func (v *clusterView) getPeer(node placement.NodeID) *peer { return v.peers[node-1] }
+
+func (v *clusterView) getLockGroup(name string) *placement.Group {
+	return &v.Groups[v.Layout.GetLockGroup(name)]
+}
+
+func (v *clusterView) getShardGroup(name string, shard placement.ShardIndex) *placement.Group {
+	return &v.Groups[v.Layout.GetShardGroup(name, shard)]
+}
+
+// FetchMap returns the map of the first seed that answers, or a newer one that the client already has.
+func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	collector := fanout.NewCollector(len(c.options.Seeds))
+	collector.Check = func(response *fanout.Response) error { return c.installMap(&response.Reply) }
+	request := &wire.GetMap{Since: c.getMapVersion()}
+	for _, seed := range c.options.Seeds {
+		c.options.Network.Send(seed, transport.LaneControl, request, collector.AddRequest(0))
+		if receiveWithin(ctx, collector, seedInterval); len(collector.Successes) > 0 {
+			break
+		}
+	}
+	if collector.AwaitSuccesses(ctx, 1) == nil {
+		return c.view.Load().Map, nil
+	}
+	cause := context.Cause(ctx)
+	for _, failure := range collector.Failures {
+		if cause == nil || errors.Is(failure.Err, transport.ErrUntrusted) {
+			cause = failure.Err
+		}
+	}
+	return nil, fmt.Errorf("%w: none of the %d configured servers returned the cluster map: %w", ErrUnavailable, len(c.options.Seeds), cause)
+}
+
+// receiveWithin waits up to timeout for one more response.
+func receiveWithin(ctx context.Context, collector *fanout.Collector, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = collector.ReceiveResponse(ctx) // A timeout only means that the caller sends its next request.
+}
+
+// ensureMap fetches the cluster map unless the client has one.
+func (c *Client) ensureMap(ctx context.Context) error {
+	if c.view.Load() != nil {
+		return nil
+	}
+	_, err := c.FetchMap(ctx)
+	return err
+}
+
+func (c *Client) getMapVersion() uint64 {
+	if view := c.view.Load(); view != nil {
+		return view.Version
+	}
+	return 0
+}
+
+// installMap applies the map update in reply.
+func (c *Client) installMap(reply *wire.Reply) error {
+	body, err := wire.GetBody[*wire.MapUpdate](reply)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.view.Load()
+	if previous == nil {
+		previous = &clusterView{superseded: make(chan struct{})}
+	}
+	clusterMap, err := previous.ApplyUpdate(&body.Update)
+	if err != nil {
+		return err
+	}
+	if clusterMap == nil {
+		return fmt.Errorf("%w: version 0", placement.ErrInvalidUpdate)
+	}
+	if clusterMap == previous.Map {
+		return nil
+	}
+	view := &clusterView{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
+	for index := range clusterMap.Nodes {
+		view.endpoints = append(view.endpoints, transport.GetNodeEndpoint(&clusterMap.Nodes[index]))
+		if index == len(view.peers) {
+			view.peers = append(view.peers, &peer{})
+		}
+	}
+	c.view.Store(view)
+	close(previous.superseded)
+	return nil
+}
+
+// requestMap asks node for a newer map in the background.
+func (c *Client) requestMap(node placement.NodeID) {
+	c.mutex.Lock()
+	isOutstanding := !c.mapRequestTime.IsZero() && time.Since(c.mapRequestTime) < mapRequestInterval
+	if !isOutstanding {
+		c.mapRequestTime = time.Now()
+	}
+	c.mutex.Unlock()
+	if isOutstanding {
+		return
+	}
+	view := c.view.Load()
+	c.options.Network.Send(view.endpoints[node-1], transport.LaneControl, &wire.GetMap{Since: view.Version},
+		transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil && c.installMap(reply) == nil && c.getMapVersion() > view.Version {
+				c.mutex.Lock()
+				c.mapRequestTime = time.Time{}
+				c.mutex.Unlock()
+			}
+		}))
+}
+
+// requestMapFromAnyNode finds a newer map even if all of a group's known members are gone.
+func (c *Client) requestMapFromAnyNode() {
+	c.requestMap(placement.NodeID(c.generateRandom()%uint64(len(c.view.Load().Nodes)) + 1))
+}
