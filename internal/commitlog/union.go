@@ -154,17 +154,21 @@ func (u *Union) copyPayloads(page *wire.LogPage) {
 	}
 }
 
-// ListChunks returns the chunks above Checkpoint that any source holds, each once.
-func (u *Union) ListChunks() []wire.ChunkID {
+// ListChunksMissingFrom returns the chunks above Checkpoint that any source holds and the one at sourceIndex lacks.
+func (u *Union) ListChunksMissingFrom(sourceIndex int) []wire.ChunkID {
+	isSeen := map[wire.ChunkID]bool{}
+	for _, id := range u.headers[sourceIndex].Chunks {
+		isSeen[id] = true
+	}
 	var chunks []wire.ChunkID
 	for _, header := range u.headers {
-		chunks = append(chunks, header.Chunks...)
+		for _, id := range header.Chunks {
+			if id.LSN > u.Checkpoint.LSN && !isSeen[id] {
+				chunks, isSeen[id] = append(chunks, id), true
+			}
+		}
 	}
-	chunks = slices.DeleteFunc(chunks, func(id wire.ChunkID) bool { return id.LSN <= u.Checkpoint.LSN })
-	slices.SortFunc(chunks, func(left, right wire.ChunkID) int {
-		return cmp.Or(cmp.Compare(left.LSN, right.LSN), cmp.Compare(left.Checksum, right.Checksum))
-	})
-	return slices.Compact(chunks)
+	return chunks
 }
 
 // ErrBrokenChain reports a log with a gap or with a record that does not follow its predecessor.

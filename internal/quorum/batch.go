@@ -17,7 +17,9 @@ const (
 	// shardMajority is the number of replicas that a fence or a batch needs.
 	shardMajority = placement.ReplicaCount/2 + 1
 	// lateReplicaTimeout is the wait for the other replicas once a majority has a part.
-	lateReplicaTimeout = time.Second
+	lateReplicaTimeout = 400 * time.Millisecond
+	// knownLateTimeout replaces lateReplicaTimeout for a node that has exceeded it before.
+	knownLateTimeout = 5 * time.Millisecond
 	// maxCorrectionCount limits the resends of a part to a minority that refused its guard.
 	maxCorrectionCount = 4
 )
@@ -33,8 +35,7 @@ func (s *Session) fenceShard(ctx context.Context, shard placement.ShardIndex) er
 		for _, node := range holders {
 			s.client.sendRequest(view, node, transport.LaneControl, request, collector.AddRequest(node))
 		}
-		// Every set of shardMajority holders must contain a fenced one.
-		return collector.AwaitSuccesses(ctx, len(holders)-shardMajority+1)
+		return collector.AwaitSuccesses(ctx, shardMajority)
 	})
 	if err != nil {
 		return fmt.Errorf("fence shard %d: %w", shard, err)
@@ -128,7 +129,7 @@ func awaitRemainingReplicas(ctx context.Context, view *clusterView, collector *f
 		}
 		return pending
 	}
-	timeout := stragglerTimeout
+	timeout := knownLateTimeout
 	if slices.ContainsFunc(listPending(), func(p *peer) bool { return !p.missesBatches.Load() }) {
 		timeout = lateReplicaTimeout
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -83,8 +84,9 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 func (c *Client) newSession(name string) *Session {
 	layout := c.view.Load().Layout
 	return &Session{
-		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name), appendAlarm: newAlarm(),
-		owner: wire.Owner{Token: c.generateRandom(), Host: c.options.Host, ProcessID: c.options.ProcessID},
+		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name),
+		appendSignal: transport.NewSignal(c.options.Network),
+		owner:        wire.Owner{Token: c.generateRandom(), Host: c.options.Host, ProcessID: c.options.ProcessID},
 	}
 }
 

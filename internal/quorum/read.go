@@ -38,7 +38,9 @@ type CorruptBlockError struct {
 	Block uint64
 }
 
-func (e *CorruptBlockError) Error() string { return fmt.Sprintf("block %d fails its checksum", e.Block) }
+func (e *CorruptBlockError) Error() string {
+	return fmt.Sprintf("block %d fails its checksum", e.Block)
+}
 
 // Unwrap classifies the error as corruption.
 func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }

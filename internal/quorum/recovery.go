@@ -46,6 +46,10 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 		return nil, err
 	}
 	if !s.committed.Exists {
+		if len(recovery.Records) == 1 {
+			// Without this trim, every failed open would lengthen the log. It is safe to skip.
+			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: s.committed, ShardVersions: recovery.Checkpoint.ShardVersions})
+		}
 		return nil, ErrNotFound
 	}
 	s.isReacquiring.Store(false)

@@ -17,6 +17,8 @@ const (
 	// A replica is late when it has taken twice as long as the write's latest
 	// acknowledgement, plus hedgeMargin. That adapts to load and record size.
 	hedgeMargin = 500 * time.Microsecond
+	// latencySmoothing is the inverse weight of one write in Session.typicalLatency.
+	latencySmoothing = 8
 	// pollInterval is the longest wait between two examinations of an unfinished write.
 	pollInterval = 10 * time.Millisecond
 	// Every write earns one credit and a hedge spends hedgeCost, so hedges add at
@@ -32,26 +34,14 @@ func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
 	return 2*acknowledgementLatency + hedgeMargin
 }
 
-// alarm wakes the goroutine that waits for a write. Wake-ups may be spurious.
-type alarm struct {
-	signal chan struct{}
-	timer  *time.Timer
-}
-
-func newAlarm() *alarm {
-	signal := make(chan struct{}, 1)
-	timer := time.AfterFunc(time.Hour, func() { notify(signal) })
-	timer.Stop()
-	return &alarm{signal, timer}
-}
-
 // write is a record or a chunk that must reach three members.
 type write struct {
 	lane    transport.Lane
 	request wire.Message
 	// guard points into request, and is set for each receiver.
 	guard *wire.Guard
-	alarm *alarm
+	// signal wakes the writer, possibly for an earlier write.
+	signal transport.Signal
 }
 
 type copyState uint8
@@ -136,8 +126,10 @@ func (s *Session) newRound(w write, start time.Time) *round {
 
 func (r *round) runRound(deadline time.Time) error {
 	r.sendFirstCopies()
+	// The first examination is due when a third copy would be late for a typical write.
+	wait := min(getHedgeDelay(time.Duration(r.session.typicalLatency.Load())), pollInterval)
 	for {
-		<-r.alarm.signal
+		r.signal.Wait(wait)
 		elapsed := time.Since(r.start)
 		r.mutex.Lock()
 		if r.hasQuorumLocked(elapsed) {
@@ -154,6 +146,7 @@ func (r *round) runRound(deadline time.Time) error {
 			r.session.client.requestMapFromAnyNode()
 		}
 		r.sendCopies(additions)
+		wait = min(max(elapsed/2, hedgeMargin), pollInterval)
 	}
 }
 
@@ -168,7 +161,6 @@ func (r *round) sendFirstCopies() {
 			receivers = append(receivers, c)
 		}
 	}
-	r.alarm.timer.Reset(pollInterval)
 	r.sendCopies(receivers)
 }
 
@@ -218,9 +210,8 @@ func (r *round) checkProgressLocked(elapsed time.Duration, deadline time.Time) e
 	return nil
 }
 
-// chooseAdditionsLocked replaces failed and late copies, and sets the alarm for the next examination.
+// chooseAdditionsLocked replaces failed and late copies.
 func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
-	wait := min(max(elapsed/2, hedgeMargin), pollInterval)
 	missingCount := placement.ReplicaCount - r.acknowledgeCount
 	for index := range r.copies {
 		if c := &r.copies[index]; c.state == copyPending && !c.isHedged && !r.startHedgeLocked(c, elapsed) {
@@ -240,7 +231,6 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 	for _, c := range additions {
 		c.state, c.sendTime, c.isHedged = copyPending, elapsed, false
 	}
-	r.alarm.timer.Reset(wait)
 	return additions
 }
 
@@ -269,10 +259,11 @@ func (r *round) finishRound(hasQuorum bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isFinished = true
-	r.alarm.timer.Stop()
 	if !hasQuorum {
 		return
 	}
+	typicalLatency := &r.session.typicalLatency
+	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
 	isTwoCopy := r.acknowledgeCount < placement.ReplicaCount
 	if isTwoCopy {
 		r.session.twoCopyCommitCount.Add(1)
@@ -309,14 +300,12 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 	}
 	if c.err = err; err != nil {
 		c.state = copyFailed
-		notify(r.alarm.signal)
+		r.signal.Notify()
 		return
 	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
 	if r.acknowledgeCount++; r.hasQuorumLocked(elapsed) {
-		notify(r.alarm.signal)
-	} else if r.acknowledgeCount == placement.ReplicaCount-1 {
-		r.alarm.timer.Reset(min(getHedgeDelay(r.latestLatency)-latency, pollInterval))
+		r.signal.Notify()
 	}
 }
 

@@ -28,15 +28,17 @@ type Session struct {
 
 	epoch atomic.Uint64
 	// leaseDeadline is the end of the lease on the client's clock.
-	leaseDeadline      atomic.Int64
-	failure            atomic.Pointer[error]
-	isReacquiring      atomic.Bool
-	needsRenewal       atomic.Bool
+	leaseDeadline atomic.Int64
+	failure       atomic.Pointer[error]
+	isReacquiring atomic.Bool
+	needsRenewal  atomic.Bool
+	// typicalLatency is the moving average of the latency of a write.
+	typicalLatency     atomic.Int64
 	hedgeCount         atomic.Uint64
 	twoCopyCommitCount atomic.Uint64
 
-	// appendAlarm and appendRequest are reused by the one Append in flight.
-	appendAlarm   *alarm
+	// appendSignal and appendRequest are reused by the one Append in flight.
+	appendSignal  transport.Signal
 	appendRequest wire.Append
 
 	mutex sync.Mutex
@@ -121,7 +123,7 @@ func (s *Session) replicateRecord(record wire.Record) error {
 		lane = transport.LaneBulk
 	}
 	s.appendRequest.Record = record
-	err := s.replicateWrite(write{lane, &s.appendRequest, &s.appendRequest.Guard, s.appendAlarm})
+	err := s.replicateWrite(write{lane, &s.appendRequest, &s.appendRequest.Guard, s.appendSignal})
 	s.appendRequest.Record.Payload = nil
 	if err == nil {
 		s.mutex.Lock()
@@ -139,7 +141,7 @@ func (s *Session) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	}
 	id := wire.ChunkID{LSN: s.getCommitted().LSN + 1, Checksum: wire.ComputeChunkChecksum(payload)}
 	request := &wire.WriteChunk{ID: id, Payload: payload}
-	if err := s.replicateWrite(write{transport.LaneBulk, request, &request.Guard, newAlarm()}); err != nil {
+	if err := s.replicateWrite(write{transport.LaneBulk, request, &request.Guard, transport.NewSignal(s.client.options.Network)}); err != nil {
 		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", ErrUnavailable, id.LSN, err)
 	}
 	return id, nil

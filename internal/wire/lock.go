@@ -139,7 +139,7 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*Acquire) GetType() Type { return 12 }
 
-// Release ends a lease before it expires.
+// Release ends the lease of Token, under whichever epoch the member granted it.
 type Release struct {
 	Claim
 }

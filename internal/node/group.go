@@ -1,0 +1,83 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// group is this process's state for one placement group.
+//
+// mutex makes the check of a request atomic with its place in the log. A
+// request reads the cluster map under it, so a merge that takes it after seeing
+// a generation also sees every write that an older generation admitted.
+type group struct {
+	mutex sync.Mutex
+	// mergedGeneration is the generation of this process's latest merge, or 0.
+	mergedGeneration uint64
+	// assumedExpiry ends the full lease that is assumed for every lock that was unreleased at the first merge.
+	assumedExpiry time.Duration
+	leases        map[string]*lease
+	isBusy        bool
+	awaitedNodes  []placement.NodeID
+}
+
+// isVoterLocked reports whether this process has merged the group since it last joined it.
+func (g *group) isVoterLocked(row *placement.Group, node placement.NodeID) bool {
+	member, isMember := row.FindMember(node)
+	return isMember && g.mergedGeneration >= member.Joined
+}
+
+// voter is a locked group in which the node may answer for one database.
+type voter struct {
+	*group
+	node       *Node
+	name       string
+	groupIndex placement.GroupIndex
+	// now and leaseDuration are on the node's clock.
+	now, leaseDuration time.Duration
+}
+
+// lockVoter locks the lock group of route if the node may vote in it. The caller unlocks voter.mutex.
+//
+// A generation above the node's own is accepted: a member that stays in the
+// group keeps voting across changes, and route.Joined shows that it has stayed.
+func (n *Node) lockVoter(route *wire.Route) (voter, error) {
+	index := n.clusterMap.Load().Layout.GetLockGroup(route.Name)
+	g := &n.groups[index]
+	g.mutex.Lock()
+	clusterMap := n.clusterMap.Load()
+	row := &clusterMap.Groups[index]
+	err := n.checkGeneration(row, route.Generation)
+	if member, _ := row.FindMember(n.options.ID); err == nil && (member.Joined != route.Joined || !g.isVoterLocked(row, n.options.ID)) {
+		err = fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, index, row.Generation)
+	}
+	if err != nil {
+		g.mutex.Unlock()
+		return voter{}, err
+	}
+	return voter{g, n, route.Name, index, n.options.Clock(), clusterMap.LeaseDuration}, nil
+}
+
+func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
+	if generation < row.Generation {
+		return fmt.Errorf("%w: group %d is at %d, not %d", wire.StatusStaleGeneration, row.Index, row.Generation, generation)
+	}
+	if generation > row.Generation {
+		notify(n.heartbeatRequest)
+	}
+	return nil
+}
+
+// checkSource returns nil if the node's disk has been complete for the group at
+// some time since the node joined it. Such a node answers merges before it votes.
+func (n *Node) checkSource(index placement.GroupIndex) error {
+	member, isMember := n.clusterMap.Load().Groups[index].FindMember(n.options.ID)
+	if !isMember || n.locks.GetMergedGeneration(index) < member.Joined {
+		return fmt.Errorf("%w: it has no copy of group %d", wire.StatusNotReady, index)
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+var errNoMap = fmt.Errorf("%w: it has no cluster map yet", wire.StatusNotReady)
+
+// call is a request that awaits its reply. It implements wal.Waiter.
+type call struct {
+	node      *Node
+	responder transport.Responder
+	body      wire.Message
+}
+
+// HandleRequest implements transport.Handler.
+func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	c := &call{node: n, responder: responder}
+	if err := authorizeRequest(peer, request); err != nil {
+		c.queueReply(nil, err)
+		return
+	}
+	if request, isReport := request.(*wire.GetNodeReport); isReport {
+		c.replyInBackground(func() (wire.Message, error) { return new(n.GetReport(request.IncludesGroups)), nil })
+		return
+	}
+	clusterMap := n.clusterMap.Load()
+	if clusterMap == nil {
+		c.queueReply(nil, errNoMap)
+		return
+	}
+	switch request := request.(type) {
+	case *wire.Append:
+		c.replyWhenDurable(n.appendRecord(request))
+	case *wire.SetCheckpoint:
+		c.replyWhenDurable(n.setCheckpoint(request))
+	case *wire.Release:
+		c.replyWhenDurable(n.releaseLease(request))
+	case *wire.Acquire:
+		state, sequence, err := n.acquireLease(request)
+		c.body = state
+		c.replyWhenDurable(sequence, err)
+	case *wire.Renew:
+		c.queueReply(n.renewLeases(peer, request), nil)
+	case *wire.Probe:
+		c.queueReply(n.probeLock(request))
+	case *wire.GetMap:
+		c.queueReply(&wire.MapUpdate{Update: clusterMap.CreateUpdate(request.Since)}, nil)
+	default:
+		c.replyInBackground(func() (wire.Message, error) { return n.handleBlockingRequest(peer, request) })
+	}
+}
+
+// handleBlockingRequest serves the requests that may wait for the disk.
+func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message) (wire.Message, error) {
+	switch request := request.(type) {
+	case *wire.ListLocks:
+		return n.listLocks(peer, request)
+	case *wire.ReadLog:
+		return n.readLog(peer, request)
+	case *wire.WriteChunk:
+		return nil, n.writeChunk(request)
+	case *wire.ReadChunk:
+		return n.readChunk(peer, request)
+	case *wire.FenceShard:
+		return nil, n.fenceShard(request)
+	case *wire.WriteShard:
+		return nil, n.writeShard(request)
+	case *wire.ReadBlocks:
+		return n.shards.ReadBlocks(request)
+	case *wire.ReadChanges:
+		return n.shards.ReadChanges(request)
+	case *wire.ListShards:
+		return &wire.ShardList{Shards: n.shards.ListShards(request.Groups)}, nil
+	case *wire.ReportCorruption:
+		n.shards.ReportCorruption(request.Name, request.Block)
+		return nil, nil
+	}
+	return nil, fmt.Errorf("%w: a storage node does not serve %T", wire.StatusInvalid, request)
+}
+
+// FinishBatch implements transport.Handler. It is the group commit.
+func (n *Node) FinishBatch(lane transport.Lane) {
+	if lane == transport.LaneCommit {
+		n.locks.Flush()
+	} else {
+		n.locks.StartFlush()
+	}
+}
+
+func authorizeRequest(peer *transport.Peer, request wire.Message) error {
+	switch request := request.(type) {
+	case interface{ GetRoute() *wire.Route }:
+		return authorizeName(peer, request.GetRoute().Name)
+	case *wire.ListShards, *wire.ReadChanges:
+		if peer.Role == transport.RoleClient {
+			return fmt.Errorf("%w: a client certificate cannot send %T", wire.StatusDenied, request)
+		}
+	}
+	return nil
+}
+
+func authorizeName(peer *transport.Peer, name string) error {
+	if !strings.HasPrefix(name, peer.NamePrefix) {
+		return fmt.Errorf("%w: the certificate allows only names that start with %q, not %q", wire.StatusDenied, peer.NamePrefix, name)
+	}
+	return nil
+}
+
+func (c *call) queueReply(body wire.Message, err error) {
+	n := c.node
+	reply := wire.NewReply(body, err)
+	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
+	reply.MapVersion = n.clusterMap.Load().GetVersion()
+	c.responder.QueueReply(&reply)
+}
+
+func (c *call) replyInBackground(handle func() (wire.Message, error)) {
+	isStarted := c.node.startTask(func() {
+		c.queueReply(handle())
+		c.responder.FlushReplies()
+	})
+	if !isStarted {
+		c.queueReply(nil, fmt.Errorf("%w: it is shutting down", wire.StatusNotReady))
+	}
+}
+
+func (c *call) replyWhenDurable(sequence wal.Sequence, err error) {
+	if err != nil {
+		c.queueReply(nil, err)
+		return
+	}
+	c.node.locks.AddWaiter(sequence, c)
+}
+
+// NotifyDurable implements wal.Waiter.
+func (c *call) NotifyDurable(err error) { c.queueReply(c.body, err) }
+
+// FinishNotify implements wal.Waiter.
+func (c *call) FinishNotify() { c.responder.FlushReplies() }

@@ -1,0 +1,156 @@
+// Package node is the storage node: it checks every request against the
+// cluster map, the epoch and the lease, and passes it to the stores.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/repair"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// Options configure a Node.
+type Options struct {
+	ID placement.NodeID
+	// ClusterID is stored with ID on the disk, so that no other node uses that disk.
+	ClusterID  string
+	Address    string
+	Rack       string
+	FileSystem disk.FileSystem
+	Network    transport.Network
+	Clock      clock.Clock
+	Monitors   []transport.Endpoint
+	// Seed determines the boot ID. It must differ between processes, restarts included.
+	Seed uint64
+	// SegmentSize is the size of a log file in bytes. 0 selects the default.
+	SegmentSize int64
+	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
+	ShardOptions  shardstore.Options
+	RepairOptions repair.Options
+	Logger        *slog.Logger
+	// GetProcessCounters, if set, adds counters to the node's reports.
+	GetProcessCounters func() []wire.Counter
+	// OnFatalError is called when the node must stop, as after a failed flush. It must not block.
+	OnFatalError func(error)
+}
+
+// Node is a running storage node. It implements transport.Handler.
+type Node struct {
+	options   Options
+	bootID    uint64
+	startTime time.Time
+	locks     *lockstore.Store
+	counters  counters
+
+	// clusterMap is nil until the first heartbeat is answered. shards, repairer and groups are set before it.
+	clusterMap atomic.Pointer[placement.Map]
+	shards     *shardstore.Store
+	repairer   *repair.Repairer
+	groups     []group
+
+	// isInitialized is wire.NodeReport.IsInitialized.
+	isInitialized atomic.Bool
+	// isRegistered is set once clusterMap is at or above the version that registered bootID.
+	isRegistered     atomic.Bool
+	isFetchingMap    atomic.Bool
+	heartbeatRequest chan struct{}
+	mapChanged       chan struct{}
+	// mergeSlots limits the number of databases that are copied at a time.
+	mergeSlots chan struct{}
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// mutex orders the start of tasks with Close, and the updates of clusterMap.
+	mutex sync.RWMutex
+	tasks sync.WaitGroup
+}
+
+// Start opens the node's disk and starts its heartbeats. The node votes in a group once it has merged it.
+func Start(options Options) (*Node, error) {
+	if len(options.Monitors) == 0 {
+		return nil, errors.New("no monitor is configured")
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}); err != nil {
+		return nil, err
+	}
+	locks, err := lockstore.Open(options.FileSystem, "locks", lockstore.Options{
+		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the lock store: %w", err)
+	}
+	n := &Node{
+		options: options, locks: locks, startTime: time.Now(),
+		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
+		heartbeatRequest: make(chan struct{}, 1),
+		mapChanged:       make(chan struct{}, 1),
+		mergeSlots:       make(chan struct{}, mergeConcurrency),
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.startTask(n.runHeartbeats)
+	n.startTask(n.runMaintenance)
+	return n, nil
+}
+
+// openShards completes the start, once the layout is known.
+func (n *Node) openShards(layout placement.Layout) (err error) {
+	shardOptions := n.options.ShardOptions
+	shardOptions.Layout, shardOptions.SegmentSize = layout, n.options.SegmentSize
+	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
+	if n.shards, err = shardstore.Open(n.options.FileSystem, "shards", shardOptions); err != nil {
+		return fmt.Errorf("open the shard store: %w", err)
+	}
+	repairOptions := n.options.RepairOptions
+	repairOptions.NodeID, repairOptions.Store, repairOptions.Network = n.options.ID, n.shards, n.options.Network
+	repairOptions.GetMap, repairOptions.Seed, repairOptions.Logger = n.clusterMap.Load, n.bootID, n.options.Logger
+	n.repairer = repair.New(repairOptions)
+	n.groups = make([]group, layout.GroupCount)
+	return nil
+}
+
+// Close waits for running requests, and closes the stores.
+func (n *Node) Close() error {
+	n.mutex.Lock()
+	n.cancel()
+	n.mutex.Unlock()
+	n.tasks.Wait()
+	err := n.locks.Close()
+	if n.shards != nil {
+		err = errors.Join(err, n.shards.Close())
+	}
+	return err
+}
+
+// startTask runs task on a goroutine that Close waits for. It returns false if the node is closed.
+func (n *Node) startTask(task func()) bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.tasks.Go(task)
+	return true
+}
+
+// notify wakes the receiver of a channel of capacity 1 without blocking.
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// lockPageSize is the number of lock objects in one wire.LockList.
+const lockPageSize = 1000
+
+// readDatabase calls read with the database of route, or with nil if the node
+// has none. An owner gets an answer from a voter only, a merging node from any source.
+func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, read func(*lockstore.Database) error) error {
+	checkAccess := func() error {
+		if peer.Role == transport.RoleNode {
+			return n.checkSource(n.clusterMap.Load().Layout.GetLockGroup(route.Name))
+		}
+		v, err := n.lockVoter(route)
+		if err == nil {
+			v.mutex.Unlock()
+		}
+		return err
+	}
+	if err := checkAccess(); err != nil {
+		return err
+	}
+	readErr := read(n.locks.GetDatabase(route.Name))
+	// The node may have left the group and dropped its data during the read.
+	if err := checkAccess(); err != nil {
+		return err
+	}
+	return readErr
+}
+
+func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPage, error) {
+	page := &wire.LogPage{IsLastPage: true}
+	err := n.readDatabase(peer, &request.Route, func(database *lockstore.Database) (err error) {
+		if database != nil {
+			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
+		}
+		return err
+	})
+	return page, err
+}
+
+func (n *Node) readChunk(peer *transport.Peer, request *wire.ReadChunk) (*wire.Chunk, error) {
+	chunk := &wire.Chunk{}
+	err := n.readDatabase(peer, &request.Route, func(database *lockstore.Database) (err error) {
+		if database == nil {
+			return fmt.Errorf("%w: database %q", wire.StatusNotFound, request.Name)
+		}
+		chunk.Payload, err = database.ReadChunk(request.ID)
+		return err
+	})
+	return chunk, err
+}
+
+func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.LockList, error) {
+	if int(request.Group) >= len(n.groups) {
+		return nil, fmt.Errorf("%w: group %d of %d", wire.StatusInvalid, request.Group, len(n.groups))
+	}
+	if generation := n.clusterMap.Load().Groups[request.Group].Generation; generation < request.Generation {
+		n.fetchMapFromNode(peer.Node)
+		return nil, fmt.Errorf("%w: it has generation %d of group %d, not %d", wire.StatusNotReady, generation, request.Group, request.Generation)
+	}
+	g := &n.groups[request.Group]
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := n.checkSource(request.Group); err != nil {
+		return nil, err
+	}
+	list := &wire.LockList{IsLastPage: true, IsVoter: g.isVoterLocked(&n.clusterMap.Load().Groups[request.Group], n.options.ID)}
+	if !list.IsVoter && peer.Role != transport.RoleNode {
+		return nil, fmt.Errorf("%w: it has not merged group %d", wire.StatusNotReady, request.Group)
+	}
+	now := n.options.Clock()
+	for _, database := range n.locks.ListDatabases(request.Group) {
+		name := database.GetName()
+		if name <= request.AfterName || !strings.HasPrefix(name, peer.NamePrefix) {
+			continue
+		}
+		if len(list.Locks) == lockPageSize {
+			list.IsLastPage = false
+			break
+		}
+		l := g.leases[name]
+		if l == nil {
+			l = &lease{database: database, expiry: g.assumedExpiry}
+		}
+		list.Locks = append(list.Locks, *l.getState(now))
+	}
+	return list, nil
+}

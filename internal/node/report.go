@@ -1,0 +1,85 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+type counters struct {
+	appendedRecords         atomic.Uint64
+	appliedShardParts       atomic.Uint64
+	rejectedStaleEpoch      atomic.Uint64
+	rejectedLeaseExpired    atomic.Uint64
+	rejectedDeadlineExpired atomic.Uint64
+}
+
+// countRejection counts a write that fencing refused with err, and returns err.
+func (c *counters) countRejection(err error) error {
+	switch wire.GetStatus(err) {
+	case wire.StatusStaleEpoch:
+		c.rejectedStaleEpoch.Add(1)
+	case wire.StatusLeaseExpired:
+		c.rejectedLeaseExpired.Add(1)
+	case wire.StatusDeadlineExpired:
+		c.rejectedDeadlineExpired.Add(1)
+	default:
+	}
+	return err
+}
+
+// GetReport describes the node. Its groups are those in which it has unfinished work.
+func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
+	clusterMap := n.clusterMap.Load()
+	report := wire.NodeReport{
+		Node: n.options.ID, BootID: n.bootID, MapVersion: clusterMap.GetVersion(), Uptime: time.Since(n.startTime),
+		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
+		Counters: append(n.locks.GetCounters(),
+			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},
+			wire.Counter{Name: "applied_shard_parts", Value: n.counters.appliedShardParts.Load()},
+			wire.Counter{Name: "rejected_stale_epoch", Value: n.counters.rejectedStaleEpoch.Load()},
+			wire.Counter{Name: "rejected_lease_expired", Value: n.counters.rejectedLeaseExpired.Load()},
+			wire.Counter{Name: "rejected_deadline_expired", Value: n.counters.rejectedDeadlineExpired.Load()},
+		),
+	}
+	var err error
+	if report.DiskCapacity, report.DiskAvailable, err = n.options.FileSystem.GetSpace(); err != nil {
+		n.options.Logger.Warn("cannot read the disk's free space", "error", err)
+	}
+	if n.options.GetProcessCounters != nil {
+		report.Counters = append(report.Counters, n.options.GetProcessCounters()...)
+	}
+	if clusterMap == nil {
+		return report
+	}
+	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.repairer.GetCounters())
+	if includesGroups {
+		report.Groups = n.reportGroups(clusterMap)
+	}
+	return report
+}
+
+func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
+	var reports []wire.GroupReport
+	for index := range clusterMap.Groups {
+		row := &clusterMap.Groups[index]
+		if _, isMember := row.FindMember(n.options.ID); !isMember {
+			continue
+		}
+		report := wire.GroupReport{Group: row.Index}
+		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(row.Index)
+		g := &n.groups[index]
+		g.mutex.Lock()
+		if report.AwaitedNodes = g.awaitedNodes; g.isVoterLocked(row, n.options.ID) {
+			report.MergedGeneration = g.mergedGeneration
+		}
+		g.mutex.Unlock()
+		if report.MergedGeneration == 0 || row.ChangeGeneration != 0 || row.Leaving != 0 || report.StaleShardCount > 0 || len(report.AwaitedNodes) > 0 {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// Run serves the configured node on a real disk and network, until ctx ends or the node fails.
+// onStart, if not nil, receives the node once it listens.
+func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger, onStart func(*Node)) (err error) {
+	tlsConfig, err := configuration.LoadTLS()
+	if err != nil {
+		return err
+	}
+	authority, err := os.ReadFile(configuration.AuthorityFile)
+	if err != nil {
+		return err
+	}
+	directory, err := disk.OpenDirectory(configuration.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	defer network.Close()
+
+	failures := make(chan error, 1)
+	var server atomic.Pointer[transport.Server]
+	options := Options{
+		ID: configuration.ID, ClusterID: fmt.Sprintf("%.8x", sha256.Sum256(authority)), Address: configuration.Address, Rack: configuration.Rack,
+		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
+		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
+		OnFatalError: func(err error) {
+			select {
+			case failures <- err:
+			default:
+			}
+		},
+	}
+	for _, address := range configuration.Monitors {
+		options.Monitors = append(options.Monitors, transport.Endpoint{Address: address, ServerName: transport.AnyMonitorName})
+	}
+	n, err := Start(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.Close()) }()
+	// Listening only now makes clients fail over at once while the log is replayed.
+	listener, err := net.Listen("tcp", configuration.ListenAddress)
+	if err != nil {
+		return err
+	}
+	server.Store(transport.NewServer(tlsConfig, n, logger))
+	defer server.Load().Close()
+	go func() { options.OnFatalError(server.Load().Serve(listener)) }()
+	logger.Info("storage node started", "node", configuration.ID, "address", configuration.Address)
+	if onStart != nil {
+		onStart(n)
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-failures:
+		return err
+	}
+}
+
+func getProcessCounters(server *transport.Server) []wire.Counter {
+	var counters []wire.Counter
+	if server != nil {
+		counters = server.GetCounters()
+	}
+	var cpuTime unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) == nil {
+		counters = append(counters, wire.Counter{Name: "cpu_nanoseconds", Value: uint64(cpuTime.Nano())})
+	}
+	return counters
+}

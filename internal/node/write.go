@@ -1,0 +1,134 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// checkDeadline rejects a write from a lapsed lease, even if this node has missed the new owner's fence.
+func (n *Node) checkDeadline(deadline wire.NodeTime, now time.Duration) error {
+	if deadline.BootID != n.bootID {
+		return fmt.Errorf("%w: it is not on the clock of this process", wire.StatusDeadlineExpired)
+	}
+	if now >= deadline.Time {
+		return n.counters.countRejection(fmt.Errorf("%w: %v ago", wire.StatusDeadlineExpired, now-deadline.Time))
+	}
+	return nil
+}
+
+// applyGuarded calls apply atomically with the checks of generation, deadline, epoch and lease.
+func (n *Node) applyGuarded(guard *wire.Guard, apply func(*lease) (wal.Sequence, error)) (wal.Sequence, error) {
+	v, err := n.lockVoter(&guard.Route)
+	if err != nil {
+		return 0, err
+	}
+	defer v.mutex.Unlock()
+	if err := n.checkDeadline(guard.Deadline, v.now); err != nil {
+		return 0, err
+	}
+	l, err := v.admitOwner(&guard.Claim)
+	if err == nil && v.now >= l.expiry {
+		err = fmt.Errorf("%w: %v ago, for %q", wire.StatusLeaseExpired, v.now-l.expiry, guard.Name)
+	}
+	if err != nil {
+		return 0, n.counters.countRejection(err)
+	}
+	return apply(l)
+}
+
+func checkPayloadSize(payload []byte) error {
+	if len(payload) > wire.MaxPayloadSize {
+		return fmt.Errorf("%w: payload of %d bytes, limit %d", wire.StatusInvalid, len(payload), wire.MaxPayloadSize)
+	}
+	return nil
+}
+
+func (n *Node) appendRecord(request *wire.Append) (wal.Sequence, error) {
+	record := &request.Record
+	if err := checkPayloadSize(record.Payload); err != nil {
+		return 0, err
+	}
+	if checksum := record.ComputeChecksum(); checksum != record.Checksum {
+		return 0, fmt.Errorf("%w: record at LSN %d has checksum %016x, expected %016x", wire.StatusInvalid, record.LSN, checksum, record.Checksum)
+	}
+	return n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+		n.counters.appendedRecords.Add(1)
+		return l.database.PutRecord(request.Epoch, record)
+	})
+}
+
+func (n *Node) setCheckpoint(request *wire.SetCheckpoint) (wal.Sequence, error) {
+	if count, limit := len(request.Checkpoint.ShardVersions), n.clusterMap.Load().Layout.ShardCount; count > int(limit) {
+		return 0, fmt.Errorf("%w: checkpoint has %d shard versions, limit %d", wire.StatusInvalid, count, limit)
+	}
+	return n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+		sequence, err := l.database.SetCheckpoint(request.Checkpoint)
+		if err != nil || !request.ReleasesLease {
+			return sequence, err
+		}
+		return l.releaseLock(request.Token)
+	})
+}
+
+func (n *Node) writeChunk(request *wire.WriteChunk) error {
+	if err := checkPayloadSize(request.Payload); err != nil {
+		return err
+	}
+	if checksum := wire.ComputeChunkChecksum(request.Payload); checksum != request.ID.Checksum {
+		return fmt.Errorf("%w: chunk has checksum %016x, expected %016x", wire.StatusInvalid, checksum, request.ID.Checksum)
+	}
+	var database *lockstore.Database
+	checkGuard := func() error {
+		_, err := n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+			database = l.database
+			return 0, nil
+		})
+		return err
+	}
+	if err := checkGuard(); err != nil {
+		return err
+	}
+	if err := database.PutChunk(request.ID, request.Payload); err != nil {
+		return err
+	}
+	// A merge that began during PutChunk may have missed the chunk. The second check then withholds the acknowledgement.
+	return checkGuard()
+}
+
+// checkShardRoute checks that the sender knows the shard's current replicas.
+func (n *Node) checkShardRoute(route *wire.Route, shard placement.ShardIndex) error {
+	clusterMap := n.clusterMap.Load()
+	if err := wire.ValidateName(route.Name); err != nil {
+		return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+	}
+	if uint8(shard) >= clusterMap.Layout.ShardCount {
+		return fmt.Errorf("%w: shard %d of %d", wire.StatusInvalid, shard, clusterMap.Layout.ShardCount)
+	}
+	return n.checkGeneration(&clusterMap.Groups[clusterMap.Layout.GetShardGroup(route.Name, shard)], route.Generation)
+}
+
+func (n *Node) fenceShard(request *wire.FenceShard) error {
+	if err := n.checkShardRoute(&request.Route, request.Shard); err != nil {
+		return err
+	}
+	return n.shards.Fence(request.Name, request.Shard, request.Epoch)
+}
+
+func (n *Node) writeShard(request *wire.WriteShard) error {
+	if err := n.checkShardRoute(&request.Route, request.Shard); err != nil {
+		return err
+	}
+	if err := n.checkDeadline(request.Deadline, n.options.Clock()); err != nil {
+		return err
+	}
+	if err := n.shards.WritePart(request.Name, request.Shard, request.Epoch, &request.Part); err != nil {
+		return n.counters.countRejection(err)
+	}
+	n.counters.appliedShardParts.Add(1)
+	return nil
+}
