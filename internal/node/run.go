@@ -21,8 +21,7 @@ import (
 )
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
-// onStart, if not nil, receives the node once it listens.
-func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger, onStart func(*Node)) (err error) {
+func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err
@@ -69,9 +68,6 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger, o
 	defer server.Load().Close()
 	go func() { options.OnFatalError(server.Load().Serve(listener)) }()
 	logger.Info("storage node started", "node", configuration.ID, "address", configuration.Address)
-	if onStart != nil {
-		onStart(n)
-	}
 	select {
 	case <-ctx.Done():
 		return nil
