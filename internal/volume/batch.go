@@ -1,0 +1,175 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// batchPlan is the work that takes one shard from any version in [base, target] to target.
+type batchPlan struct {
+	shard  placement.ShardIndex
+	base   uint64
+	target wire.Position
+	// cursors has one element for each layer that changes the shard, newest first.
+	cursors []cursor
+}
+
+// cursor iterates over the blocks that one layer changes in one shard, in ascending order.
+type cursor struct {
+	changes []*change
+	// chunks supplies further changes.
+	chunks []chunkReference
+}
+
+// planBatches returns a plan for each shard that the layers above its version change or shrink.
+func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint64, target wire.Position) []*batchPlan {
+	blockCount := placement.CountBlocks(target.Size)
+	plans := make([]*batchPlan, layout.ShardCount)
+	for _, source := range slices.Backward(layers) {
+		for index, shardCursor := range createCursors(layout, source, blockCount) {
+			shard := placement.ShardIndex(index)
+			hasChanges := len(shardCursor.changes) > 0 || len(shardCursor.chunks) > 0
+			isShrunk := hasShardBlocks(layout, shard, blockRange{blockCount, placement.CountBlocks(source.maxSize)})
+			if source.position.LSN <= shardVersions[shard] || !hasChanges && !isShrunk {
+				continue
+			}
+			if plans[shard] == nil {
+				plans[shard] = &batchPlan{shard: shard, base: shardVersions[shard], target: target}
+			}
+			plans[shard].cursors = append(plans[shard].cursors, shardCursor)
+		}
+	}
+	return slices.DeleteFunc(plans, func(plan *batchPlan) bool { return plan == nil })
+}
+
+// createCursors returns, by shard, the changes of source to the blocks below blockCount. The changes are not sorted yet.
+func createCursors(layout placement.Layout, source *layer, blockCount uint64) []cursor {
+	cursors := make([]cursor, layout.ShardCount)
+	for block, latest := range source.latestChanges {
+		if shard := layout.GetShard(block); block < blockCount {
+			cursors[shard].changes = append(cursors[shard].changes, latest)
+		}
+	}
+	if source.chunks != nil {
+		for shard, chunks := range source.chunks.chunksByShard {
+			for len(chunks) > 0 && chunks[len(chunks)-1].firstBlock >= blockCount {
+				chunks = chunks[:len(chunks)-1]
+			}
+			cursors[shard].chunks = chunks
+		}
+	}
+	return cursors
+}
+
+func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks blockRange) bool {
+	if blocks.end <= blocks.first {
+		return false
+	}
+	shardCount := uint64(layout.ShardCount)
+	stripeDistance := (uint64(shard) + shardCount - uint64(layout.GetShard(blocks.first))) % shardCount
+	return layout.GetStripe(blocks.first)+stripeDistance <= layout.GetStripe(blocks.end-1)
+}
+
+// writeBatches runs the plans in parallel, and calls markWritten, concurrently, for each that succeeds.
+func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritten func(placement.ShardIndex)) error {
+	errs := make([]error, len(plans))
+	var group sync.WaitGroup
+	for index, plan := range plans {
+		write := func() {
+			if err := v.writeBatch(ctx, plan); err != nil {
+				errs[index] = fmt.Errorf("write shard %d: %w", plan.shard, err)
+			} else {
+				markWritten(plan.shard)
+			}
+		}
+		if index < len(plans)-1 {
+			group.Go(write)
+		} else {
+			write()
+		}
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// writeBatch sends the union of the ranges that the plan's layers touch, with their final values.
+func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) error {
+	manager := v.manager
+	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 }) {
+		// Without chunks, the memory that a batch needs is bounded by the backlog's.
+		if err := acquireSlot(ctx, manager.batchSlots); err != nil {
+			return err
+		}
+		defer manager.batchSlots.Release(1)
+	}
+	for _, unsorted := range plan.cursors {
+		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
+	}
+	part := manager.acquireBuffer(0)
+	defer manager.bufferPool.Put(part)
+	writer := v.session.StartBatch(plan.shard, plan.base, plan.target)
+	var union delta.Union
+	var changes history
+	for {
+		var err error
+		if changes, err = v.takeNextBlock(ctx, plan, changes[:0]); err != nil {
+			return err
+		}
+		isLast := len(changes) == 0
+		if isLast || len(*part) >= manager.limits.TransferBlockCount*blockSize {
+			v.counters.checkpointBytes.Add(uint64(len(*part)))
+			if err := writer.WritePart(ctx, *part, isLast); err != nil || isLast {
+				return err
+			}
+			*part = (*part)[:0]
+		}
+		if len(changes) == 1 {
+			*part = delta.AppendBlock(*part, changes[0].Block)
+			continue
+		}
+		for _, added := range slices.Backward(changes) {
+			union.AddBlock(added.Block)
+		}
+		*part = union.Flush(*part)
+	}
+}
+
+// takeNextBlock appends to changes the history of the plan's lowest remaining block, if there is one.
+func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes history) (history, error) {
+	lowestBlock := uint64(math.MaxUint64)
+	for index := range plan.cursors {
+		current := &plan.cursors[index]
+		for len(current.changes) == 0 && len(current.chunks) > 0 {
+			loaded, err := v.downloadChunk(ctx, current.chunks[0])
+			if err != nil {
+				return nil, err
+			}
+			current.chunks, current.changes = current.chunks[1:], make([]*change, len(loaded))
+			for offset := range loaded {
+				current.changes[offset] = &loaded[offset]
+			}
+		}
+		if len(current.changes) > 0 {
+			lowestBlock = min(lowestBlock, current.changes[0].Index)
+		}
+	}
+	if lowestBlock >= placement.CountBlocks(plan.target.Size) {
+		return changes, nil
+	}
+	for index := range plan.cursors {
+		if current := &plan.cursors[index]; len(current.changes) > 0 && current.changes[0].Index == lowestBlock {
+			changes = changes.addOlderChanges(current.changes[0])
+			current.changes = current.changes[1:]
+		}
+	}
+	return changes, nil
+}

@@ -1,0 +1,216 @@
+// Package blockcache is a fixed-size, scan-resistant cache of blocks that all
+// volumes of a process share.
+//
+// Replacement is S3-FIFO without the ghost queue: a block enters a probation
+// queue, and moves to the protected queue only if it is used again before it
+// reaches the head. Block contents live outside the Go heap, where the garbage
+// collector's growth factor would double their cost.
+package blockcache
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+const (
+	blockSize         = placement.BlockSize
+	maxPartitionCount = 64
+	minPartitionSize  = 64
+	// probationDivisor is the ratio of the capacity to the probation queue's guaranteed share.
+	probationDivisor = 4
+)
+
+// Key identifies a block. Namespace separates volumes.
+type Key struct {
+	Namespace uint64
+	Block     uint64
+}
+
+// Priority is the number of times a block is spared from eviction. Each read raises it.
+type Priority int8
+
+// The priorities at which blocks are stored.
+const (
+	// Prefetched is for a block whose first read is still to come.
+	Prefetched Priority = iota - 1
+	// UsedOnce is for a block that is evicted soon unless it is read again.
+	UsedOnce
+	// Written is for a block that a later commit is likely to be compared with.
+	Written
+	maxPriority Priority = 3
+)
+
+// Cache is safe for concurrent use. Its methods copy contents and retain no argument.
+type Cache struct {
+	memory     []byte
+	partitions []partition
+}
+
+// New returns a cache of at most size bytes, and at least one block. Memory is committed on first use.
+func New(size int64) (*Cache, error) {
+	blockCount := max(int(size/blockSize), 1)
+	partitionCount := min(max(blockCount/minPartitionSize, 1), maxPartitionCount)
+	memory, err := unix.Mmap(-1, 0, blockCount*blockSize, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map a block cache of %d bytes: %w", size, err)
+	}
+	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}
+	for index := range cache.partitions {
+		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
+		cache.partitions[index] = partition{
+			memory:   memory[index*blockSize:],
+			stride:   partitionCount * blockSize,
+			capacity: blockCount / partitionCount,
+			slots:    map[Key]int32{},
+		}
+	}
+	return cache, nil
+}
+
+// GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
+func (c *Cache) GetProbationBlockCount() int { return len(c.memory) / blockSize / probationDivisor }
+
+// Close frees the memory. From then on the cache is empty and stores nothing.
+func (c *Cache) Close() error {
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		p.capacity, p.slots, p.entries = 0, nil, nil
+		p.mutex.Unlock()
+	}
+	return unix.Munmap(c.memory)
+}
+
+func (c *Cache) lockPartition(key Key) *partition {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	hash := (key.Block + key.Namespace<<20) * oddMultiplier >> 32
+	p := &c.partitions[hash*uint64(len(c.partitions))>>32]
+	p.mutex.Lock()
+	return p
+}
+
+// Read copies the block's bytes from offset on into dst, and returns the priority it had before.
+func (c *Cache) Read(key Key, dst []byte, offset int) (priority Priority, isFound bool) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	slot, isFound := p.slots[key]
+	if !isFound {
+		return 0, false
+	}
+	copy(dst, p.getContent(slot)[offset:])
+	priority = p.entries[slot].priority
+	p.entries[slot].priority = min(priority+1, maxPriority)
+	return priority, true
+}
+
+// Contains reports whether the block is cached. It does not count as a use.
+func (c *Cache) Contains(key Key) bool {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	_, isFound := p.slots[key]
+	return isFound
+}
+
+// Put stores or replaces a block. It never lowers the priority of a cached block.
+func (c *Cache) Put(key Key, content []byte, priority Priority) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	if p.capacity == 0 {
+		return
+	}
+	slot, isFound := p.slots[key]
+	if isFound {
+		p.entries[slot].priority = max(p.entries[slot].priority, priority)
+	} else {
+		slot = p.allocateSlot()
+		p.slots[key] = slot
+		p.entries[slot] = entry{key: key, priority: priority}
+		p.probation.pushSlot(p.entries, slot)
+	}
+	copy(p.getContent(slot), content)
+}
+
+// Remove drops the block if it is cached.
+func (c *Cache) Remove(key Key) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	if slot, isFound := p.slots[key]; isFound {
+		delete(p.slots, key)
+		p.entries[slot].isRemoved = true
+	}
+}
+
+// partition is an independent cache for a part of the key space.
+type partition struct {
+	mutex                sync.Mutex
+	memory               []byte
+	stride, capacity     int
+	slots                map[Key]int32
+	entries              []entry
+	probation, protected queue
+}
+
+type entry struct {
+	key      Key
+	next     int32
+	priority Priority
+	// isRemoved marks a slot that is reused when it reaches the head of its queue.
+	isRemoved bool
+}
+
+func (p *partition) getContent(slot int32) []byte {
+	return p.memory[int(slot)*p.stride:][:blockSize]
+}
+
+// allocateSlot returns a slot that is in neither queue, evicting a block if necessary.
+func (p *partition) allocateSlot() int32 {
+	if len(p.entries) < p.capacity {
+		p.entries = append(p.entries, entry{})
+		return int32(len(p.entries) - 1)
+	}
+	for {
+		source := &p.protected
+		if p.probation.length > p.capacity/probationDivisor {
+			source = &p.probation
+		}
+		slot := source.popSlot(p.entries)
+		candidate := &p.entries[slot]
+		if candidate.isRemoved {
+			return slot
+		}
+		if candidate.priority <= UsedOnce {
+			delete(p.slots, candidate.key)
+			return slot
+		}
+		candidate.priority--
+		p.protected.pushSlot(p.entries, slot)
+	}
+}
+
+// queue is a FIFO of slots, linked through entry.next.
+type queue struct {
+	head, tail int32
+	length     int
+}
+
+func (q *queue) pushSlot(entries []entry, slot int32) {
+	if q.length == 0 {
+		q.head = slot
+	} else {
+		entries[q.tail].next = slot
+	}
+	q.tail = slot
+	q.length++
+}
+
+func (q *queue) popSlot(entries []entry) int32 {
+	slot := q.head
+	q.head = entries[slot].next
+	q.length--
+	return slot
+}

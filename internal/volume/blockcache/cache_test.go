@@ -1,0 +1,87 @@
+package blockcache
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"testing"
+)
+
+func createCache(t *testing.T, blockCount int64) *Cache {
+	cache, err := New(blockCount * blockSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cache.Close(); err != nil {
+			t.Error(err)
+		}
+		putValue(cache, Key{}, 1, Written)
+		if cache.Contains(Key{}) {
+			t.Error("a closed cache stored a block")
+		}
+	})
+	return cache
+}
+
+func putValue(cache *Cache, key Key, value uint64, priority Priority) {
+	var content [blockSize]byte
+	binary.LittleEndian.PutUint64(content[blockSize-8:], value)
+	cache.Put(key, content[:], priority)
+}
+
+func readValue(cache *Cache, key Key) (value uint64, isFound bool) {
+	var tail [8]byte
+	_, isFound = cache.Read(key, tail[:], blockSize-8)
+	return binary.LittleEndian.Uint64(tail[:]), isFound
+}
+
+func TestReadReturnsLatestContentOrNothing(t *testing.T) {
+	for _, blockCount := range []int64{1, 3, 300} {
+		cache := createCache(t, blockCount)
+		var group sync.WaitGroup
+		for namespace := range uint64(4) {
+			group.Go(func() {
+				random := rand.New(rand.NewPCG(namespace, 0))
+				expected := map[Key]uint64{}
+				for range 20000 {
+					key := Key{Namespace: namespace, Block: random.Uint64N(100)}
+					switch random.IntN(5) {
+					case 0:
+						cache.Remove(key)
+						delete(expected, key)
+					case 1, 2:
+						expected[key] = 1 | random.Uint64()
+						putValue(cache, key, expected[key], Priority(random.IntN(3)-1))
+					}
+					if actual, isFound := readValue(cache, key); isFound && actual != expected[key] {
+						t.Errorf("key %v has value %d, expected %d", key, actual, expected[key])
+					}
+				}
+			})
+		}
+		group.Wait()
+	}
+}
+
+func TestScanKeepsWrittenAndRereadBlocks(t *testing.T) {
+	const capacity, hotCount = 2048, 500
+	cache := createCache(t, capacity)
+	for block := range uint64(hotCount) {
+		putValue(cache, Key{1, block}, 1, Written)
+		putValue(cache, Key{2, block}, 1, UsedOnce)
+		readValue(cache, Key{2, block})
+	}
+	window := uint64(cache.GetProbationBlockCount() / 4)
+	for block := range uint64(20 * capacity) {
+		putValue(cache, Key{3, block + window}, 1, Prefetched)
+		if _, isFound := readValue(cache, Key{3, block}); !isFound && block >= window {
+			t.Fatalf("block %d was evicted between its prefetch and its use", block)
+		}
+	}
+	for block := range uint64(hotCount) {
+		if !cache.Contains(Key{1, block}) || !cache.Contains(Key{2, block}) {
+			t.Fatalf("the scan evicted hot block %d", block)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package volume
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxClosedVolumeCount caps the closed volumes whose cached blocks a reopen can reuse.
+const maxClosedVolumeCount = 4096
+
+// Options configures a Manager.
+type Options struct {
+	// MemoryBudget is the number of bytes for the block cache, backlogs and
+	// transaction buffers of all volumes. 0 means DefaultMemoryBudget.
+	MemoryBudget int64
+	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
+	Limits Limits
+	// TemporaryDirectory receives the unlinked spill files of large transactions.
+	// The default is $TMPDIR, else /var/tmp, else /tmp.
+	TemporaryDirectory string
+	Logger             *slog.Logger
+}
+
+// Manager opens volumes and holds the resources that they share.
+type Manager struct {
+	client             *quorum.Client
+	logger             *slog.Logger
+	temporaryDirectory string
+	limits             Limits
+
+	getCache     func() (*blockcache.Cache, error)
+	recentChunks chunkCache
+	blockPool    sync.Pool
+	bufferPool   sync.Pool
+
+	bufferedBlocks                          *semaphore.Weighted
+	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
+	// backlogSize is the memory of all overlays, and backlogCount the number that are not empty.
+	backlogSize, backlogCount atomic.Int64
+
+	mutex         sync.Mutex
+	lastNamespace uint64
+	// closedVolumes holds closedVolume values, oldest first.
+	closedVolumes       list.List
+	closedVolumesByName map[string]*list.Element
+	isClosed            bool
+}
+
+// closedVolume says that the cached blocks in namespace are those of name at position.
+type closedVolume struct {
+	name      string
+	namespace uint64
+	position  wire.Position
+}
+
+// NewManager returns a manager that opens volumes through client.
+func NewManager(client *quorum.Client, options Options) *Manager {
+	limits := cmp.Or(options.Limits, ComputeLimits(cmp.Or(options.MemoryBudget, DefaultMemoryBudget)))
+	return &Manager{
+		client:              client,
+		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		temporaryDirectory:  cmp.Or(options.TemporaryDirectory, findTemporaryDirectory()),
+		limits:              limits,
+		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
+		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
+		bufferPool:          sync.Pool{New: func() any { return new([]byte) }},
+		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
+		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
+		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
+		readAheadSlots:      semaphore.NewWeighted(limits.TransferCount),
+		closedVolumesByName: map[string]*list.Element{},
+	}
+}
+
+// findTemporaryDirectory prefers /var/tmp, as SQLite does, because /tmp is often in memory.
+func findTemporaryDirectory() string {
+	const diskDirectory = "/var/tmp"
+	if os.Getenv("TMPDIR") == "" && unix.Access(diskDirectory, unix.W_OK) == nil {
+		return diskDirectory
+	}
+	return os.TempDir()
+}
+
+// Open takes the lease of the database called name.
+func (m *Manager) Open(ctx context.Context, name string, options quorum.OpenOptions) (*Volume, error) {
+	opened, recovery, err := m.client.Open(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	return m.openSession(ctx, quorumSession{opened}, recovery)
+}
+
+// Close frees the block cache. The caller closes the volumes before, and the client after.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		return
+	}
+	m.isClosed = true
+	if cache, err := m.getCache(); err == nil {
+		if err := cache.Close(); err != nil {
+			m.logger.Warn("cannot free the block cache", "error", err)
+		}
+	}
+}
+
+// acquireNamespace returns the cache namespace for a new volume: that of its
+// previous open if recovery proves that no block has changed since, else an empty one.
+func (m *Manager) acquireNamespace(name string, recovery *quorum.Recovery) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if closed, isFound := m.removeClosedVolumeLocked(name); isFound && hasNoWritesAfter(recovery, closed.position) {
+		return closed.namespace
+	}
+	m.lastNamespace++
+	return m.lastNamespace
+}
+
+// hasNoWritesAfter reports whether position is in the recovered checksum chain and no later record has a payload.
+func hasNoWritesAfter(recovery *quorum.Recovery, position wire.Position) bool {
+	for _, record := range slices.Backward(recovery.Records) {
+		if record.Position == position {
+			return true
+		}
+		if len(record.Payload) > 0 {
+			return false
+		}
+	}
+	return recovery.Checkpoint.Position == position
+}
+
+func (m *Manager) addClosedVolume(closed closedVolume) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeClosedVolumeLocked(closed.name)
+	m.closedVolumesByName[closed.name] = m.closedVolumes.PushBack(closed)
+	if m.closedVolumes.Len() > maxClosedVolumeCount {
+		m.removeClosedVolumeLocked(m.closedVolumes.Front().Value.(closedVolume).name)
+	}
+}
+
+func (m *Manager) removeClosedVolumeLocked(name string) (closed closedVolume, isFound bool) {
+	element, isFound := m.closedVolumesByName[name]
+	if !isFound {
+		return closedVolume{}, false
+	}
+	delete(m.closedVolumesByName, name)
+	return m.closedVolumes.Remove(element).(closedVolume), true
+}
+
+// acquireBuffer returns an empty buffer with room for at least size bytes. The caller puts it back in bufferPool.
+func (m *Manager) acquireBuffer(size int) *[]byte {
+	buffer := m.bufferPool.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], size)
+	return buffer
+}
+
+func acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for other large transfers: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package volume
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// Estimates in bytes of the memory that the overlay uses beside the payloads.
+const (
+	recordOverhead = 64
+	changeOverhead = 96
+)
+
+// layer holds consecutive records: either any number with inline deltas, or one with chunks.
+type layer struct {
+	// position is that of the last record.
+	position wire.Position
+	// maxSize is the largest volume size before, between and after the records.
+	maxSize uint64
+	// latestChanges is keyed by block index.
+	latestChanges map[uint64]*change
+	chunks        *chunkIndex
+	memorySize    int64
+}
+
+// overlay holds the committed records above the checkpoint, also called the backlog.
+type overlay struct {
+	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
+	checkpoint wire.Checkpoint
+	head       wire.Position
+	// sealedLayers, oldest first, are immutable and may be used without a lock.
+	sealedLayers []*layer
+	// activeLayer, if not nil, follows sealedLayers and receives new records.
+	activeLayer *layer
+
+	memorySize        int64
+	chunkedBlockCount uint64
+}
+
+func (o *overlay) isEmpty() bool { return o.head.LSN == o.checkpoint.LSN }
+
+// addRecord adds the record at position, and takes ownership of its content.
+func (o *overlay) addRecord(position wire.Position, content commit) {
+	if content.chunks != nil {
+		o.sealLayers()
+	}
+	if o.activeLayer == nil {
+		o.activeLayer = &layer{maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks}
+	}
+	active := o.activeLayer
+	for index := range content.changes {
+		added := &content.changes[index]
+		added.lsn = position.LSN
+		if !added.isWhole {
+			added.previous = active.latestChanges[added.Index]
+		}
+		active.latestChanges[added.Index] = added
+	}
+	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
+	active.memorySize += memorySize
+	o.memorySize += memorySize
+	active.maxSize = max(active.maxSize, position.Size)
+	active.position, o.head = position, position
+	if content.chunks != nil {
+		o.chunkedBlockCount += content.chunks.blockCount
+		o.sealLayers()
+	}
+}
+
+// sealLayers seals the active layer and returns all layers.
+func (o *overlay) sealLayers() []*layer {
+	if o.activeLayer != nil {
+		o.sealedLayers = append(o.sealedLayers, o.activeLayer)
+		o.activeLayer = nil
+	}
+	return o.sealedLayers
+}
+
+// advanceCheckpoint drops the layers up to checkpoint, which must be the position of a sealed layer.
+func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
+	o.checkpoint = checkpoint
+	remaining := o.sealedLayers
+	for ; len(remaining) > 0 && remaining[0].position.LSN <= checkpoint.LSN; remaining = remaining[1:] {
+		o.memorySize -= remaining[0].memorySize
+		if remaining[0].chunks != nil {
+			o.chunkedBlockCount -= remaining[0].chunks.blockCount
+		}
+	}
+	o.sealedLayers = append([]*layer(nil), remaining...)
+}
+
+// isUnchangedSince reports whether block certainly has the content it had at lsn.
+func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
+	if lsn == o.head.LSN {
+		return true
+	}
+	isChangedBy := func(l *layer) bool {
+		if l == nil || l.position.LSN <= lsn {
+			return false
+		}
+		latest := l.latestChanges[block]
+		return l.chunks != nil || latest != nil && latest.lsn > lsn
+	}
+	return lsn >= o.checkpoint.LSN && !isChangedBy(o.activeLayer) && !slices.ContainsFunc(o.sealedLayers, isChangedBy)
+}
+
+// snapshot is the immutable state of the overlay for some consecutive blocks.
+type snapshot struct {
+	checkpoint   wire.Checkpoint
+	head         wire.Position
+	sealedLayers []*layer
+	// activeChanges has the latest change in the active layer, or nil, for each block.
+	activeChanges []*change
+}
+
+// takeSnapshot pins the overlay. The blocks from the end of the volume on are left out.
+func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
+	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
+	activeChanges := make([]*change, blocks.getCount())
+	if o.activeLayer != nil {
+		for offset := range activeChanges {
+			activeChanges[offset] = o.activeLayer.latestChanges[blocks.first+uint64(offset)]
+		}
+	}
+	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}
+}
+
+// history lists the changes that determine a block's content, newest first.
+// Only the last can be whole.
+type history []*change
+
+// isComplete reports whether the content is independent of earlier layers and of the stripes.
+func (h history) isComplete() bool { return len(h) > 0 && h[len(h)-1].isWhole }
+
+// addOlderChanges extends h with latest, which may be nil, and its predecessors.
+func (h history) addOlderChanges(latest *change) history {
+	for older := latest; older != nil && !h.isComplete(); older = older.previous {
+		h = append(h, older)
+	}
+	return h
+}
+
+func (h history) applyChanges(content []byte) {
+	for _, applied := range slices.Backward(h) {
+		applied.Apply(content)
+	}
+}
+
+// blockRange is the blocks in [first, end).
+type blockRange struct{ first, end uint64 }
+
+func (r blockRange) getCount() int { return int(r.end - r.first) }
+
+func getShardVersion(checkpoint wire.Checkpoint, shard placement.ShardIndex) uint64 {
+	if int(shard) >= len(checkpoint.ShardVersions) {
+		return 0
+	}
+	return checkpoint.ShardVersions[shard]
+}

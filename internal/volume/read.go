@@ -1,0 +1,255 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// maxFetchAttemptCount bounds the attempts of a read that checkpoints keep overtaking.
+const maxFetchAttemptCount = 32
+
+// segment is the part of a caller's buffer that lies in one block.
+type segment struct {
+	block uint64
+	// offset is the position of data in the block.
+	offset int
+	data   []byte
+}
+
+// splitSegments divides p, which starts at offset in the volume, at block boundaries.
+func splitSegments(p []byte, offset int64) iter.Seq[segment] {
+	return func(yield func(segment) bool) {
+		for len(p) > 0 {
+			offsetInBlock := int(offset % blockSize)
+			size := min(len(p), blockSize-offsetInBlock)
+			if !yield(segment{block: uint64(offset / blockSize), offset: offsetInBlock, data: p[:size]}) {
+				return
+			}
+			p, offset = p[size:], offset+int64(size)
+		}
+	}
+}
+
+// readBelowSize implements io.ReaderAt for size bytes that read can fill.
+func readBelowSize(p []byte, offset, size int64, read func(p []byte, offset int64) error) (int, error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("read at negative offset %d", offset)
+	}
+	count := int(max(min(int64(len(p)), size-offset), 0))
+	if err := read(p[:count], offset); err != nil {
+		return 0, err
+	}
+	if count < len(p) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+// ReadAt reads the latest committed bytes, and returns io.EOF if p extends past
+// the end. During a commit each block is wholly before or after it. ReadAt does
+// not check the lease; see CheckLease.
+func (v *Volume) ReadAt(p []byte, offset int64) (int, error) {
+	return readBelowSize(p, offset, v.GetSize(), v.readCommitted)
+}
+
+func (v *Volume) readCommitted(p []byte, offset int64) error {
+	if err := v.checkOpen(); err != nil {
+		return err
+	}
+	var missing []segment
+	for part := range splitSegments(p, offset) {
+		if !v.readCached(part) {
+			missing = append(missing, part)
+		}
+	}
+	for len(missing) > 0 {
+		limit := v.findTransferEnd(missing[0].block)
+		count := 1
+		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
+			count++
+		}
+		if err := v.readMissing(missing[:count]); err != nil {
+			return fmt.Errorf("read database %q at block %d: %w", v.name, missing[0].block, err)
+		}
+		missing = missing[count:]
+	}
+	return nil
+}
+
+// readCached fills part from the cache, or from a read-ahead request in flight.
+func (v *Volume) readCached(part segment) bool {
+	key := v.getKey(part.block)
+	priority, isFound := v.cache.Read(key, part.data, part.offset)
+	if !isFound && v.readAhead.waitForBlock(part.block) {
+		priority, isFound = v.cache.Read(key, part.data, part.offset)
+	}
+	if !isFound {
+		v.counters.cacheMisses.Add(1)
+		return false
+	}
+	v.counters.cacheHits.Add(1)
+	if priority == blockcache.Prefetched {
+		v.advanceReadAhead(blockRange{part.block, part.block + 1}, false)
+	}
+	return true
+}
+
+// readMissing fills the segments of consecutive blocks that one request can fetch.
+func (v *Volume) readMissing(parts []segment) error {
+	blocks := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
+	v.advanceReadAhead(blocks, true)
+	for _, part := range parts {
+		clear(part.data) // A concurrent commit can truncate the block.
+	}
+	return v.fetchBlocks(blocks, blockcache.UsedOnce, func(block uint64, content []byte) {
+		part := parts[block-blocks.first]
+		copy(part.data, content[part.offset:])
+	})
+}
+
+// findTransferEnd returns the end of the largest request that can start at block.
+func (v *Volume) findTransferEnd(block uint64) uint64 {
+	stripeEnd := (v.layout.GetStripe(block) + 1) * uint64(v.layout.StripeBlockCount)
+	transferBlockCount := uint64(v.manager.limits.TransferBlockCount)
+	return min(stripeEnd, (block/transferBlockCount+1)*transferBlockCount)
+}
+
+// fetchBlocks reads and verifies blocks of one stripe, caches them, and passes
+// them to receive. It skips the blocks from the end of the volume on.
+func (v *Volume) fetchBlocks(blocks blockRange, priority blockcache.Priority, receive func(block uint64, content []byte)) error {
+	scratch := v.manager.blockPool.Get().(*[blockSize]byte)
+	defer v.manager.blockPool.Put(scratch)
+	for attemptCount := 1; ; attemptCount++ {
+		v.mutex.Lock()
+		attempt := fetch{volume: v, snapshot: v.overlay.takeSnapshot(blocks), priority: priority, receive: receive, scratch: scratch[:]}
+		v.mutex.Unlock()
+		err := attempt.run(blocks.first)
+		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isOvertaken(err) {
+			return err
+		}
+	}
+}
+
+// fetch is one attempt to read blocks as of a snapshot.
+type fetch struct {
+	volume *Volume
+	snapshot
+	priority blockcache.Priority
+	receive  func(block uint64, content []byte)
+	scratch  []byte
+	// pending lists, in ascending order, the blocks that need a replica's copy.
+	pending []pendingBlock
+	// hasChunkError is set if a chunk could not be loaded.
+	hasChunkError bool
+}
+
+type pendingBlock struct {
+	index   uint64
+	history history
+}
+
+func (f *fetch) run(firstBlock uint64) error {
+	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
+	chunks := chunkFinder{volume: f.volume}
+	for offset, latest := range f.activeChanges {
+		block := pendingBlock{index: firstBlock + uint64(offset), history: history(nil).addOlderChanges(latest)}
+		for _, older := range slices.Backward(f.sealedLayers) {
+			if block.history.isComplete() {
+				break
+			}
+			latest, err := chunks.findChange(older, block.index)
+			if err != nil {
+				f.hasChunkError = true
+				return err
+			}
+			block.history = block.history.addOlderChanges(latest)
+		}
+		if !block.history.isComplete() {
+			f.pending = append(f.pending, block)
+		} else if !f.completeBlock(block, nil, 0) {
+			return fmt.Errorf("%w: the commit log's copy of block %d has a wrong checksum", ErrCorrupt, block.index)
+		}
+	}
+	if len(f.pending) == 0 {
+		return nil
+	}
+	return f.readReplicas()
+}
+
+// readReplicas completes the pending blocks, each from any replica that has a valid copy.
+func (f *fetch) readReplicas() error {
+	v := f.volume
+	first := f.pending[0].index
+	read := quorum.BlockRead{
+		FirstBlock: first,
+		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
+		MinVersion: getShardVersion(f.checkpoint, v.layout.GetShard(first)),
+		MaxVersion: f.head.LSN,
+	}
+	v.counters.fetchedBlocks.Add(uint64(read.BlockCount))
+	err := v.session.ReadBlocks(v.ctx, read, func(reply *wire.BlockRange) error {
+		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
+			offset := block.index - first
+			return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
+		})
+		if len(f.pending) > 0 {
+			return &quorum.CorruptBlockError{Block: f.pending[0].index}
+		}
+		return nil
+	})
+	if isCorruptEverywhere(err) {
+		block := f.pending[0].index
+		return fmt.Errorf("%w: no valid copy of block %d in stripe %d of shard %d: %w",
+			ErrCorrupt, block, v.layout.GetStripe(block), v.layout.GetShard(block), err)
+	}
+	return err
+}
+
+// completeBlock applies the block's history to a replica's copy, and delivers
+// the result if it has the expected checksum.
+func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint64) bool {
+	v := f.volume
+	if len(block.history) > 0 {
+		copy(f.scratch, content)
+		content, checksum = f.scratch, block.history[0].Checksum
+		block.history.applyChanges(content)
+	}
+	if delta.ComputeChecksum(v.checksumSeed, block.index, content) != checksum {
+		return false
+	}
+	f.receive(block.index, content)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !v.isClosed.Load() && v.overlay.isUnchangedSince(block.index, f.head.LSN) {
+		v.cache.Put(v.getKey(block.index), content, f.priority)
+	}
+	return true
+}
+
+// isOvertaken reports whether this owner's own checkpoint can explain err, by
+// writing past the snapshot or freeing its chunks.
+func (f *fetch) isOvertaken(err error) bool {
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	current := &f.volume.overlay
+	if f.hasChunkError {
+		return current.checkpoint.LSN > f.checkpoint.LSN
+	}
+	return current.head.LSN > f.head.LSN && (errors.Is(err, wire.StatusShardAhead) || errors.Is(err, ErrCorrupt))
+}
+
+func (v *Volume) countBlocks() uint64 { return placement.CountBlocks(uint64(v.GetSize())) }
+
+// isCorruptEverywhere reports whether err means that every copy is bad, and not that the good ones are unreachable.
+func isCorruptEverywhere(err error) bool {
+	return errors.Is(err, wire.StatusCorrupt) && !errors.Is(err, quorum.ErrUnavailable)
+}

@@ -1,0 +1,97 @@
+package volume
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+	"os"
+)
+
+// spillFile holds blocks in an unlinked sparse file, each at its offset in the
+// volume. Its index takes one bit per block of the volume. The zero value is empty.
+type spillFile struct {
+	file       *os.File
+	bitmap     []uint64
+	blockCount int
+}
+
+func (s *spillFile) hasBlock(index uint64) bool {
+	return index/64 < uint64(len(s.bitmap)) && s.bitmap[index/64]&(1<<(index%64)) != 0
+}
+
+func (s *spillFile) removeBlock(index uint64) {
+	if s.hasBlock(index) {
+		s.bitmap[index/64] &^= 1 << (index % 64)
+		s.blockCount--
+	}
+}
+
+// truncateBlocks removes the blocks from blockCount on.
+func (s *spillFile) truncateBlocks(blockCount uint64) {
+	for index := blockCount; index < uint64(len(s.bitmap))*64; index++ {
+		s.removeBlock(index)
+	}
+	s.bitmap = s.bitmap[:min(uint64(len(s.bitmap)), blockCount/64+1)]
+}
+
+// listBlocks yields the indexes in ascending order.
+func (s *spillFile) listBlocks() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for wordIndex, word := range s.bitmap {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint64(wordIndex*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// writeBlocks stores consecutive blocks that the file does not have. It creates the file in directory if necessary.
+func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) error {
+	if s.file == nil {
+		file, err := createUnlinkedFile(directory)
+		if err != nil {
+			return fmt.Errorf("create a spill file in %s (set TMPDIR to change the directory): %w", directory, err)
+		}
+		s.file = file
+	}
+	if _, err := s.file.WriteAt(content, int64(first*blockSize)); err != nil {
+		return fmt.Errorf("spill %d bytes at block %d: %w", len(content), first, err)
+	}
+	for index := first; index < first+uint64(len(content)/blockSize); index++ {
+		for index/64 >= uint64(len(s.bitmap)) {
+			s.bitmap = append(s.bitmap, 0)
+		}
+		s.bitmap[index/64] |= 1 << (index % 64)
+		s.blockCount++
+	}
+	return nil
+}
+
+func createUnlinkedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "picket-spill-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// readBytes fills p from offset bytes into the block at first.
+func (s *spillFile) readBytes(p []byte, first uint64, offset int) error {
+	if _, err := s.file.ReadAt(p, int64(first*blockSize)+int64(offset)); err != nil {
+		return fmt.Errorf("read %d spilled bytes at block %d: %w", len(p), first, err)
+	}
+	return nil
+}
+
+func (s *spillFile) reset() {
+	if s.file != nil {
+		_ = s.file.Close() // The content is discarded, so a write error no longer matters.
+		*s = spillFile{}
+	}
+}

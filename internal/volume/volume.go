@@ -1,0 +1,220 @@
+// Package volume presents a database as a transactional byte array. It knows nothing of SQLite.
+//
+// A commit appends one record of byte-range deltas to the commit log. The
+// records above the checkpoint form an overlay in memory, which reads apply to
+// the blocks that they fetch from the stripes. In the background a checkpoint
+// writes the overlay to the stripes and drops it.
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// releaseTimeout bounds the release of the lease after the context of Close has ended.
+const releaseTimeout = time.Second
+
+// Errors of this package. All others wrap those of package quorum or of the spill file.
+var (
+	// ErrCorrupt reports data of which no replica has a valid copy.
+	ErrCorrupt = errors.New("database is corrupt")
+	// ErrClosed reports the use of a closed volume or a finished transaction.
+	ErrClosed = errors.New("volume or transaction is closed")
+	// ErrTooLarge reports that MaxSize or MaxTransactionSize would be exceeded.
+	ErrTooLarge = errors.New("size limit exceeded")
+)
+
+// Volume is an open database. It is safe for concurrent use, except that the
+// caller serializes transactions and Delete.
+type Volume struct {
+	manager      *Manager
+	session      session
+	name         string
+	layout       placement.Layout
+	checksumSeed uint64
+	cache        *blockcache.Cache
+	namespace    uint64
+
+	// ctx bounds reads and background work. Close cancels it.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	isClosed     atomic.Bool
+	checkpointer *checkpointer
+	readAhead    readAhead
+	counters     counters
+	// dirtyBlocks belongs to the current transaction. It is kept for its allocations.
+	dirtyBlocks dirtyBlocks
+	transaction *Transaction
+
+	// size is overlay.head.Size. It is stored after the cache has a commit's blocks.
+	size atomic.Int64
+
+	// mutex guards overlay, and orders all changes to the cached blocks. A
+	// cached block below size has its content at overlay.head.
+	mutex   sync.Mutex
+	overlay overlay
+}
+
+// openSession builds the volume of a session, or closes the session.
+func (m *Manager) openSession(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
+	v := &Volume{manager: m, session: opened, name: opened.GetName(), layout: opened.GetLayout()}
+	var err error
+	if v.cache, err = m.getCache(); err == nil {
+		v.overlay, err = recoverOverlay(recovery, v.layout)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
+	}
+	v.checksumSeed = delta.GetSeed(v.name)
+	v.namespace = m.acquireNamespace(v.name, recovery)
+	v.ctx, v.cancel = context.WithCancel(context.Background())
+	v.dirtyBlocks.manager = m
+	v.size.Store(int64(v.overlay.head.Size))
+	v.accountBacklog(0, v.overlay.memorySize)
+	v.checkpointer = startCheckpointer(v)
+	return v, nil
+}
+
+func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout) (overlay, error) {
+	recovered := overlay{checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+	if records := recovery.Records; len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size {
+		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
+		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
+		return recovered, nil
+	}
+	for _, record := range recovery.Records {
+		content, err := decodePayload(record.Payload, layout)
+		if err != nil {
+			return overlay{}, fmt.Errorf("decode record %d: %w", record.LSN, err)
+		}
+		recovered.addRecord(record.Position, content)
+	}
+	return recovered, nil
+}
+
+// accountBacklog tells the manager that the overlay's memory changed from previousSize to size.
+func (v *Volume) accountBacklog(previousSize, size int64) {
+	v.manager.backlogSize.Add(size - previousSize)
+	if change := min(size, 1) - min(previousSize, 1); change != 0 {
+		v.manager.backlogCount.Add(change)
+	}
+}
+
+func (v *Volume) getKey(block uint64) blockcache.Key {
+	return blockcache.Key{Namespace: v.namespace, Block: block}
+}
+
+func (v *Volume) checkOpen() error {
+	if v.isClosed.Load() {
+		return fmt.Errorf("database %q: %w", v.name, ErrClosed)
+	}
+	return nil
+}
+
+// GetSize returns the committed size in bytes.
+func (v *Volume) GetSize() int64 { return v.size.Load() }
+
+// CheckLease returns nil if this volume owns the database, so that its reads are current.
+func (v *Volume) CheckLease() error {
+	if err := v.checkOpen(); err != nil {
+		return err
+	}
+	return v.session.CheckLease()
+}
+
+// Delete deletes the database and frees its space. It is exempt from
+// back-pressure, so it works on full disks. The volume stays open, and empty.
+func (v *Volume) Delete(ctx context.Context) error {
+	if err := v.checkOpen(); err != nil {
+		return err
+	}
+	v.abortTransaction()
+	if err := v.appendRecord(quorum.Commit{}); err != nil {
+		return fmt.Errorf("delete database %q: %w", v.name, err)
+	}
+	if err := v.checkpointer.runCheckpoint(ctx); err != nil {
+		return fmt.Errorf("database %q is deleted, but its space is not freed: %w", v.name, err)
+	}
+	return nil
+}
+
+// Close writes the backlog to the stripes and releases the lease. An error
+// loses no commit: the next owner recovers the backlog from the commit log.
+// An open transaction can no longer commit; the caller rolls it back.
+func (v *Volume) Close(ctx context.Context) error {
+	if v.isClosed.Swap(true) {
+		return nil
+	}
+	stopCancellation := context.AfterFunc(ctx, v.cancel)
+	drainErr := v.checkpointer.drainBacklog()
+	stopCancellation()
+	v.cancel()
+	v.readAhead.waitForRequests()
+
+	v.mutex.Lock()
+	final, head := v.overlay.checkpoint, v.overlay.head
+	v.accountBacklog(v.overlay.memorySize, 0)
+	v.mutex.Unlock()
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace, position: head})
+
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+	}
+	if err := errors.Join(drainErr, v.session.Close(ctx, &final)); err != nil {
+		return fmt.Errorf("close database %q: %w", v.name, err)
+	}
+	return nil
+}
+
+// appendRecord commits a record that changes the blocks in dirtyBlocks, and
+// makes it visible to reads. It retains record.Payload.
+func (v *Volume) appendRecord(record quorum.Commit) error {
+	content, err := decodePayload(record.Payload, v.layout)
+	if err != nil {
+		return err
+	}
+	position, err := v.session.Append(record)
+	if err != nil {
+		return err
+	}
+	v.counters.commits.Add(1)
+	v.counters.recordBytes.Add(uint64(len(record.Payload)))
+	v.installRecord(position, content)
+	return nil
+}
+
+func (v *Volume) installRecord(position wire.Position, content commit) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.isClosed.Load() {
+		// Close may have handed the cached blocks on. The next open finds this record in the log.
+		return
+	}
+	priority := blockcache.Written
+	if content.chunks != nil {
+		priority = blockcache.UsedOnce
+	}
+	for _, buffered := range v.dirtyBlocks.buffered {
+		v.cache.Put(v.getKey(buffered.index), buffered.content[:], priority)
+	}
+	for index := range v.dirtyBlocks.spill.listBlocks() {
+		v.cache.Remove(v.getKey(index))
+	}
+	previousSize := v.overlay.memorySize
+	v.overlay.addRecord(position, content)
+	v.size.Store(int64(position.Size))
+	v.accountBacklog(previousSize, v.overlay.memorySize)
+	v.checkpointer.notifyRecordLocked(previousSize == 0)
+}
