@@ -35,6 +35,8 @@ type modelCluster struct {
 	failureRate float64
 	// checkPart, if set, can delay or fail each part of a batch. It runs without the mutex.
 	checkPart func(deltas []byte) error
+	// replyLatency delays the replies to ReadBlocks.
+	replyLatency time.Duration
 
 	epoch      uint64
 	checkpoint wire.Checkpoint
@@ -218,6 +220,7 @@ func (s *modelSession) ReadBlocks(_ context.Context, read quorum.BlockRead, veri
 	if err != nil {
 		return err
 	}
+	time.Sleep(s.replyLatency)
 	for _, reply := range replies {
 		err := verify(reply)
 		if _, isCorrupt := errors.AsType[*quorum.CorruptBlockError](err); !isCorrupt {

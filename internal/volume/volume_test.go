@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -201,6 +202,34 @@ func TestReadSkipsCorruptReplicas(t *testing.T) {
 		}
 		checkCalls(t, cluster, map[string]int{"ReadBlocks": 1, "ReportCorruption": replicaCount})
 	})
+}
+
+func TestSlowReadDoesNotCacheStaleBlock(t *testing.T) {
+	for name, scenario := range map[string]struct{ isChunked, isCheckpointed bool }{
+		"inline": {}, "chunked": {isChunked: true}, "checkpointed": {isCheckpointed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := ComputeLimits(DefaultMemoryBudget)
+			if scenario.isChunked {
+				limits.InlinePayloadSize = 1
+			}
+			runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
+				previous, content := generateBytes(1, blockSize), generateBytes(2, blockSize)
+				commitBytes(t, v, previous, 0)
+				closeVolume(t, v)
+				if cluster.replyLatency = time.Minute; !scenario.isCheckpointed {
+					setPartCheck(cluster, func([]byte) error { return wire.StatusOverloaded })
+				}
+				v = openTestVolume(t, cluster, startManager(t, limits))
+				var reader sync.WaitGroup
+				reader.Go(func() { checkContent(t, v, previous) })
+				synctest.Wait()
+				commitBytes(t, v, content, 0)
+				reader.Wait()
+				checkContent(t, v, content)
+			})
+		})
+	}
 }
 
 func TestScanReadsAheadAndPointReadsDoNot(t *testing.T) {
