@@ -21,7 +21,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// releaseTimeout bounds the release of the lease after the context of Close has ended.
+// releaseTimeout bounds the release of the lease after Close has failed to write the backlog or its context has ended.
 const releaseTimeout = time.Second
 
 // Errors of this package. All others wrap those of package quorum or of the spill file.
@@ -167,7 +167,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.mutex.Unlock()
 	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace, position: head})
 
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
