@@ -40,9 +40,31 @@ func newRootCommand() *cobra.Command {
 	flags := &globalFlags{}
 	root.PersistentFlags().StringVar(&flags.configPath, "config", "", "configuration `file` (default $PICKET_CONFIG)")
 	root.AddCommand(
+		newClusterCommand(),
+		newNodeCommand(flags),
+		newMonitorCommand(flags),
+		newStatusCommand(flags),
 		newVersionCommand(),
 	)
 	return root
+}
+
+// newParentCommand returns a command that only groups subcommands, and rejects an unknown one.
+func newParentCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
+// requireValue rejects an invocation in which the flag that sets value is missing or empty.
+func requireValue(flagName string, value *string) cobra.PositionalArgs {
+	return func(command *cobra.Command, _ []string) error {
+		if *value == "" {
+			return fmt.Errorf("%s is required; see `%s --help`", flagName, command.CommandPath())
+		}
+		return nil
+	}
 }
 
 // newLogger returns the structured logger of a server process.

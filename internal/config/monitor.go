@@ -18,8 +18,10 @@ const (
 // Duration is a time.Duration that JSON holds as a string such as "1m30s".
 type Duration time.Duration
 
+func (d Duration) String() string { return time.Duration(d).String() }
+
 // MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
@@ -83,7 +85,7 @@ func (i *InitialMap) CreateMap() (*placement.Map, error) {
 		return nil, fmt.Errorf("stripe size is %d bytes, expected a multiple of %d up to %d", i.StripeSize, placement.BlockSize, maxStripeSize)
 	}
 	if time.Duration(i.Lease) < minLease {
-		return nil, fmt.Errorf("lease is %v, expected %v or more", time.Duration(i.Lease), minLease)
+		return nil, fmt.Errorf("lease is %v, expected %v or more", i.Lease, minLease)
 	}
 	nodes := make([]placement.Node, len(i.Nodes))
 	for index, node := range i.Nodes {
@@ -112,9 +114,9 @@ func (m *Monitor) Validate() error {
 	case m.DataDirectory == "":
 		return errors.New("data_directory is empty")
 	case time.Duration(m.DownTimeout) < minDownTimeout:
-		return fmt.Errorf("down timeout is %v, expected %v or more", time.Duration(m.DownTimeout), minDownTimeout)
+		return fmt.Errorf("down timeout is %v, expected %v or more", m.DownTimeout, minDownTimeout)
 	case m.PromoteTimeout <= 0 || m.LostTimeout <= 0:
-		return fmt.Errorf("promote timeout (%v) and lost timeout (%v) must be positive", time.Duration(m.PromoteTimeout), time.Duration(m.LostTimeout))
+		return fmt.Errorf("promote timeout (%v) and lost timeout (%v) must be positive", m.PromoteTimeout, m.LostTimeout)
 	}
 	errs := []error{m.Credentials.Validate()}
 	for _, peer := range m.Monitors {

@@ -78,7 +78,7 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 	case *wire.GetMap:
 		return leader.getUpdate(request.Since), leader.checkMapCurrent()
 	case *wire.Heartbeat:
-		if needsChange, err := leader.recordHeartbeat(request, time.Now()); !needsChange {
+		if needsStore, err := leader.recordHeartbeat(request, time.Now()); !needsStore {
 			return leader.getUpdate(request.Report.MapVersion), err
 		}
 	}

@@ -71,8 +71,8 @@ func (l *leader) queueCommand(command *command) error {
 	return nil
 }
 
-// recordHeartbeat notes that the node is alive, and reports whether its row must change.
-func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsChange bool, err error) {
+// recordHeartbeat notes that the node is alive, and reports whether the reply must wait for the store.
+func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
 	if report.MapVersion > l.current.Version && !l.isMapObsolete {
 		// Either another monitor leads now, or the monitors have lost their disks. New
@@ -86,7 +86,8 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 	}
 	row := l.current.GetNode(report.Node)
 	if !report.IsInitialized {
-		return row == nil || row.Address == "", nil
+		// A node that reads IsInitialized=false votes with an empty disk, so a deposed leader must not say so.
+		return row == nil || !row.IsInitialized, nil
 	}
 	previous, hasPrevious := l.reports[report.Node]
 	if !hasPrevious || previous.MapVersion != report.MapVersion || len(previous.Groups)+len(report.Groups) > 0 {

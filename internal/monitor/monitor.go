@@ -145,7 +145,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	}
 	next := change.buildMap()
 	var err error
-	if next != change.base {
+	if next != change.base || len(change.commands) > 0 {
 		saveContext, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		err = m.options.Store.SaveMap(saveContext, change.base, next)

@@ -20,6 +20,7 @@ type MapStore interface {
 	// LoadMap returns the latest saved map, or nil if there is none.
 	LoadMap(ctx context.Context) (*placement.Map, error)
 	// SaveMap stores next if previous, which may be nil, is the latest saved map.
+	// With next equal to previous it only makes that check, linearizably.
 	// After an error other than ErrVersionConflict it may still take effect.
 	SaveMap(ctx context.Context, previous, next *placement.Map) error
 }

@@ -36,6 +36,11 @@ const (
 	NodeLost       NodeState = "lost"
 )
 
+// ListNodeStates returns every NodeState.
+func ListNodeStates() []NodeState {
+	return []NodeState{NodeUp, NodeSlow, NodeCatchingUp, NodeDraining, NodeDrained, NodeDown, NodeLost}
+}
+
 // Cluster is the output of `picket status --json`.
 type Cluster struct {
 	Health       Health       `json:"health"`
@@ -62,6 +67,8 @@ type GroupSummary struct {
 	Rebalancing int `json:"rebalancing"`
 	Degraded    int `json:"degraded"`
 	Unavailable int `json:"unavailable"`
+	// Changing counts the groups with an unfinished member change.
+	Changing int `json:"changing"`
 	// Waiting counts the groups with a member that cannot catch up; see Node.AwaitedByCount.
 	Waiting int `json:"waiting"`
 	// TwoCopy counts the three-member groups that commit on two copies.
@@ -117,9 +124,12 @@ func (c *Cluster) GetNode(id placement.NodeID) *Node {
 	return nil
 }
 
-// CountNodesByState returns the number of nodes in each state that some node is in.
+// CountNodesByState returns the number of nodes in each state.
 func (c *Cluster) CountNodesByState() map[NodeState]int {
 	counts := map[NodeState]int{}
+	for _, state := range ListNodeStates() {
+		counts[state] = 0
+	}
 	for _, node := range c.Nodes {
 		counts[node.State]++
 	}

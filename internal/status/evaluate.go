@@ -100,6 +100,9 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 		}
 	}
 	c.addAwaitedNodes(awaitedNodes)
+	if group.ChangeGeneration != 0 {
+		c.Groups.Changing++
+	}
 	if len(group.Members) == placement.ReplicaCount && voterCount == placement.ReplicaCount-1 {
 		c.Groups.TwoCopy++
 	}

@@ -83,11 +83,28 @@ func (s *Store) countEntry(entry []byte, isWholeMap bool) {
 	}
 }
 
+// commitIfCurrent executes operations if expected is the latest map, and returns etcd's revision.
+func (s *Store) commitIfCurrent(ctx context.Context, expected *placement.Map, operations ...clientv3.Op) (int64, error) {
+	condition := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
+	if expected != nil {
+		condition = clientv3.Compare(clientv3.Value(versionKey), "=", strconv.FormatUint(expected.Version, 10))
+	}
+	response, err := s.client.Txn(ctx).If(condition).Then(operations...).Commit()
+	if err != nil {
+		return 0, fmt.Errorf("etcd transaction: %w", err)
+	}
+	if !response.Succeeded {
+		return 0, fmt.Errorf("%w: expected %d", monitor.ErrVersionConflict, expected.GetVersion())
+	}
+	return response.Header.Revision, nil
+}
+
 // SaveMap implements monitor.MapStore.
 func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) error {
-	condition := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
-	if previous != nil {
-		condition = clientv3.Compare(clientv3.Value(versionKey), "=", strconv.FormatUint(previous.Version, 10))
+	if next == previous {
+		// etcd serves a transaction without operations from the local copy; the read makes it linearizable.
+		_, err := s.commitIfCurrent(ctx, previous, clientv3.OpGet(versionKey))
+		return err
 	}
 	operations := []clientv3.Op{clientv3.OpPut(versionKey, strconv.FormatUint(next.Version, 10))}
 	since := previous.GetVersion()
@@ -99,18 +116,15 @@ func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) erro
 	}
 	entry := encodeEntry(next, since)
 	operations = append(operations, clientv3.OpPut(getEntryKey(next.Version), string(entry)))
-	response, err := s.client.Txn(ctx).If(condition).Then(operations...).Commit()
+	revision, err := s.commitIfCurrent(ctx, previous, operations...)
 	if err != nil {
-		return fmt.Errorf("write the map to etcd: %w", err)
-	}
-	if !response.Succeeded {
-		return fmt.Errorf("%w: expected %d", monitor.ErrVersionConflict, previous.GetVersion())
+		return err
 	}
 	s.countEntry(entry, isWholeMap)
 	if isWholeMap {
 		// The next whole map repeats a compaction that fails.
-		if _, err := s.client.Compact(ctx, response.Header.Revision); err != nil {
-			s.logger.Warn("etcd compaction failed", "revision", response.Header.Revision, "error", err)
+		if _, err := s.client.Compact(ctx, revision); err != nil {
+			s.logger.Warn("etcd compaction failed", "revision", revision, "error", err)
 		}
 	}
 	return nil

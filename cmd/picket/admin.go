@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// leaderTimeout covers an election.
+	leaderTimeout = 10 * time.Second
+	// monitorCallTimeout keeps one silent monitor from using all of leaderTimeout.
+	monitorCallTimeout  = 3 * time.Second
+	leaderRetryInterval = 200 * time.Millisecond
+)
+
+// adminClient sends the requests of the operations commands.
+type adminClient struct {
+	settings *config.Client
+	network  *transport.Client
+}
+
+// runWithAdminClient connects with the configuration that flags select, for the duration of action.
+func runWithAdminClient(flags *globalFlags, action func(*adminClient) error) error {
+	settings, err := config.LoadClient(flags.configPath)
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := settings.LoadTLS()
+	if err != nil {
+		return err
+	}
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: settings.AddressOverrides})
+	defer network.Close()
+	return action(&adminClient{settings: settings, network: network})
+}
+
+func (c *adminClient) collectStatus(ctx context.Context) (*status.Cluster, error) {
+	return status.Collect(ctx, c.network, c.settings)
+}
+
+// callLeader sends request, which must be idempotent, to one monitor after another until the leader answers.
+func (c *adminClient) callLeader(ctx context.Context, request wire.Message) (*wire.Reply, error) {
+	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil; time.Sleep(leaderRetryInterval) {
+		errs := []error{fmt.Errorf("no monitor has led the cluster for %v", leaderTimeout)}
+		for _, endpoint := range status.ListEndpoints(c.settings.Monitors, transport.AnyMonitorName) {
+			callContext, cancel := context.WithTimeout(ctx, monitorCallTimeout)
+			reply, err := transport.Call(callContext, c.network, endpoint, transport.LaneControl, request)
+			cancel()
+			isRefused := reply.Status != wire.StatusOK && reply.Status != wire.StatusNotLeader
+			if err == nil || isRefused || errors.Is(err, transport.ErrUntrusted) {
+				return &reply, err
+			}
+			errs = append(errs, fmt.Errorf("%s: %w", endpoint.Address, err))
+		}
+		if time.Now().After(deadline) {
+			return nil, errors.Join(errs...)
+		}
+	}
+	return nil, context.Cause(ctx)
+}

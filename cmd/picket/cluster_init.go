@@ -1,0 +1,144 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/deployment"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const serverSyntax = "HOST[:PORT][,rack=NAME][,data=DIRECTORY]"
+
+func newClusterInitCommand(directory *string) *cobra.Command {
+	var settings deployment.Settings
+	var nodeTexts, monitorTexts []string
+	command := &cobra.Command{
+		Use:   "init --dir DIR --node SERVER... --monitor SERVER...",
+		Short: "Write the configuration and certificates for real machines",
+		Long: fmt.Sprintf(`Write the configuration and certificates of a new cluster to DIR.
+
+A SERVER is %s, or @FILE with one server per line.
+The default port is %d for a node and %d for a monitor. Monitors also reach each other on
+PORT+%d, and every server has its metrics on loopback at PORT+%d.`, serverSyntax,
+			deployment.DefaultNodePort, deployment.DefaultMonitorPort, deployment.PeerPortOffset, deployment.MetricsPortOffset),
+		Example: `  picket cluster init --dir prod \
+    --node 10.0.1.1,rack=a,data=/var/lib/picket/node --node 10.0.2.1,rack=b,data=/var/lib/picket/node \
+    --node 10.0.3.1,rack=c,data=/var/lib/picket/node --monitor 10.0.1.1,data=/var/lib/picket/monitor
+  picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt --groups 4096`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			nodes, err := parseServers(nodeTexts, deployment.DefaultNodePort)
+			if err != nil {
+				return err
+			}
+			monitors, err := parseServers(monitorTexts, deployment.DefaultMonitorPort)
+			if err != nil {
+				return err
+			}
+			if err := deployment.Directory(*directory).Create(settings, nodes, monitors); err != nil {
+				return err
+			}
+			command.Printf(`Wrote the files of %d nodes and %d monitors to %s.
+Give each machine NAME.json, certificates/NAME.* and certificates/authority.crt, and run
+  picket node --config node-I.json     or     picket monitor --config monitor-I.json
+Keep authority/ and certificates/admin.key secret.
+`, len(nodes), len(monitors), *directory)
+			return nil
+		},
+	}
+	command.Flags().StringArrayVar(&nodeTexts, "node", nil, "a storage node's `SERVER`; 3 or more")
+	command.Flags().StringArrayVar(&monitorTexts, "monitor", nil, "a monitor's `SERVER`; usually 3 or 5")
+	addSettingsFlags(command.Flags(), &settings)
+	return command
+}
+
+func parseServers(texts []string, defaultPort int) ([]deployment.Server, error) {
+	var servers []deployment.Server
+	for _, text := range texts {
+		if path, isFile := strings.CutPrefix(text, "@"); isFile {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			text = string(content)
+		}
+		for line := range strings.Lines(text) {
+			if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+				continue
+			}
+			server, err := deployment.ParseServer(line, defaultPort)
+			if err != nil {
+				return nil, err
+			}
+			servers = append(servers, server)
+		}
+	}
+	return servers, nil
+}
+
+func newClusterAddNodeCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:     "add-node --dir DIR " + serverSyntax,
+		Short:   "Write the configuration and certificate of one more node",
+		Example: "  picket cluster add-node --dir prod 10.0.1.2,rack=a,data=/var/lib/picket/node",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			node, err := deployment.ParseServer(arguments[0], deployment.DefaultNodePort)
+			if err != nil {
+				return err
+			}
+			name, err := deployment.Directory(*directory).AddNode(node)
+			if err == nil {
+				command.Printf("Wrote %s. The node joins the cluster when it starts.\n", deployment.Directory(*directory).GetConfigPath(name))
+			}
+			return err
+		},
+	}
+}
+
+func newClusterAddClientCommand(directory *string) *cobra.Command {
+	peer := transport.Peer{Role: transport.RoleClient}
+	var isAdmin bool
+	command := &cobra.Command{
+		Use:     "add-client --dir DIR NAME",
+		Short:   "Write the configuration and certificate of one more client",
+		Example: "  picket cluster add-client --dir prod billing --prefix billing/",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if isAdmin {
+				peer.Role = transport.RoleAdmin
+			}
+			err := deployment.Directory(*directory).AddClient(arguments[0], peer)
+			if err == nil {
+				command.Printf("Wrote %s.\n", deployment.Directory(*directory).GetConfigPath(arguments[0]))
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&peer.NamePrefix, "prefix", "", "limit the client to databases whose names start with this")
+	command.Flags().BoolVar(&isAdmin, "admin", false, "give the certificate the admin role")
+	command.MarkFlagsMutuallyExclusive("prefix", "admin")
+	return command
+}
+
+func newClusterRenewCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "renew --dir DIR [NAME...]",
+		Short: "Replace certificates with new ones for the same identities",
+		Long: `Replace the key and certificate of each NAME, or of every name in DIR/certificates.
+Running processes use the new files for new connections, without a restart.`,
+		Example: "  picket cluster renew --dir prod node-0 client",
+		Args:    cobra.ArbitraryArgs,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			names, err := deployment.Directory(*directory).RenewCertificates(arguments)
+			if err == nil {
+				command.Printf("Renewed %s.\n", strings.Join(names, ", "))
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/metrics"
+	"github.com/pumice-fleetworks/picket/internal/node"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+func newNodeCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run a storage node in the foreground, or take one out of service",
+		Example: `  picket node --config /etc/picket/node-0.json
+  picket node drain 4 --config admin.json`,
+		Args: cobra.MatchAll(cobra.NoArgs, requireValue("--config", &flags.configPath)),
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadNode(flags.configPath)
+			if err != nil {
+				return err
+			}
+			return runNode(command.Context(), settings, newLogger(command))
+		},
+	}
+	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags))
+	return command
+}
+
+func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) error {
+	tlsConfig, err := settings.LoadTLS()
+	if err != nil {
+		return err
+	}
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	defer network.Close()
+	// The report comes over the network, so that the health check covers the listener and the certificate.
+	endpoint := transport.Endpoint{Address: settings.ListenAddress, ServerName: transport.GetNodeName(settings.ID)}
+	collectMetrics := func(ctx context.Context) ([]metrics.Sample, error) {
+		report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.LaneControl, &wire.GetNodeReport{IncludesGroups: true})
+		if err != nil {
+			return nil, err
+		}
+		return metrics.ListNodeSamples(report)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return metrics.Serve(ctx, settings.MetricsAddress, "node", collectMetrics) })
+	tasks.Go(func() error { return node.Run(ctx, settings, logger) })
+	return tasks.Wait()
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const drainPollInterval = 500 * time.Millisecond
+
+// parseNodeID accepts an ID as `picket status` shows it, or node-I, the name in the file names, which is ID I+1.
+func parseNodeID(text string) (placement.NodeID, error) {
+	digits, isName := strings.CutPrefix(text, "node-")
+	id, err := strconv.ParseUint(digits, 10, 31)
+	if isName {
+		id++
+	}
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("node is %q, expected an ID from `picket status`, such as 1, or a name such as node-0", text)
+	}
+	return placement.NodeID(id), nil
+}
+
+func newNodeDrainCommand(flags *globalFlags) *cobra.Command {
+	var request wire.DrainNode
+	var isDetached bool
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move all data off a node",
+		Long: `Move every group off a node, and wait until the node can be switched off. NODE is an ID
+or a name from ` + "`picket status`" + `. The drain continues if this command is interrupted.`,
+		Example: `  picket node drain node-3 --config admin.json
+  picket node drain node-3 --cancel --config admin.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.Node, err = parseNodeID(arguments[0]); err != nil {
+				return err
+			}
+			return runWithAdminClient(flags, func(client *adminClient) error {
+				reply, err := client.callLeader(command.Context(), &request)
+				switch {
+				case err != nil:
+				case request.Cancels:
+					command.Printf("%s is in service.\n", describeNode(request.Node))
+				case isDetached:
+					command.Printf("%s is draining.\n", describeNode(request.Node))
+				default:
+					err = waitUntilDrained(command, client, request.Node, reply.MapVersion)
+				}
+				return err
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.Cancels, "cancel", false, "return the node to service")
+	command.Flags().BoolVar(&isDetached, "detach", false, "return once the drain has started")
+	return command
+}
+
+// waitUntilDrained prints the progress of the drain that began at mapVersion.
+func waitUntilDrained(command *cobra.Command, client *adminClient, id placement.NodeID, mapVersion uint64) error {
+	ctx := command.Context()
+	for previousLine := ""; ; {
+		cluster, err := client.collectStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the drain continues, but waiting for it failed: %w", err)
+		}
+		if node := cluster.GetNode(id); cluster.MapVersion >= mapVersion {
+			if node.State == status.NodeDrained && cluster.Groups.Changing == 0 {
+				command.Printf("%s is drained and can be stopped.\n", describeNode(id))
+				return nil
+			}
+			if node.State != status.NodeDraining && node.State != status.NodeDrained {
+				return errors.New("the drain was canceled")
+			}
+			line := fmt.Sprintf("%s is a member of %d groups and is handing over %d; the cluster is %s.",
+				describeNode(id), node.MemberCount, node.LeavingCount, cluster.Health)
+			if line != previousLine {
+				command.Println(line)
+			}
+			previousLine = line
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the drain continues: %w", context.Cause(ctx))
+		case <-time.After(drainPollInterval):
+		}
+	}
+}
