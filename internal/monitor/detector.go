@@ -34,7 +34,9 @@ func newDetector(timeouts Timeouts, now time.Time) *detector {
 	return &detector{timeouts: timeouts, heartbeatTimes: map[placement.NodeID]time.Time{}, listenTime: now, checkTime: now}
 }
 
-func (d *detector) recordHeartbeat(node placement.NodeID, now time.Time) { d.heartbeatTimes[node] = now }
+func (d *detector) recordHeartbeat(node placement.NodeID, now time.Time) {
+	d.heartbeatTimes[node] = now
+}
 
 func (d *detector) measureSilence(node placement.NodeID, now time.Time) time.Duration {
 	return min(now.Sub(d.heartbeatTimes[node]), now.Sub(d.listenTime))

@@ -26,6 +26,11 @@ import (
 // raftSnapshotCount bounds the Raft entries in memory; etcd's default suits much smaller entries.
 const raftSnapshotCount = 500
 
+func init() {
+	// etcd preallocates two log files of this size, 64 MB by default; a map version takes a few hundred bytes.
+	wal.SegmentSizeBytes = wire.MaxMessageSize
+}
+
 // Options configures a Store.
 type Options struct {
 	Directory   string
@@ -42,9 +47,10 @@ type Options struct {
 
 // Store is one etcd member. It implements monitor.MapStore; LoadMap and SaveMap must not run concurrently.
 type Store struct {
-	etcd   *embed.Etcd
-	client *clientv3.Client
-	logger *slog.Logger
+	etcd     *embed.Etcd
+	client   *clientv3.Client
+	logger   *slog.Logger
+	logLevel zap.AtomicLevel
 	// wholeMapSize and updateSize are the bytes of the first stored entry and of those after it.
 	wholeMapSize, updateSize int
 }
@@ -56,9 +62,10 @@ func getPeerURL(address string) url.URL { return url.URL{Scheme: "https", Host: 
 
 // Start starts the member. It does not wait for a quorum.
 func Start(options Options) (*Store, error) {
+	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	settings := embed.NewConfig()
 	settings.Name, settings.Dir = options.Self.Name, options.Directory
-	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger, logLevel))
 	settings.ListenPeerUrls = []url.URL{getPeerURL(options.PeerListenAddress)}
 	settings.AdvertisePeerUrls = []url.URL{getPeerURL(options.Self.PeerAddress)}
 	// The only client is in this process. The advertised URL is never dialed; it marks a member that has started.
@@ -86,14 +93,14 @@ func Start(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
 	}
-	return &Store{etcd: etcd, client: v3client.New(etcd.Server), logger: options.Logger}, nil
+	return &Store{etcd: etcd, client: v3client.New(etcd.Server), logger: options.Logger, logLevel: logLevel}, nil
 }
 
 // newEtcdLogger forwards etcd's errors to logger. Its warnings repeat for as long as a peer is down.
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
 	writer := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
-	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(writer), zap.ErrorLevel))
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(writer), level))
 }
 
 // WaitForFailure returns nil when ctx ends, and an error if the member stops before.
@@ -110,6 +117,8 @@ func (s *Store) WaitForFailure(ctx context.Context) error {
 
 // Close stops the member.
 func (s *Store) Close() {
+	// etcd logs the closing of its own listener as an error.
+	s.logLevel.SetLevel(zap.FatalLevel)
 	// A graceful stop first offers the leadership to a peer, and waits 7 s if that peer is stopping too.
 	s.etcd.Server.HardStop()
 	s.etcd.Close()
