@@ -34,8 +34,11 @@ func getEntryKey(version uint64) string { return fmt.Sprintf("%s%016x", entryPre
 
 func encodeEntry(m *placement.Map, since uint64) []byte {
 	update := m.CreateUpdate(since)
-	entry := codec.AppendValue([]byte{formatVersion}, &update)
-	return binary.LittleEndian.AppendUint64(entry, xxh3.Hash(entry))
+	return appendChecksum(codec.AppendValue([]byte{formatVersion}, &update))
+}
+
+func appendChecksum(content []byte) []byte {
+	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
 
 func applyEntry(m *placement.Map, entry []byte) (*placement.Map, error) {

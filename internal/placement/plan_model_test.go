@@ -1,0 +1,204 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// failer is the part of testing.TB that rapid.T also has.
+type failer interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+// model is a cluster whose nodes finish their merges and copies when the test lets them.
+type model struct {
+	t       failer
+	current *Map
+	// stalled holds the nodes that are up but make no progress.
+	stalled map[NodeID]bool
+	// replicaMoveCount counts the replicas that had to copy a group's shards.
+	replicaMoveCount int
+}
+
+func getRack(index, rackCount int) string {
+	if rackCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("rack-%d", index%rackCount)
+}
+
+func newModel(t failer, nodeCount, rackCount, groupCount int) *model {
+	t.Helper()
+	nodes := make([]Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = Node{Address: "host:1", Rack: getRack(index, rackCount)}
+	}
+	initial, err := CreateMap(Layout{GroupCount: uint32(groupCount), StripeBlockCount: 1, ShardCount: 1}, time.Second, nodes)
+	if err != nil {
+		t.Fatalf("CreateMap: %v", err)
+	}
+	editor := NewEditor(initial)
+	for _, node := range initial.Nodes {
+		node.IsUp = true
+		editor.SetNode(node)
+	}
+	return &model{t: t, current: editor.GetMap(), stalled: map[NodeID]bool{}}
+}
+
+func (m *model) GetProgress(group *Group, member Member) Progress {
+	if !m.current.GetNode(member.Node).IsUp || m.stalled[member.Node] {
+		return Progress{IsVoting: member.Joined != group.ChangeGeneration}
+	}
+	return Progress{IsVoting: true, MergedGeneration: group.Generation, ShardGeneration: group.Generation}
+}
+
+func (m *model) IsOverdue(node NodeID) bool { return !m.current.GetNode(node).IsUp }
+
+func (*model) HasFreeSpace(NodeID) bool { return true }
+
+func (m *model) setNode(id NodeID, state NodeState, isUp bool) {
+	node := *m.current.GetNode(id)
+	node.State, node.IsUp = state, isUp
+	editor := NewEditor(m.current)
+	editor.SetNode(node)
+	m.current = editor.GetMap()
+}
+
+func (m *model) addNode(rackCount int) NodeID {
+	index := len(m.current.Nodes)
+	editor := NewEditor(m.current)
+	editor.SetNode(Node{ID: NodeID(index + 1), Address: "host:1", Rack: getRack(index, rackCount), IsUp: true})
+	m.current = editor.GetMap()
+	return NodeID(index + 1)
+}
+
+// runPlan makes one version, checks it, and reports whether it changed anything.
+func (m *model) runPlan() bool {
+	editor := NewEditor(m.current)
+	Plan(editor, m)
+	next := editor.GetMap()
+	if next == m.current {
+		return false
+	}
+	update := next.CreateUpdate(m.current.Version)
+	if _, err := m.current.ApplyUpdate(&update); err != nil {
+		m.t.Fatalf("version %d: %v", next.Version, err)
+	}
+	for _, group := range update.Groups {
+		previous := m.current.Groups[group.Index]
+		if violation := m.findViolation(&previous, &group); violation != "" {
+			m.t.Fatalf("%s:\n%+v\n%+v\nnodes %+v", violation, previous, group, next.Nodes)
+		}
+		m.replicaMoveCount += len(subtractMembers(group.Members[:ReplicaCount], previous.Members[:ReplicaCount]))
+	}
+	m.current = next
+	return true
+}
+
+func (m *model) runUntilSettled() (versionCount int) {
+	for ; m.runPlan(); versionCount++ {
+		if versionCount > 2000 {
+			m.t.Fatalf("the planner has not settled after %d versions", versionCount)
+		}
+	}
+	return versionCount
+}
+
+func subtractMembers(members, others []Member) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return slices.Contains(others, member) })
+}
+
+// findViolation checks one step of a group against the rules of the merge protocol.
+func (m *model) findViolation(previous, next *Group) string {
+	added, removed := subtractMembers(next.Members, previous.Members), subtractMembers(previous.Members, next.Members)
+	demoted := subtractMembers(previous.Members[:ReplicaCount], next.Members[:ReplicaCount])
+	isMemberChange := len(added)+len(removed) > 0
+	hasNewcomer := slices.ContainsFunc(previous.Members, func(member Member) bool { return member.Joined == previous.ChangeGeneration })
+	isUnmerged := func(member Member) bool {
+		return (!hasNewcomer || member.Joined == previous.ChangeGeneration) &&
+			m.GetProgress(previous, member).MergedGeneration < previous.ChangeGeneration
+	}
+	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
+	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
+	kept := subtractMembers(previous.Members, removed)
+	switch {
+	case len(added) > 1 || len(removed) > 1 || len(demoted) > 1:
+		return "more than one member changed"
+	case next.ChangeGeneration != previous.ChangeGeneration && slices.ContainsFunc(kept, isUnmerged):
+		return "a change ended or began before the previous one had merged"
+	case isMemberChange && next.ChangeGeneration != next.Generation, len(added) == 1 && added[0].Joined != next.Generation:
+		return "a member change lacks its generation"
+	case isMemberChange && next.SourceCount < CountMergeSources(len(previous.Members)), next.SourceCount < CountMergeSources(len(next.Members)):
+		return "a merge would not intersect every quorum"
+	case next.ChangeGeneration != 0 && !isMemberChange && next.SourceCount != previous.SourceCount:
+		return "SourceCount changed during a member change"
+	case isMemberChange && countOthers(kept, -1, isUp) < int(next.SourceCount):
+		return "too few sources are up"
+	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive):
+		return "the newcomer is not in service"
+	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node:
+		return "a replica that is up was dropped without a handover"
+	case len(demoted) == 1 && next.Leaving == 0:
+		return "a replica moved without tracking the copy"
+	case previous.Leaving != 0 && next.Leaving != previous.Leaving && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
+		return "the leaving replica was released before its successor was complete"
+	}
+	return ""
+}
+
+// checkSettled checks the goals of a cluster in which no active node is down.
+func (m *model) checkSettled() {
+	m.t.Helper()
+	racks, activeCount := newRackTable(m.current.Nodes), 0
+	activeRacks := map[int]bool{}
+	for _, node := range m.current.Nodes {
+		if node.State == NodeActive {
+			activeCount++
+			activeRacks[racks[node.ID]] = true
+		}
+	}
+	for _, group := range m.current.Groups {
+		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Members) != min(activeCount, MaxMemberCount) ||
+			group.SourceCount != CountMergeSources(len(group.Members)) {
+			m.t.Fatalf("group %+v has not settled with %d active nodes", group, activeCount)
+		}
+		if slices.ContainsFunc(group.Members, func(member Member) bool { return m.current.GetNode(member.Node).State != NodeActive }) {
+			m.t.Fatalf("group %+v has a member that is not active", group)
+		}
+		if len(activeRacks) >= ReplicaCount && racks.computePenalty(group.Members[:ReplicaCount]) != 0 {
+			m.t.Fatalf("group %+v has two replicas in one rack: %+v", group, m.current.Nodes)
+		}
+	}
+}
+
+// measureImbalance returns the largest relative difference between the mean and an active node's count of the first roleCount roles.
+func (m *model) measureImbalance(roleCount int) float64 {
+	load := newLoadTable(m.current.Groups, roleCount, newRackTable(m.current.Nodes), nil)
+	var counts []int
+	totalCount := 0
+	for _, node := range m.current.Nodes {
+		if node.State == NodeActive {
+			counts = append(counts, load.counts[node.ID])
+			totalCount += load.counts[node.ID]
+		}
+	}
+	mean := float64(totalCount) / float64(len(counts))
+	return max(float64(slices.Max(counts))-mean, mean-float64(slices.Min(counts))) / mean
+}
+
+// checkEven checks the goals that need racks of equal size.
+func (m *model) checkEven() {
+	m.t.Helper()
+	m.checkSettled()
+	if replicas, members := m.measureImbalance(ReplicaCount), m.measureImbalance(MaxMemberCount); max(replicas, members) > 0.1 {
+		m.t.Fatalf("imbalance is %.3f for replicas and %.3f for members, expected at most 0.1", replicas, members)
+	}
+	racks := newRackTable(m.current.Nodes)
+	for _, group := range m.current.Groups {
+		if racks.computePenalty(group.Members) != 0 {
+			m.t.Fatalf("group %+v has too many members in one rack", group)
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestNewMapIsEvenAndAtRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rackCount := rapid.SampledFrom([]int{0, 3, 4, 7}).Draw(t, "rackCount")
+		nodeCount := rapid.IntRange(3, 40).Draw(t, "nodeCount")
+		if rackCount > 0 {
+			nodeCount = max(1, nodeCount/rackCount) * rackCount
+		}
+		cluster := newModel(t, nodeCount, rackCount, 32*nodeCount)
+		cluster.checkEven()
+		if cluster.runPlan() {
+			t.Fatalf("the planner changed a new map")
+		}
+	})
+}
+
+// The model checks every step; this test supplies the histories.
+func TestRandomHistoriesAreSafeAndConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rackCount := rapid.IntRange(0, 5).Draw(t, "rackCount")
+		cluster := newModel(t, rapid.IntRange(3, 9).Draw(t, "nodeCount"), rackCount, 24)
+		drawNode := func(t *rapid.T) Node { return rapid.SampledFrom(cluster.current.Nodes).Draw(t, "node") }
+		t.Repeat(map[string]func(*rapid.T){
+			"":      func(*rapid.T) { cluster.runPlan() },
+			"plan":  func(*rapid.T) { cluster.runPlan() },
+			"add":   func(*rapid.T) { cluster.addNode(rackCount) },
+			"stall": func(t *rapid.T) { cluster.stalled[drawNode(t).ID] = rapid.Bool().Draw(t, "isStalled") },
+			"set state": func(t *rapid.T) {
+				state := rapid.SampledFrom([]NodeState{NodeActive, NodeActive, NodeDraining, NodeLost}).Draw(t, "state")
+				cluster.setNode(drawNode(t).ID, state, state != NodeLost && rapid.Bool().Draw(t, "isUp"))
+			},
+		})
+		clear(cluster.stalled)
+		activeCount := 0
+		for _, node := range cluster.current.Nodes {
+			if node.State == NodeLost || activeCount < ReplicaCount {
+				node.State = NodeActive
+			}
+			if cluster.setNode(node.ID, node.State, true); node.State == NodeActive {
+				activeCount++
+			}
+		}
+		cluster.runUntilSettled()
+		cluster.checkSettled()
+	})
+}
+
+func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
+	cluster := newModel(t, 3, 0, 256)
+	for range 5 {
+		cluster.addNode(0)
+		cluster.runUntilSettled()
+		cluster.checkEven()
+	}
+	for id := range NodeID(5) {
+		cluster.setNode(id+1, NodeDraining, true)
+		cluster.runUntilSettled()
+		cluster.checkEven()
+	}
+}
+
+func TestLostNodeStaysAMemberWithoutASpare(t *testing.T) {
+	cluster := newModel(t, 5, 0, 160)
+	cluster.setNode(2, NodeLost, false)
+	cluster.runUntilSettled()
+	for _, group := range cluster.current.Groups {
+		if index := findMemberIndex(group.Members, 2); index < ReplicaCount || group.Leaving != 0 {
+			t.Fatalf("group %+v: expected node 2 to be a standby", group)
+		}
+	}
+	cluster.addNode(0)
+	cluster.runUntilSettled()
+	cluster.checkEven()
+}
+
+func TestSecondFailedReplicaKeepsItsRoleUntilItIsLost(t *testing.T) {
+	cluster := newModel(t, 5, 0, 1)
+	first, second := cluster.current.Groups[0].Members[0].Node, cluster.current.Groups[0].Members[1].Node
+	cluster.setNode(first, NodeActive, false)
+	cluster.setNode(second, NodeActive, false)
+	cluster.runUntilSettled()
+	if holders := cluster.current.Groups[0].ListShardHolders(); !slices.Contains(holders, first) || !slices.Contains(holders, second) {
+		t.Fatalf("shard holders are %v, expected both %d and %d", holders, first, second)
+	}
+	cluster.setNode(first, NodeLost, false)
+	cluster.setNode(second, NodeLost, false)
+	cluster.runUntilSettled()
+	if holders := cluster.current.Groups[0].ListShardHolders(); slices.Contains(holders, first) || slices.Contains(holders, second) {
+		t.Fatalf("shard holders are %v, expected neither %d nor %d", holders, first, second)
+	}
+}
+
+func TestStalledNodeReceivesALimitedNumberOfGroups(t *testing.T) {
+	cluster := newModel(t, 8, 0, 256)
+	added := cluster.addNode(0)
+	cluster.stalled[added] = true
+	cluster.runUntilSettled()
+	load := newLoadTable(cluster.current.Groups, MaxMemberCount, newRackTable(cluster.current.Nodes), nil)
+	if load.counts[added] != maxIncomingCount {
+		t.Fatalf("the new node is in %d groups, expected %d", load.counts[added], maxIncomingCount)
+	}
+}
+
+type waitingObserver struct {
+	*model
+	awaitedNodes map[NodeID][]NodeID
+}
+
+func (o waitingObserver) GetProgress(_ *Group, member Member) Progress {
+	return Progress{AwaitedNodes: o.awaitedNodes[member.Node]}
+}
+
+func TestAbandonDisks(t *testing.T) {
+	for _, testCase := range []struct {
+		name         string
+		nodeCount    int
+		awaitedNodes map[NodeID][]NodeID
+		abandoned    []NodeID
+		expected     uint8
+	}{
+		{"one of three is gone", 3, map[NodeID][]NodeID{1: {3}}, []NodeID{3}, 1},
+		{"blank members still read the survivor", 3, map[NodeID][]NodeID{1: {2, 3}, 2: {3}, 3: {2}}, []NodeID{2, 3}, 1},
+		{"an unnamed node is still awaited", 5, map[NodeID][]NodeID{1: {3, 4, 5}}, []NodeID{3, 4}, 2},
+		{"the named node is not the obstacle", 5, map[NodeID][]NodeID{1: {4, 5}}, []NodeID{5}, 3},
+		{"nobody waits", 3, nil, []NodeID{3}, 2},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			cluster := newModel(t, testCase.nodeCount, 0, 1)
+			observer := waitingObserver{cluster, testCase.awaitedNodes}
+			editor := NewEditor(cluster.current)
+			AbandonDisks(editor, observer, testCase.abandoned)
+			editor = NewEditor(editor.GetMap())
+			Plan(editor, observer)
+			cluster.current = editor.GetMap()
+			if actual := cluster.current.Groups[0].SourceCount; actual != testCase.expected {
+				t.Fatalf("SourceCount is %d before the merge, expected %d", actual, testCase.expected)
+			}
+			cluster.runUntilSettled()
+			cluster.checkSettled()
+		})
+	}
+}
+
+func TestLargeClusterRecoversFromALostRack(t *testing.T) {
+	for _, size := range []struct{ nodeCount, rackCount int }{{120, 10}, {1000, 25}} {
+		t.Run(fmt.Sprint(size.nodeCount), func(t *testing.T) {
+			cluster := newModel(t, size.nodeCount, size.rackCount, 32*size.nodeCount)
+			cluster.checkEven()
+			for index := 0; index < size.nodeCount; index += size.rackCount {
+				cluster.setNode(NodeID(index+1), NodeLost, false)
+			}
+			versionCount := cluster.runUntilSettled()
+			cluster.checkEven()
+			lostCount := ReplicaCount * len(cluster.current.Groups) / size.rackCount
+			t.Logf("%d versions, %d replicas copied for %d lost, imbalance %.3f and %.3f", versionCount, cluster.replicaMoveCount, lostCount,
+				cluster.measureImbalance(ReplicaCount), cluster.measureImbalance(MaxMemberCount))
+			if cluster.replicaMoveCount > lostCount*5/4 {
+				t.Errorf("%d replicas were copied for %d lost ones", cluster.replicaMoveCount, lostCount)
+			}
+		})
+	}
+}
+
+func TestNodeSharesGroupsWithManyPeers(t *testing.T) {
+	cluster := newModel(t, 120, 10, 32*120)
+	peers := map[NodeID]bool{}
+	for _, group := range cluster.current.Groups {
+		if holders := group.ListShardHolders(); slices.Contains(holders, 1) {
+			for _, holder := range holders {
+				peers[holder] = true
+			}
+		}
+	}
+	if len(peers) < 60 {
+		t.Fatalf("node 1 would repair from %d peers, expected at least 60", len(peers))
+	}
+}
+
+func BenchmarkPlanAtRest(b *testing.B) {
+	cluster := newModel(b, 1000, 25, 32000)
+	for b.Loop() {
+		Plan(NewEditor(cluster.current), cluster)
+	}
+}
+
+func BenchmarkCreateMap(b *testing.B) {
+	for b.Loop() {
+		newModel(b, 1000, 25, 32000)
+	}
+}
