@@ -18,6 +18,8 @@ type Status struct {
 
 	CommitCount uint64 `json:"commits"`
 	HedgeCount  uint64 `json:"hedges"`
+	// TwoCopyCommitCount counts the writes that a three-node cluster acknowledged with two copies.
+	TwoCopyCommitCount uint64 `json:"two_copy_commits"`
 	// ThrottledCommitCount counts the commits that waited for a checkpoint.
 	ThrottledCommitCount uint64 `json:"throttled_commits"`
 	RecordBytes          uint64 `json:"record_bytes"`
@@ -48,6 +50,7 @@ func (v *Volume) GetStatus() Status {
 		Size:                 v.GetSize(),
 		CommitCount:          v.counters.commits.Load(),
 		HedgeCount:           sessionStatus.HedgeCount,
+		TwoCopyCommitCount:   sessionStatus.TwoCopyCommitCount,
 		ThrottledCommitCount: v.counters.throttledCommits.Load(),
 		RecordBytes:          v.counters.recordBytes.Load(),
 		ChunkBytes:           v.counters.chunkBytes.Load(),
