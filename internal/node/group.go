@@ -21,8 +21,10 @@ type group struct {
 	// assumedExpiry ends the full lease that is assumed for every lock that was unreleased at the first merge.
 	assumedExpiry time.Duration
 	leases        map[string]*lease
-	isBusy        bool
-	awaitedNodes  []placement.NodeID
+	// isBusy is set while the group has a maintenance goroutine.
+	isBusy              bool
+	isReconciliationDue bool
+	awaitedNodes        []placement.NodeID
 }
 
 // isVoterLocked reports whether this process has merged the group since it last joined it.

@@ -75,6 +75,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		}
 		n.clusterMap.Store(clusterMap)
 		n.startTask(func() { n.repairer.Run(n.ctx) })
+		n.startTask(n.runReconciliation)
 	} else if err := n.installMap(update); err != nil {
 		return err
 	}

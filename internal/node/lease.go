@@ -29,11 +29,15 @@ func (v *voter) findLease() *lease {
 	if database == nil {
 		return nil
 	}
-	if v.leases == nil {
-		v.leases = map[string]*lease{}
+	return v.addLease(database, v.assumedExpiry)
+}
+
+func (g *group) addLease(database *lockstore.Database, expiry time.Duration) *lease {
+	if g.leases == nil {
+		g.leases = map[string]*lease{}
 	}
-	l := &lease{database: database, expiry: v.assumedExpiry}
-	v.leases[v.name] = l
+	l := &lease{database: database, expiry: expiry}
+	g.leases[database.GetName()] = l
 	return l
 }
 

@@ -21,19 +21,25 @@ func (n *Node) runMaintenance() {
 		case <-n.ctx.Done():
 			return
 		}
-		if !n.isRegistered.Load() {
-			continue
-		}
 		for index := range n.groups {
-			g := &n.groups[index]
-			g.mutex.Lock()
-			isDue := !g.isBusy && n.planMaintenanceLocked(placement.GroupIndex(index)) != nil
-			g.isBusy = g.isBusy || isDue
-			g.mutex.Unlock()
-			if isDue {
-				n.startTask(func() { n.maintainGroup(placement.GroupIndex(index)) })
-			}
+			n.startMaintenance(placement.GroupIndex(index), false)
 		}
+	}
+}
+
+// startMaintenance starts the group's one maintenance goroutine if there is work for it.
+func (n *Node) startMaintenance(index placement.GroupIndex, requestsReconciliation bool) {
+	if !n.isRegistered.Load() {
+		return
+	}
+	g := &n.groups[index]
+	g.mutex.Lock()
+	g.isReconciliationDue = g.isReconciliationDue || requestsReconciliation
+	isDue := !g.isBusy && n.planMaintenanceLocked(index) != nil
+	g.isBusy = g.isBusy || isDue
+	g.mutex.Unlock()
+	if isDue {
+		n.startTask(func() { n.maintainGroup(index) })
 	}
 }
 
@@ -52,6 +58,9 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	if !g.isVoterLocked(row, n.options.ID) || isRemoval && g.mergedGeneration < row.ChangeGeneration {
 		return func() error { return n.mergeGroup(clusterMap, row) }
 	}
+	if g.isReconciliationDue {
+		return func() error { return n.reconcileGroup(clusterMap, index) }
+	}
 	return nil
 }
 
@@ -60,14 +69,13 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 	for delay := firstMaintenanceDelay; ; {
 		g.mutex.Lock()
 		work := n.planMaintenanceLocked(index)
-		g.isBusy = work != nil
+		g.isBusy, g.isReconciliationDue = work != nil, false
 		g.mutex.Unlock()
 		if work == nil {
-			notify(n.heartbeatRequest)
 			return
 		}
 		if err := work(); err != nil {
-			n.options.Logger.Debug("group maintenance will be retried", "group", index, "error", err)
+			n.options.Logger.Debug("group maintenance failed", "group", index, "error", err)
 			if clock.Sleep(n.ctx, delay) != nil {
 				return
 			}

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// merge copies databases of one group from the same other members.
+type merge struct {
+	node       *Node
+	groupIndex placement.GroupIndex
+	sources    []transport.Endpoint
+}
+
+// mergeDatabases merges each selected database of the members whose responses to request are firstPages.
+func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response, isSelected func(*wire.LockState) bool) error {
+	states, err := commitlog.ListStates(n.ctx, n.options.Network, clusterMap, request, firstPages)
+	if err != nil {
+		return err
+	}
+	m := merge{node: n, groupIndex: request.Group}
+	for _, page := range firstPages {
+		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
+	}
+	copiers, ctx := errgroup.WithContext(n.ctx)
+	for _, state := range states {
+		if !isSelected(&state) {
+			continue
+		}
+		n.mergeSlots <- struct{}{}
+		copiers.Go(func() error {
+			defer func() { <-n.mergeSlots }()
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return m.mergeDatabase(ctx, &state)
+		})
+	}
+	return copiers.Wait()
+}
+
+func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error {
+	database := m.node.locks.CreateDatabase(state.Name, m.groupIndex)
+	if err := m.mutate(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state.Lock) }); err != nil {
+		return err
+	}
+	// The local log is the first source, so only missing or corrupt payloads cross the network.
+	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
+	}}
+	for _, endpoint := range m.sources {
+		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+			request.Name = state.Name
+			return fetchFromSource[*wire.LogPage](ctx, m.node, endpoint, &request)
+		})
+	}
+	union, err := commitlog.ReadUnion(ctx, sources)
+	if err == nil {
+		err = union.FetchPayloads(ctx)
+	}
+	if err == nil {
+		err = m.storeUnion(database, union)
+	}
+	if err == nil {
+		err = m.copyChunks(ctx, database, union.ListChunksMissingFrom(0))
+	}
+	if err != nil {
+		return fmt.Errorf("merge %q: %w", state.Name, err)
+	}
+	return nil
+}
+
+func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote wire.Lock) (wal.Sequence, error) {
+	local := database.GetLock()
+	merged := commitlog.MergeLocks(local, remote)
+	if merged == local {
+		return 0, nil
+	}
+	// A voter that learns of a new owner assumes a full lease, as a restarted node does.
+	g.addLease(database, m.node.options.Clock()+m.node.clusterMap.Load().LeaseDuration)
+	return database.SetLock(merged)
+}
+
+func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union) error {
+	if err := m.mutate(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
+		return err
+	}
+	for index := range union.Entries {
+		entry := &union.Entries[index]
+		err := m.mutate(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
+		if err != nil {
+			return err
+		}
+	}
+	// One database at a time reaches the disk, so that commits never wait behind a long flush.
+	return m.node.locks.WaitDurable(database.GetSequence())
+}
+
+// copyChunks skips a chunk that no source has any more, which a checkpoint has freed.
+func (m *merge) copyChunks(ctx context.Context, database *lockstore.Database, chunks []wire.ChunkID) error {
+	for _, id := range chunks {
+		request := &wire.ReadChunk{Route: wire.Route{Name: database.GetName()}, ID: id}
+		var failure error
+		for _, endpoint := range m.sources {
+			chunk, err := fetchFromSource[*wire.Chunk](ctx, m.node, endpoint, request)
+			if err == nil {
+				failure = database.PutChunk(id, chunk.Payload)
+				break
+			}
+			if !errors.Is(err, wire.StatusNotFound) {
+				failure = err
+			}
+		}
+		if failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, mergeRequestTimeout)
+	defer cancel()
+	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.LaneBulk, request)
+}
+
+// mutate calls mutator under the group's mutex, waiting for log space if necessary.
+func (m *merge) mutate(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
+	g := &m.node.groups[m.groupIndex]
+	_, err := m.node.retryMutator(payloadSize, func() (wal.Sequence, error) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return mutator(g)
+	})
+	return err
+}
+
+func (n *Node) setMergedGeneration(index placement.GroupIndex, generation uint64) (wal.Sequence, error) {
+	return n.retryMutator(0, func() (wal.Sequence, error) { return n.locks.SetMergedGeneration(index, generation) })
+}
+
+func (n *Node) retryMutator(payloadSize int, mutator func() (wal.Sequence, error)) (wal.Sequence, error) {
+	for {
+		sequence, err := mutator()
+		if !errors.Is(err, wire.StatusOverloaded) {
+			return sequence, err
+		}
+		if err := n.locks.WaitForSpace(payloadSize); err != nil {
+			return 0, err
+		}
+	}
+}
