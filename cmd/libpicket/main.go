@@ -1,0 +1,11 @@
+// Libpicket is the SQLite loadable extension that registers the VFS "picket".
+//
+//	go build -buildmode=c-shared -o bin/libpicket.so ./cmd/libpicket
+package main
+
+// #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/sqlitevfs
+import "C"
+
+import _ "github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Defines what extension.c calls.
+
+func main() {}

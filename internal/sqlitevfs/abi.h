@@ -1,0 +1,156 @@
+// The part of SQLite's stable ABI that the VFS uses, so that building needs no
+// SQLite header. abi_test.go checks every declaration against sqlite3ext.h.
+#ifndef PICKET_ABI_H
+#define PICKET_ABI_H
+
+// ABI_X has the value of SQLITE_X.
+enum {
+    ABI_OK = 0,
+    ABI_ERROR = 1,
+    ABI_BUSY = 5,
+    ABI_IOERR = 10,
+    ABI_NOTFOUND = 12,
+    ABI_FULL = 13,
+    ABI_CANTOPEN = 14,
+    ABI_WARNING = 28,
+    ABI_OK_LOAD_PERMANENTLY = 256,
+    ABI_IOERR_READ = ABI_IOERR | 1 << 8,
+    ABI_IOERR_SHORT_READ = ABI_IOERR | 2 << 8,
+    ABI_IOERR_WRITE = ABI_IOERR | 3 << 8,
+    ABI_IOERR_FSYNC = ABI_IOERR | 4 << 8,
+    ABI_IOERR_TRUNCATE = ABI_IOERR | 6 << 8,
+    ABI_IOERR_FSTAT = ABI_IOERR | 7 << 8,
+    ABI_IOERR_NOMEM = ABI_IOERR | 12 << 8,
+    ABI_IOERR_LOCK = ABI_IOERR | 15 << 8,
+    ABI_IOERR_SHMLOCK = ABI_IOERR | 20 << 8,
+    ABI_IOERR_SHMMAP = ABI_IOERR | 21 << 8,
+    ABI_IOERR_DATA = ABI_IOERR | 32 << 8,
+
+    ABI_OPEN_READWRITE = 0x2,
+    ABI_OPEN_CREATE = 0x4,
+    ABI_OPEN_DELETEONCLOSE = 0x8,
+    ABI_OPEN_EXCLUSIVE = 0x10,
+    ABI_OPEN_MAIN_DB = 0x100,
+    ABI_OPEN_MAIN_JOURNAL = 0x800,
+    ABI_OPEN_TEMP_JOURNAL = 0x1000,
+    ABI_OPEN_SUPER_JOURNAL = 0x4000,
+    ABI_OPEN_WAL = 0x80000,
+
+    ABI_IOCAP_SAFE_APPEND = 0x200,
+    ABI_IOCAP_SEQUENTIAL = 0x400,
+    ABI_IOCAP_POWERSAFE_OVERWRITE = 0x1000,
+
+    ABI_FCNTL_FILE_POINTER = 7,
+    ABI_FCNTL_VFSNAME = 12,
+    ABI_FCNTL_PRAGMA = 14,
+    ABI_FCNTL_SYNC = 21,
+    ABI_FCNTL_COMMIT_PHASETWO = 22,
+    ABI_FCNTL_JOURNAL_POINTER = 28,
+    ABI_FCNTL_PDB = 30,
+    ABI_FCNTL_CKPT_DONE = 37,
+    ABI_FCNTL_CKPT_START = 39,
+
+    ABI_LOCK_NONE = 0,
+    ABI_LOCK_SHARED = 1,
+    ABI_LOCK_RESERVED = 2,
+    ABI_LOCK_PENDING = 3,
+    ABI_LOCK_EXCLUSIVE = 4,
+
+    ABI_SHM_UNLOCK = 1,
+    ABI_SHM_EXCLUSIVE = 8,
+    ABI_SHM_NLOCK = 8,
+
+    ABI_TXN_WRITE = 2,
+    ABI_UTF8 = 1,
+};
+
+// SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
+enum {
+    SLOT_create_function = 45,
+    SLOT_libversion_number = 67,
+    SLOT_mprintf = 69,
+    SLOT_result_text = 85,
+    SLOT_file_control = 127,
+    SLOT_vfs_find = 141,
+    SLOT_vfs_register = 142,
+    SLOT_log = 167,
+    SLOT_uri_parameter = 189,
+    SLOT_database_file_object = 251,
+    SLOT_txn_state = 252,
+    SLOT_db_name = 264,
+};
+
+typedef struct sqlite3 sqlite3;
+typedef struct abi_file abi_file;
+typedef struct abi_io_methods abi_io_methods;
+typedef struct abi_vfs abi_vfs;
+typedef long long abi_int64;
+typedef void (*abi_function)(void);
+
+struct abi_file {
+    const abi_io_methods *pMethods;
+};
+
+// Version 2.
+struct abi_io_methods {
+    int iVersion;
+    int (*xClose)(abi_file *);
+    int (*xRead)(abi_file *, void *, int, abi_int64);
+    int (*xWrite)(abi_file *, const void *, int, abi_int64);
+    int (*xTruncate)(abi_file *, abi_int64);
+    int (*xSync)(abi_file *, int);
+    int (*xFileSize)(abi_file *, abi_int64 *);
+    int (*xLock)(abi_file *, int);
+    int (*xUnlock)(abi_file *, int);
+    int (*xCheckReservedLock)(abi_file *, int *);
+    int (*xFileControl)(abi_file *, int, void *);
+    int (*xSectorSize)(abi_file *);
+    int (*xDeviceCharacteristics)(abi_file *);
+    int (*xShmMap)(abi_file *, int, int, int, void volatile **);
+    int (*xShmLock)(abi_file *, int, int, int);
+    void (*xShmBarrier)(abi_file *);
+    int (*xShmUnmap)(abi_file *, int);
+};
+
+// Version 2.
+struct abi_vfs {
+    int iVersion;
+    int szOsFile;
+    int mxPathname;
+    abi_vfs *pNext;
+    const char *zName;
+    void *pAppData;
+    int (*xOpen)(abi_vfs *, const char *, abi_file *, int, int *);
+    int (*xDelete)(abi_vfs *, const char *, int);
+    int (*xAccess)(abi_vfs *, const char *, int, int *);
+    int (*xFullPathname)(abi_vfs *, const char *, int, char *);
+    void *(*xDlOpen)(abi_vfs *, const char *);
+    void (*xDlError)(abi_vfs *, int, char *);
+    abi_function (*xDlSym)(abi_vfs *, void *, const char *);
+    void (*xDlClose)(abi_vfs *, void *);
+    int (*xRandomness)(abi_vfs *, int, char *);
+    int (*xSleep)(abi_vfs *, int);
+    int (*xCurrentTime)(abi_vfs *, double *);
+    int (*xGetLastError)(abi_vfs *, int, char *);
+    int (*xCurrentTimeInt64)(abi_vfs *, abi_int64 *);
+};
+
+// ABI_ROUTINES applies X(result, name, parameters) to each sqlite3_name function that the VFS
+// calls.
+#define ABI_ROUTINES(X)                                                                            \
+    X(char *, mprintf, (const char *, ...))                                                        \
+    X(int, file_control, (sqlite3 *, const char *, int, void *))                                   \
+    X(abi_vfs *, vfs_find, (const char *))                                                         \
+    X(int, vfs_register, (abi_vfs *, int))                                                         \
+    X(void, log, (int, const char *, ...))                                                         \
+    X(const char *, uri_parameter, (const char *, const char *))                                   \
+    X(abi_file *, database_file_object, (const char *))                                            \
+    X(int, txn_state, (sqlite3 *, const char *))                                                   \
+    X(const char *, db_name, (sqlite3 *, int))
+
+#define ABI_DECLARE_FIELD(result, name, parameters) result(*name) parameters;
+typedef struct {
+    ABI_ROUTINES(ABI_DECLARE_FIELD)
+} abi_routines;
+
+#endif

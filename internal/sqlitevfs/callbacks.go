@@ -1,0 +1,320 @@
+package sqlitevfs
+
+// #cgo CFLAGS: -Wall
+// #include <stdlib.h>
+// #include "glue.h"
+import "C"
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/cgo"
+	"runtime/debug"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	lockNone      lockLevel = C.ABI_LOCK_NONE
+	lockShared    lockLevel = C.ABI_LOCK_SHARED
+	lockReserved  lockLevel = C.ABI_LOCK_RESERVED
+	lockPending   lockLevel = C.ABI_LOCK_PENDING
+	lockExclusive lockLevel = C.ABI_LOCK_EXCLUSIVE
+
+	indexSlotCount = C.ABI_SHM_NLOCK
+)
+
+// GetOpenResultCode returns the SQLite result code for an error of Acquire.
+func GetOpenResultCode(err error) int {
+	switch {
+	case errors.Is(err, quorum.ErrLocked):
+		return C.ABI_BUSY
+	case errors.Is(err, quorum.ErrUnavailable), errors.Is(err, quorum.ErrFailed):
+		return int(getResultCode(err, C.ABI_IOERR))
+	default:
+		return C.ABI_CANTOPEN
+	}
+}
+
+// getResultCode never returns SQLITE_BUSY, after which SQLite would continue a
+// transaction that the VFS has discarded.
+func getResultCode(err error, defaultCode C.int) C.int {
+	switch {
+	case errors.Is(err, quorum.ErrFailed):
+		return defaultCode
+	case errors.Is(err, wire.StatusDiskFull), errors.Is(err, syscall.ENOSPC), errors.Is(err, volume.ErrTooLarge):
+		return C.ABI_FULL
+	case errors.Is(err, volume.ErrCorrupt):
+		return C.ABI_IOERR_DATA
+	default:
+		return defaultCode
+	}
+}
+
+// openFile is the value of a picket_file's handle.
+type openFile struct {
+	file
+	vfs *C.picket_vfs
+}
+
+func logError(vfs *C.picket_vfs, code C.int, err error) {
+	message := C.CString(err.Error())
+	defer C.free(unsafe.Pointer(message))
+	C.picket_log(vfs, code, message)
+}
+
+func (f *openFile) reportError(code C.int, err error) {
+	f.lastError, f.lastErrorTime = f.database.recordError(err), time.Now()
+	logError(f.vfs, code, f.lastError)
+}
+
+func describePanic(value any) error {
+	return fmt.Errorf("%w: panic: %v\n%s", quorum.ErrFailed, value, debug.Stack())
+}
+
+// callFile runs operation and translates its error or panic to a result code.
+func callFile(handle C.uintptr_t, defaultCode C.int, operation func(*openFile) error) (code C.int) {
+	f := cgo.Handle(handle).Value().(*openFile)
+	defer func() {
+		if value := recover(); value != nil {
+			code = defaultCode
+			f.reportError(code, describePanic(value))
+		}
+	}()
+	switch err := operation(f); err { //nolint:errorlint // A wrapped io.EOF is a network failure, not a short read.
+	case nil:
+		return C.ABI_OK
+	case errBusy:
+		return C.ABI_BUSY
+	case errRecentOutage:
+		return defaultCode
+	case io.EOF:
+		return C.ABI_IOERR_SHORT_READ
+	default:
+		code = getResultCode(err, defaultCode)
+		f.reportError(code, err)
+		return code
+	}
+}
+
+func getBytes(data unsafe.Pointer, size C.int) []byte {
+	return unsafe.Slice((*byte)(data), size)
+}
+
+func convertBool(value bool) C.int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+//export picketOpen
+func picketOpen(vfs *C.picket_vfs, name, configPath, lockTimeout *C.char, creates C.bool, handle *C.uintptr_t) (code C.int) {
+	defer func() {
+		if value := recover(); value != nil {
+			code = C.ABI_IOERR
+			logError(vfs, code, describePanic(value))
+		}
+	}()
+	database, err := Acquire(context.Background(), OpenRequest{
+		Name:        C.GoString(name),
+		ConfigPath:  C.GoString(configPath),
+		LockTimeout: C.GoString(lockTimeout),
+		Creates:     bool(creates),
+	})
+	if err != nil {
+		code = C.int(GetOpenResultCode(err))
+		logError(vfs, code, err)
+		return code
+	}
+	*handle = C.uintptr_t(cgo.NewHandle(&openFile{file: file{database: database}, vfs: vfs}))
+	return C.ABI_OK
+}
+
+//export picketClose
+func picketClose(handle C.uintptr_t) C.int {
+	defer cgo.Handle(handle).Delete()
+	return callFile(handle, C.ABI_IOERR, (*openFile).close)
+}
+
+//export picketRead
+func picketRead(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64) C.int {
+	return callFile(handle, C.ABI_IOERR_READ, func(f *openFile) error {
+		return f.read(getBytes(data, size), int64(offset))
+	})
+}
+
+//export picketWrite
+func picketWrite(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64, isUnjournaled C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR_WRITE, func(f *openFile) error {
+		if isUnjournaled {
+			return f.discardOnError(errJournalOff)
+		}
+		return f.write(getBytes(data, size), int64(offset))
+	})
+}
+
+//export picketTruncate
+func picketTruncate(handle C.uintptr_t, size C.abi_int64) C.int {
+	return callFile(handle, C.ABI_IOERR_TRUNCATE, func(f *openFile) error { return f.truncate(int64(size)) })
+}
+
+//export picketGetSize
+func picketGetSize(handle C.uintptr_t, size *C.abi_int64) C.int {
+	return callFile(handle, C.ABI_IOERR_FSTAT, func(f *openFile) error {
+		*size = C.abi_int64(f.getSize())
+		return f.database.GetFailure()
+	})
+}
+
+//export picketCommit
+func picketCommit(handle C.uintptr_t, hasOtherWriter C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error { return f.commit(bool(hasOtherWriter)) })
+}
+
+// picketCommitTruncation commits the truncation that follows a shrinking
+// commit. That commit is durable already, so a failure is only reported.
+//
+//export picketCommitTruncation
+func picketCommitTruncation(handle C.uintptr_t) C.int {
+	picketCommit(handle, false)
+	return C.ABI_OK
+}
+
+//export picketLock
+func picketLock(handle C.uintptr_t, level C.int) C.int {
+	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error { return f.lock(lockLevel(level)) })
+}
+
+//export picketUnlock
+func picketUnlock(handle C.uintptr_t, level C.int) C.int {
+	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error {
+		f.unlock(lockLevel(level))
+		return nil
+	})
+}
+
+//export picketCheckReservedLock
+func picketCheckReservedLock(handle C.uintptr_t, isReserved *C.int) C.int {
+	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error {
+		*isReserved = convertBool(f.database.locks.isReserved())
+		return nil
+	})
+}
+
+//export picketRunPragma
+func picketRunPragma(handle C.uintptr_t, name *C.char, result **C.char) C.int {
+	return callFile(handle, C.ABI_ERROR, func(f *openFile) error {
+		text, err := f.runPragma(C.GoString(name))
+		if err != nil {
+			text = err.Error()
+		}
+		*result = C.CString(text)
+		return err
+	})
+}
+
+//export picketReportJournalOff
+func picketReportJournalOff(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_ERROR, func(f *openFile) error {
+		f.reportError(C.ABI_WARNING, errJournalOff)
+		return nil
+	})
+}
+
+//export picketOpenWAL
+func picketOpenWAL(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
+		f.wal = f.database.wal.open()
+		return nil
+	})
+}
+
+//export picketCloseWAL
+func picketCloseWAL(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
+		wal := f.wal
+		f.wal = nil
+		wal.close()
+		return nil
+	})
+}
+
+//export picketReadWAL
+func picketReadWAL(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64) C.int {
+	return callFile(handle, C.ABI_IOERR_READ, func(f *openFile) error {
+		if err := f.checkLease(); err != nil {
+			return err
+		}
+		return f.wal.read(getBytes(data, size), int64(offset))
+	})
+}
+
+//export picketWriteWAL
+func picketWriteWAL(handle C.uintptr_t, header, data unsafe.Pointer, size C.int, offset C.abi_int64, hasOtherWriter C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR_WRITE, func(f *openFile) error {
+		switch {
+		case offset == 0:
+			return f.wal.restart(getBytes(data, size))
+		case header == nil:
+			return f.wal.rewriteFrame(getBytes(data, size), int64(offset))
+		default:
+			return f.wal.appendFrame(getBytes(header, frameHeaderSize), getBytes(data, size), int64(offset), bool(hasOtherWriter))
+		}
+	})
+}
+
+//export picketSetBackfilling
+func picketSetBackfilling(handle C.uintptr_t, isBackfilling C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
+		f.wal.isBackfilling = bool(isBackfilling)
+		return nil
+	})
+}
+
+//export picketMapIndex
+func picketMapIndex(handle C.uintptr_t, region, size C.int, address *C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR_SHMMAP, func(f *openFile) error {
+		*address = C.uintptr_t(uintptr(unsafe.Pointer(f.wal.mapIndex(int(region), int(size)))))
+		return nil
+	})
+}
+
+//export picketLockIndex
+func picketLockIndex(handle C.uintptr_t, firstSlot, slotCount, flags C.int) C.int {
+	return callFile(handle, C.ABI_IOERR_SHMLOCK, func(f *openFile) error {
+		slots := slotSet(1<<slotCount-1) << firstSlot
+		if flags&C.ABI_SHM_UNLOCK != 0 {
+			return f.wal.unlockIndex(slots)
+		}
+		return f.wal.lockIndex(slots, flags&C.ABI_SHM_EXCLUSIVE != 0)
+	})
+}
+
+//export picketCheckSuperJournal
+func picketCheckSuperJournal(name *C.char, exists *C.int) C.int {
+	// SQLite asks in two situations. Before a commit it searches for an unused name, derived from
+	// the main database's. Before a rollback it asks about a local main database's super-journal,
+	// and skips the rollback if that is missing.
+	const suffixSize = len("-mj123456978")
+	text := C.GoString(name)
+	*exists = convertBool(!processRegistry.hasDatabase(text[:max(0, len(text)-suffixSize)]))
+	return C.ABI_OK
+}
+
+//export picketCopyLastError
+func picketCopyLastError() *C.char {
+	return C.CString(describeError(GetLastError()))
+}
+
+//export picketCloseDatabases
+func picketCloseDatabases() {
+	processRegistry.closeDatabases()
+}

@@ -1,0 +1,175 @@
+package sqlitevfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+)
+
+// rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
+const rollbackInterval = 50 * time.Millisecond
+
+var (
+	// errRecentOutage is not reported, so that the cause remains the last error.
+	errRecentOutage = errors.New("the cluster was unavailable a moment ago")
+	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
+	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, because its commit would not be atomic")
+	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
+)
+
+// file is one connection's view of a main database file. SQLite serializes its calls.
+//
+// In the rollback modes, writes accumulate in a volume transaction and every
+// SQLITE_FCNTL_SYNC commits it, including the one that ends a rollback.
+type file struct {
+	database    *Database
+	level       lockLevel
+	transaction *volume.Transaction // Nil unless there are uncommitted writes.
+	wal         *walHandle          // Nil in the rollback modes.
+
+	lastError     error
+	lastErrorTime time.Time
+}
+
+// checkLease fails at once for the rollback that follows an ErrUnavailable,
+// which would otherwise wait for the cluster a second time.
+func (f *file) checkLease() error {
+	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) {
+		return errRecentOutage
+	}
+	return f.database.CheckLease()
+}
+
+func (f *file) close() error {
+	f.unlock(lockNone)
+	return f.database.Release()
+}
+
+func (f *file) read(data []byte, offset int64) error {
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	switch {
+	case f.transaction != nil:
+		return readPadded(f.transaction, data, offset)
+	case f.wal != nil:
+		return f.wal.readBase(data, offset)
+	default:
+		return readPadded(f.database.volume, data, offset)
+	}
+}
+
+func (f *file) getSize() int64 {
+	if f.transaction != nil {
+		return f.transaction.GetSize()
+	}
+	return f.database.volume.GetSize()
+}
+
+func (f *file) write(data []byte, offset int64) error {
+	if f.wal != nil {
+		return f.wal.backfillPage(data, offset)
+	}
+	err := f.beginTransaction()
+	if err == nil {
+		_, err = f.transaction.WriteAt(data, offset)
+	}
+	return f.discardOnError(err)
+}
+
+// truncate is also called after the commit point of a shrinking transaction.
+// That truncation must be a commit of its own: SQLite does not journal the
+// removed pages, and it can still undo the transaction until then.
+func (f *file) truncate(size int64) error {
+	if f.wal != nil {
+		return f.wal.finishBackfill()
+	}
+	err := f.beginTransaction()
+	if err == nil {
+		err = f.transaction.Truncate(size)
+	}
+	return f.discardOnError(err)
+}
+
+func (f *file) beginTransaction() error {
+	if f.transaction != nil {
+		return nil
+	}
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	if f.level != lockExclusive {
+		return errUnlocked
+	}
+	f.transaction = f.database.volume.Begin()
+	return nil
+}
+
+func (f *file) commit(hasOtherWriter bool) error {
+	if f.transaction == nil {
+		return nil
+	}
+	if hasOtherWriter {
+		return f.discardOnError(errTwoDatabases)
+	}
+	transaction := f.transaction
+	f.transaction = nil
+	f.database.commitMutex.Lock()
+	defer f.database.commitMutex.Unlock()
+	return f.database.commitLocked(transaction)
+}
+
+// discardOnError returns err. SQLite abandons its transaction after a failed
+// write, but may be unable to play back the journal.
+func (f *file) discardOnError(err error) error {
+	if err != nil {
+		f.discardTransaction()
+	}
+	return err
+}
+
+func (f *file) discardTransaction() {
+	if f.transaction != nil {
+		f.transaction.Rollback()
+		f.transaction = nil
+	}
+}
+
+func (f *file) lock(level lockLevel) (err error) {
+	if level == lockShared {
+		if err := f.database.CheckLease(); err != nil {
+			return err
+		}
+	}
+	f.level, err = f.database.locks.raiseLevel(f.level, level)
+	return err
+}
+
+func (f *file) unlock(level lockLevel) {
+	f.discardTransaction()
+	f.level = f.database.locks.lowerLevel(f.level, level)
+}
+
+func (f *file) runPragma(name string) (string, error) {
+	switch strings.ToLower(name) {
+	case "picket_last_error":
+		return describeError(f.lastError), nil
+	case "picket_status":
+		text, err := json.Marshal(f.database.volume.GetStatus())
+		return string(text), err
+	default:
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status or picket_last_error", name)
+	}
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

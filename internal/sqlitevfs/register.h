@@ -1,0 +1,18 @@
+// The entry points for the loadable extension and for the statically linked driver.
+#ifndef PICKET_REGISTER_H
+#define PICKET_REGISTER_H
+
+#include <stdbool.h>
+
+#include "abi.h"
+
+// Registers the VFS "picket" with the SQLite that provides routines, unless it has one already.
+int picket_register_vfs(const abi_routines *routines);
+
+// Returns the most recent error of any database in the process, or "". The caller frees it.
+char *picket_copy_last_error(void);
+
+// Drains and releases every open database.
+void picket_close_databases(void);
+
+#endif

@@ -1,0 +1,189 @@
+// The sqlite3_vfs object: registration, the namespace, and delegation to the default VFS.
+#include <pthread.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "_cgo_export.h"
+#include "register.h"
+
+enum { MAX_PATH_SIZE = 1024, SECTOR_SIZE = 4096, STANDARD_SIGNAL_COUNT = 32 };
+
+static const char fork_message[] = "the Go runtime does not survive fork: load libpicket after "
+                                   "forking, or exec in the child";
+static bool is_forked;
+
+static void mark_forked(void) { is_forked = true; }
+
+__attribute__((constructor)) static void register_fork_handler(void) {
+    pthread_atfork(NULL, NULL, mark_forked);
+}
+
+void picket_log(picket_vfs *vfs, int code, const char *message) {
+    vfs->sqlite.log(code, "picket: %s", message);
+}
+
+bool picket_is_forked(picket_vfs *vfs) {
+    if (is_forked) {
+        picket_log(vfs, ABI_IOERR, fork_message);
+    }
+    return is_forked;
+}
+
+char *picket_copy_last_error(void) {
+    return is_forked ? strdup(fork_message) : picketCopyLastError();
+}
+
+void picket_close_databases(void) {
+    if (!is_forked) {
+        picketCloseDatabases();
+    }
+}
+
+int picket_sync_nothing(abi_file *file, int flags) { return ABI_OK; }
+
+int picket_get_sector_size(abi_file *file) { return SECTOR_SIZE; }
+
+// These flags remove journal syncs, journal header rewrites and the padding of WAL commits.
+int picket_get_characteristics(abi_file *file) {
+    return ABI_IOCAP_SAFE_APPEND | ABI_IOCAP_SEQUENTIAL | ABI_IOCAP_POWERSAFE_OVERWRITE;
+}
+
+int picket_ignore_control(abi_file *file, int opcode, void *argument) { return ABI_NOTFOUND; }
+
+// A host's signal handler without SA_ONSTACK would overflow the goroutine stack that it
+// interrupts. The Go runtime adds the flag only to the handlers that exist when it starts.
+static void move_handlers_to_signal_stack(void) {
+    for (int number = 1; number < STANDARD_SIGNAL_COUNT; number++) {
+        struct sigaction action;
+        if (sigaction(number, NULL, &action) == 0 && action.sa_handler != SIG_DFL &&
+            action.sa_handler != SIG_IGN && !(action.sa_flags & SA_ONSTACK)) {
+            action.sa_flags |= SA_ONSTACK;
+            sigaction(number, &action, NULL);
+        }
+    }
+}
+
+static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
+
+static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags, int *out_flags) {
+    picket_vfs *vfs = (picket_vfs *)base;
+    if (name == NULL || (flags & ABI_OPEN_DELETEONCLOSE)) {
+        return vfs->local->xOpen(vfs->local, name, file, flags, out_flags);
+    }
+    file->pMethods = NULL;
+    if (out_flags != NULL) {
+        *out_flags = flags;
+    }
+    if (flags & ABI_OPEN_MAIN_DB) {
+        move_handlers_to_signal_stack();
+        return picket_open_database(vfs, name, (picket_file *)file, flags);
+    }
+    if (flags & ABI_OPEN_WAL) {
+        return picket_open_wal((picket_file *)vfs->sqlite.database_file_object(name),
+                               (picket_wal *)file);
+    }
+    if ((flags & ABI_OPEN_SUPER_JOURNAL) && (flags & ABI_OPEN_CREATE)) {
+        // SQLite is about to copy this name, a heap buffer, into the journal of each attached local
+        // database. Their VFS would not find the file, conclude that the transaction committed,
+        // and skip the rollback of a partial write. An empty name means "no super-journal".
+        *(char *)name = '\0';
+    }
+    return picket_open_journal(vfs, (picket_journal *)file);
+}
+
+// Journals and WALs disappear with their last handle.
+static int delete_file(abi_vfs *base, const char *name, int syncs_directory) { return ABI_OK; }
+
+static bool has_suffix(const char *text, const char *suffix) {
+    size_t text_size = strlen(text), suffix_size = strlen(suffix);
+    return text_size >= suffix_size && strcmp(text + text_size - suffix_size, suffix) == 0;
+}
+
+// No journal is ever hot, since the volume holds only whole transactions, and SQLite learns of WAL
+// mode from the database header. The only other files that it asks about are super-journals.
+static int check_access(abi_vfs *base, const char *name, int flags, int *exists) {
+    *exists = false;
+    if (has_suffix(name, "-journal") || has_suffix(name, "-wal")) {
+        return ABI_OK;
+    }
+    return CALL_GO((picket_vfs *)base, picketCheckSuperJournal((char *)name, exists));
+}
+
+static int copy_name(abi_vfs *base, const char *name, int capacity, char *output) {
+    if (strlen(name) >= (size_t)capacity) {
+        picket_log((picket_vfs *)base, ABI_CANTOPEN, "invalid database name: it is too long");
+        return ABI_CANTOPEN;
+    }
+    strcpy(output, name);
+    return ABI_OK;
+}
+
+static void *open_library(abi_vfs *base, const char *path) {
+    return get_local(base)->xDlOpen(get_local(base), path);
+}
+
+static void get_library_error(abi_vfs *base, int capacity, char *message) {
+    get_local(base)->xDlError(get_local(base), capacity, message);
+}
+
+static abi_function find_symbol(abi_vfs *base, void *library, const char *symbol) {
+    return get_local(base)->xDlSym(get_local(base), library, symbol);
+}
+
+static void close_library(abi_vfs *base, void *library) {
+    get_local(base)->xDlClose(get_local(base), library);
+}
+
+static int get_randomness(abi_vfs *base, int size, char *output) {
+    return get_local(base)->xRandomness(get_local(base), size, output);
+}
+
+static int sleep_thread(abi_vfs *base, int microseconds) {
+    return get_local(base)->xSleep(get_local(base), microseconds);
+}
+
+static int get_julian_day(abi_vfs *base, double *day) {
+    return get_local(base)->xCurrentTime(get_local(base), day);
+}
+
+static int get_julian_milliseconds(abi_vfs *base, abi_int64 *milliseconds) {
+    return get_local(base)->xCurrentTimeInt64(get_local(base), milliseconds);
+}
+
+int picket_register_vfs(const abi_routines *routines) {
+    if (routines->vfs_find("picket") != NULL) {
+        return ABI_OK;
+    }
+    abi_vfs *local = routines->vfs_find(NULL);
+    picket_vfs *vfs = local == NULL ? NULL : malloc(sizeof *vfs);
+    if (vfs == NULL) {
+        return ABI_ERROR;
+    }
+    int file_size = sizeof(union {
+        picket_file database;
+        picket_wal wal;
+        picket_journal journal;
+    });
+    vfs->local = local;
+    vfs->sqlite = *routines;
+    vfs->base = (abi_vfs){
+        .iVersion = 2,
+        .szOsFile = local->szOsFile > file_size ? local->szOsFile : file_size,
+        .mxPathname = MAX_PATH_SIZE,
+        .zName = "picket",
+        .xOpen = open_file,
+        .xDelete = delete_file,
+        .xAccess = check_access,
+        .xFullPathname = copy_name,
+        .xDlOpen = open_library,
+        .xDlError = get_library_error,
+        .xDlSym = find_symbol,
+        .xDlClose = close_library,
+        .xRandomness = get_randomness,
+        .xSleep = sleep_thread,
+        .xCurrentTime = get_julian_day,
+        .xCurrentTimeInt64 = get_julian_milliseconds,
+    };
+    return routines->vfs_register(&vfs->base, false);
+}

@@ -1,0 +1,111 @@
+package sqlitevfs
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/volume"
+)
+
+// commit makes the uncommitted frames durable, before SQLite publishes them in the index.
+func (h *walHandle) commit(size int64) error {
+	h.database.commitMutex.Lock()
+	defer h.database.commitMutex.Unlock()
+	if err := h.database.GetFailure(); err != nil {
+		return err
+	}
+	isShared, volumeSize := h.beginPublishing(size)
+	transaction := h.database.volume.Begin()
+	if err := h.copyFrames(transaction, size, volumeSize, isShared); err != nil {
+		transaction.Rollback()
+		return err
+	}
+	if err := h.database.commitLocked(transaction); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.committedCount = len(h.framePages)
+	h.latestSize, h.retainedSize = size, volumeSize
+	return nil
+}
+
+// beginPublishing reports whether other connections can read during the commit.
+// The volume then keeps the pages beyond size that their snapshots contain.
+// Otherwise the commit needs no pre-images, and new connections wait for it.
+func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.publisher = h
+	if h.handleCount > 1 {
+		return true, max(size, h.retainedSize)
+	}
+	h.blocksOpens = true
+	return false, size
+}
+
+func (h *walHandle) copyFrames(transaction *volume.Transaction, size, volumeSize int64, isShared bool) error {
+	h.page = slices.Grow(h.page[:0], int(h.pageSize))[:h.pageSize]
+	for frameIndex := h.committedCount; frameIndex < len(h.framePages); frameIndex++ {
+		pageIndex := h.framePages[frameIndex]
+		offset := int64(pageIndex) * h.pageSize
+		if offset >= size {
+			continue
+		}
+		if isShared && offset < h.retainedSize {
+			if err := h.savePreImage(pageIndex); err != nil {
+				return err
+			}
+		}
+		if err := h.frames.read(h.page, h.getFrameOffset(frameIndex)); err != nil {
+			return err
+		}
+		if _, err := transaction.WriteAt(h.page, offset); err != nil {
+			return err
+		}
+	}
+	if transaction.GetSize() == volumeSize {
+		return nil
+	}
+	return transaction.Truncate(volumeSize)
+}
+
+func (h *walHandle) savePreImage(pageIndex uint32) error {
+	if _, exists := h.preImageSlots[pageIndex]; exists {
+		return nil
+	}
+	if err := readPadded(h.database.volume, h.page, int64(pageIndex)*h.pageSize); err != nil && !isShortRead(err) {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	slot := uint32(len(h.preImageSlots))
+	if err := h.preImages.write(h.page, int64(slot)*h.pageSize); err != nil {
+		return err
+	}
+	if h.preImageSlots == nil {
+		h.preImageSlots = map[uint32]uint32{}
+	}
+	h.preImageSlots[pageIndex] = slot
+	return nil
+}
+
+// finishBackfill handles the truncation that ends a complete checkpoint. It
+// frees the pages that a shrinking commit retained for older snapshots.
+func (h *walHandle) finishBackfill() error {
+	if !h.database.commitMutex.TryLock() {
+		return nil // A later commit frees them.
+	}
+	defer h.database.commitMutex.Unlock()
+	h.mutex.Lock()
+	isFolded, size := h.tryFoldLocked(), h.latestSize
+	h.mutex.Unlock()
+	if !isFolded || h.database.GetFailure() != nil || h.database.volume.GetSize() <= size {
+		return nil
+	}
+	transaction := h.database.volume.Begin()
+	if err := transaction.Truncate(size); err != nil {
+		transaction.Rollback()
+		return err
+	}
+	return h.database.commitLocked(transaction)
+}

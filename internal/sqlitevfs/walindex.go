@@ -1,0 +1,134 @@
+package sqlitevfs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+)
+
+// https://www.sqlite.org/walformat.html#the_wal_index_file_format
+const (
+	writeSlot        slotSet = 1 << 0
+	frameCountOffset         = 16
+
+	exclusiveHolder = -1
+)
+
+// slotSet is a bit set of the WAL index's lock slots.
+type slotSet uint8
+
+func (s slotSet) hasSlot(slot int) bool { return s>>slot&1 != 0 }
+
+// walIndex is the memory and the locks that SQLite's connections share in WAL mode.
+type walIndex struct {
+	regions      [][]byte
+	pinner       runtime.Pinner      // SQLite keeps pointers to the regions.
+	holderCounts [indexSlotCount]int // The number of shared locks, or exclusiveHolder.
+}
+
+func (x *walIndex) release() {
+	x.pinner.Unpin()
+	x.regions = nil
+}
+
+func (x *walIndex) lockSlots(slots slotSet, isExclusive bool) bool {
+	for slot, count := range x.holderCounts {
+		if slots.hasSlot(slot) && (count == exclusiveHolder || isExclusive && count > 0) {
+			return false
+		}
+	}
+	for slot := range x.holderCounts {
+		switch {
+		case !slots.hasSlot(slot):
+		case isExclusive:
+			x.holderCounts[slot] = exclusiveHolder
+		default:
+			x.holderCounts[slot]++
+		}
+	}
+	return true
+}
+
+func (x *walIndex) unlockSlots(slots slotSet) {
+	for slot, count := range x.holderCounts {
+		if slots.hasSlot(slot) {
+			x.holderCounts[slot] = max(count-1, 0)
+		}
+	}
+}
+
+func (x *walIndex) isLockedByOthers(heldSlots slotSet) bool {
+	for slot, count := range x.holderCounts {
+		if count > 1 || count != 0 && !heldSlots.hasSlot(slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// mapIndex returns the address of a region, which is zeroed when it is first mapped.
+func (w *sharedWAL) mapIndex(regionIndex, size int) *byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.index.regions) <= regionIndex {
+		region := make([]byte, size)
+		w.index.pinner.Pin(&region[0])
+		w.index.regions = append(w.index.regions, region)
+	}
+	return &w.index.regions[regionIndex][0]
+}
+
+// lockIndex checks the lease for a shared lock, which starts a read transaction.
+func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
+	if !isExclusive {
+		if err := h.database.CheckLease(); err != nil {
+			return err
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.heldSlots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
+		h.hasWritten = false
+		h.endPublishingLocked()
+	}
+	if !isExclusive {
+		slots &^= h.heldSlots
+	}
+	if !h.index.lockSlots(slots, isExclusive) {
+		return errBusy
+	}
+	h.heldSlots |= slots
+	return nil
+}
+
+func (h *walHandle) unlockIndex(slots slotSet) (err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	slots &= h.heldSlots
+	// A connection whose snapshot is stale also takes and releases this lock, but writes nothing.
+	if slots&writeSlot != 0 && h.hasWritten {
+		h.hasWritten = false
+		if h.publisher == h {
+			err = h.checkPublishedLocked()
+		}
+		h.endPublishingLocked()
+		h.tryFoldLocked()
+	}
+	h.index.unlockSlots(slots)
+	h.heldSlots &^= slots
+	return err
+}
+
+// checkPublishedLocked makes the database fail if SQLite abandoned a transaction
+// that the volume has committed, as it does when it runs out of memory.
+func (w *sharedWAL) checkPublishedLocked() error {
+	publishedCount := int(binary.NativeEndian.Uint32(w.index.regions[0][frameCountOffset:]))
+	if publishedCount == w.committedCount {
+		return nil
+	}
+	err := fmt.Errorf("%w: SQLite published %d WAL frames, but %d are committed", quorum.ErrFailed, publishedCount, w.committedCount)
+	w.database.setFailure(err)
+	return err
+}

@@ -1,0 +1,146 @@
+// Package picket registers the database/sql driver "picket": mattn/go-sqlite3
+// with its databases stored in a Picket cluster.
+//
+//	database, err := sql.Open("picket", "orders?config=/etc/picket/client.json&_journal_mode=WAL")
+//
+// The data source name is a database name, taken literally up to the first '?',
+// or a "file:" URI with a percent-encoded name. Its parameters are config,
+// lock_timeout, and those of SQLite and mattn/go-sqlite3.
+//
+// The process owns a database while it has a connection to it. Close the
+// sql.DB before exiting, or the next owner has to wait for the lease to expire.
+package picket
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket/internal/sqlitevfs"
+	"github.com/pumice-fleetworks/picket/internal/sqlitevfs/linked"
+)
+
+func init() {
+	sql.Register("picket", &Driver{})
+}
+
+// GetLastError returns the cause of the most recent I/O error of any database
+// in the process, or nil. Statements return a plain sqlite3.Error.
+func GetLastError() error {
+	return sqlitevfs.GetLastError()
+}
+
+// Driver opens Picket databases. Register another one to set extensions or a connect hook.
+type Driver struct {
+	SQLite sqlite3.SQLiteDriver
+}
+
+// Open implements driver.Driver.
+func (d *Driver) Open(dataSourceName string) (driver.Conn, error) {
+	connector, err := d.OpenConnector(dataSourceName)
+	if err != nil {
+		return nil, err
+	}
+	return connector.Connect(context.Background())
+}
+
+// OpenConnector implements driver.DriverContext.
+func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) {
+	request, uri, err := parseDataSourceName(dataSourceName)
+	if err != nil {
+		return nil, fmt.Errorf("picket: data source name %q: %w", dataSourceName, err)
+	}
+	return &connector{driver: d, request: request, uri: uri}, linked.RegisterVFS()
+}
+
+func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, uri string, err error) {
+	name, query, _ := strings.Cut(dataSourceName, "?")
+	if escapedName, isURI := strings.CutPrefix(name, "file:"); isURI {
+		if name, err = url.PathUnescape(escapedName); err != nil {
+			return request, "", err
+		}
+	}
+	parameters, err := url.ParseQuery(query)
+	if err != nil {
+		return request, "", err
+	}
+	mode := parameters.Get("mode")
+	if name == ":memory:" || mode == "memory" {
+		return request, "", errors.New("an in-memory database is not stored in the cluster; use the sqlite3 driver")
+	}
+	request = sqlitevfs.OpenRequest{
+		Name:        name,
+		ConfigPath:  parameters.Get("config"),
+		LockTimeout: parameters.Get("lock_timeout"),
+		Creates:     mode == "" || mode == "rwc",
+	}
+	parameters.Set("vfs", "picket")
+	// SQLite does not decode '+' as a space.
+	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
+}
+
+type connector struct {
+	driver  *Driver
+	request sqlitevfs.OpenRequest
+	uri     string
+}
+
+func (c *connector) Driver() driver.Driver { return c.driver }
+
+// Connect takes the lease before SQLite opens the file, so that ctx applies and the error has its cause.
+func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
+	database, err := sqlitevfs.Acquire(ctx, c.request)
+	if err != nil {
+		code := sqlitevfs.GetOpenResultCode(err)
+		return nil, fmt.Errorf("%w: %w", sqlite3.Error{Code: sqlite3.ErrNo(code & int(sqlite3.ErrNoMask)), ExtendedCode: sqlite3.ErrNoExtended(code)}, err)
+	}
+	connection, err := c.driver.SQLite.Open(c.uri)
+	if err != nil {
+		return nil, errors.Join(err, database.Release())
+	}
+	return &Conn{SQLiteConn: connection.(*sqlite3.SQLiteConn), database: database}, nil
+}
+
+// Conn is the connection that sql.Conn.Raw provides.
+//
+// No statement or commit returns driver.ErrBadConn, so database/sql never
+// repeats one whose outcome is unknown.
+type Conn struct {
+	*sqlite3.SQLiteConn
+	database *sqlitevfs.Database // Nil after Close.
+}
+
+var (
+	_ driver.DriverContext   = (*Driver)(nil)
+	_ driver.Validator       = (*Conn)(nil)
+	_ driver.SessionResetter = (*Conn)(nil)
+)
+
+// IsValid implements driver.Validator, so that the pool discards a connection that has failed.
+func (c *Conn) IsValid() bool {
+	return c.database != nil && c.database.GetFailure() == nil
+}
+
+// ResetSession implements driver.SessionResetter, so that the pool replaces a connection that failed while idle.
+func (c *Conn) ResetSession(context.Context) error {
+	if !c.IsValid() {
+		return driver.ErrBadConn
+	}
+	return nil
+}
+
+// Close implements driver.Conn. Closing the last connection to a database releases its lease.
+func (c *Conn) Close() error {
+	database := c.database
+	if database == nil {
+		return nil
+	}
+	c.database = nil
+	return errors.Join(c.SQLiteConn.Close(), database.Release())
+}
