@@ -62,7 +62,8 @@ func runWriter(o options, client *transport.Client, replicas []transport.Endpoin
 		for _, replica := range replicas {
 			client.Send(replica, transport.LaneCommit, request, waiter)
 		}
-		for !waiter.signal.Wait(hedgeDelay) {
+		for isDone := false; !isDone; {
+			isDone = waiter.signal.Wait(hedgeDelay)
 		}
 	}
 	commitRecord() // It opens the connections.

@@ -150,13 +150,21 @@ func (s *socket) transferBytes(systemCall uintptr, buffer []byte) (int, error) {
 	return int(size), nil
 }
 
+// shutDown ends the connection, even if a forked child shares the descriptor.
+// Input that has already arrived stays readable.
+func (s *socket) shutDown() {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	// The call fails only if the connection has already ended.
+	_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
+}
+
 // closeDescriptor releases a detached socket.
 func (s *socket) closeDescriptor() {
+	s.shutDown()
 	s.descriptorMutex.Lock()
 	defer s.descriptorMutex.Unlock()
-	// shutdown ends the connection even if a forked child shares the descriptor.
-	// It fails if the connection is already broken, and close releases the descriptor regardless.
-	_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
+	// close releases a descriptor even if it reports an error.
 	_ = unix.Close(s.descriptor)
 	s.descriptor = -1
 }

@@ -155,6 +155,7 @@ func (s *stream) writeOnceLocked() {
 	s.hasUnsentOutput = errors.Is(err, errWouldBlock)
 	if s.discardsOutput || (err != nil && !s.hasUnsentOutput) {
 		s.discardOutputLocked()
+		s.socket.shutDown()
 		return
 	}
 	s.queuedSize.Add(-int64(len(plaintext)))

@@ -1,0 +1,35 @@
+package transport_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// BenchmarkBulkWrite sends 1 MiB to each of three servers. bench/transport measures LaneCommit.
+func BenchmarkBulkWrite(b *testing.B) {
+	for _, windowSize := range []int{1, 8} {
+		b.Run(fmt.Sprintf("window=%d", windowSize), func(b *testing.B) {
+			f := newFixture(b)
+			client, request := f.createClient(), createChunk(1<<20, 0)
+			endpoints := make([]transport.Endpoint, 3)
+			for index := range endpoints {
+				_, endpoints[index] = f.startServer(handlerFunc(func(_ *transport.Peer, _ wire.Message, responder transport.Responder) {
+					responder.QueueReply(&wire.Reply{})
+				}))
+			}
+			b.SetBytes(int64(len(request.Payload)))
+			var results []<-chan error
+			for b.Loop() {
+				for _, endpoint := range endpoints {
+					results = append(results, startCall(client, endpoint, transport.LaneBulk, request))
+				}
+				for ; len(results) > (windowSize-1)*len(endpoints); results = results[1:] {
+					requireSuccess(b, <-results[0])
+				}
+			}
+		})
+	}
+}

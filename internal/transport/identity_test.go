@@ -1,0 +1,113 @@
+package transport_test
+
+import (
+	"crypto/tls"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+func (f fixture) startPeerRecorder() (transport.Endpoint, chan transport.Peer) {
+	peers := make(chan transport.Peer, 1)
+	_, endpoint := f.startServer(handlerFunc(func(peer *transport.Peer, _ wire.Message, responder transport.Responder) {
+		peers <- *peer
+		responder.QueueReply(&wire.Reply{})
+	}))
+	return endpoint, peers
+}
+
+func TestHandlerReceivesIdentityOfCertificate(t *testing.T) {
+	f := newFixture(t)
+	endpoint, peers := f.startPeerRecorder()
+	for _, expected := range []transport.Peer{
+		clientPeer,
+		{Role: transport.RoleClient, NamePrefix: "tenant é/&id=3#%"},
+		{Role: transport.RoleAdmin},
+		{Role: transport.RoleNode, Node: 1000},
+		{Role: transport.RoleMonitor},
+	} {
+		requireSuccess(t, f.callServer(f.createClientWithTLS(f.createTLS(expected)), endpoint))
+		if actual := <-peers; actual != expected {
+			t.Errorf("peer %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestServerIsVerifiedByName(t *testing.T) {
+	f := newFixture(t)
+	client := f.createClient()
+	names := []string{transport.GetNodeName(1), transport.GetNodeName(2), transport.AnyNodeName, transport.AnyMonitorName, "client", "admin"}
+	for peer, expected := range map[transport.Peer]string{
+		nodePeer:                      "node-1.picket node.picket",
+		{Role: transport.RoleMonitor}: "monitor.picket",
+		{Role: transport.RoleAdmin}:   "",
+		clientPeer:                    "",
+	} {
+		listener, endpoint := f.openListener()
+		f.serveListener(listener, f.createTLS(peer), echoHandler)
+		var acceptedNames []string
+		for _, endpoint.ServerName = range names {
+			if err := f.callServer(client, endpoint); err == nil {
+				acceptedNames = append(acceptedNames, endpoint.ServerName)
+			} else {
+				requireError(t, err, transport.ErrUntrusted)
+			}
+		}
+		if actual := strings.Join(acceptedNames, " "); actual != expected {
+			t.Errorf("%+v can serve %q, expected %q", peer, actual, expected)
+		}
+	}
+}
+
+func TestUntrustedCertificatesAreRejected(t *testing.T) {
+	f := newFixture(t)
+	server, endpoint := f.startServer(echoHandler)
+	foreign := newFixture(t).createTLS(clientPeer)
+	foreignTrustingServer := foreign.Clone()
+	foreignTrustingServer.RootCAs = f.createTLS(clientPeer).RootCAs
+	anonymous := &tls.Config{RootCAs: foreignTrustingServer.RootCAs}
+	afterExpiry := f.createTLS(clientPeer)
+	afterExpiry.Time = func() time.Time { return time.Now().AddDate(10, 0, 0) }
+	for _, tlsConfig := range []*tls.Config{foreign, foreignTrustingServer, anonymous, afterExpiry} {
+		client := f.createClientWithTLS(tlsConfig)
+		requireError(t, f.callServer(client, endpoint), transport.ErrUntrusted)
+		requireError(t, f.callServer(client, endpoint), transport.ErrUntrusted)
+	}
+	if actual := getCounter(server, "accepted_connections"); actual != 0 {
+		t.Errorf("%d accepted connections, expected 0", actual)
+	}
+}
+
+func TestNewCertificateIsValidDespiteClockSkew(t *testing.T) {
+	f := newFixture(t)
+	_, endpoint := f.startServer(echoHandler)
+	for _, years := range []int{-20, 1} {
+		tlsConfig := f.createTLS(clientPeer)
+		tlsConfig.Time = func() time.Time { return time.Now().AddDate(years, 0, 0) }
+		requireSuccess(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
+	}
+}
+
+func TestNewConnectionsUseRenewedCertificate(t *testing.T) {
+	f := newFixture(t)
+	endpoint, peers := f.startPeerRecorder()
+	directory := f.issueCredentials(clientPeer)
+	tlsConfig := loadTLS(t, directory)
+	requirePeer := func(expected transport.Peer) {
+		t.Helper()
+		requireSuccess(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
+		if actual := <-peers; actual != expected {
+			t.Fatalf("peer %+v, expected %+v", actual, expected)
+		}
+	}
+	renewedPeer := transport.Peer{Role: transport.RoleClient, NamePrefix: "renewed"}
+	current, renewed := getCredentials(directory), getCredentials(f.issueCredentials(renewedPeer))
+	requireSuccess(t, os.Rename(renewed.CertificateFile, current.CertificateFile))
+	requirePeer(clientPeer)
+	requireSuccess(t, os.Rename(renewed.KeyFile, current.KeyFile))
+	requirePeer(renewedPeer)
+}
