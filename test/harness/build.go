@@ -86,21 +86,34 @@ func runGoBuild(outputPath string, arguments ...string) error {
 
 // Patch inserts a statement at the start of a function, in a build that leaves the source tree unchanged.
 type Patch struct {
-	// Path is relative to the root of the source tree.
+	// Path is absolute, or relative to the root of the source tree.
 	Path     string
 	Function string
 	// Statement is Go source, such as "return true".
 	Statement string
+	// Declarations is Go source that is appended to the file.
+	Declarations string
 }
 
-// BuildPatchedProgram returns the path of the executable of a main package with
-// patches applied. It fails the test unless each patch matches exactly one function.
+// BuildPatchedProgram returns the path of the executable of a main package with patches applied.
 func BuildPatchedProgram(t testing.TB, packagePath string, patches ...Patch) string {
+	t.Helper()
+	outputPath := filepath.Join(t.TempDir(), filepath.Base(packagePath))
+	requireSuccess(t, runGoBuild(outputPath, "-overlay", WriteOverlay(t, patches...), packagePath))
+	return outputPath
+}
+
+// WriteOverlay returns the path of a file for the -overlay flag of the go command.
+// It fails the test unless each patch matches exactly one function.
+func WriteOverlay(t testing.TB, patches ...Patch) string {
 	t.Helper()
 	directory := t.TempDir()
 	replacements := map[string]string{}
 	for index, patch := range patches {
-		originalPath := filepath.Join(GetRootDirectory(), patch.Path)
+		originalPath := patch.Path
+		if !filepath.IsAbs(originalPath) {
+			originalPath = filepath.Join(GetRootDirectory(), originalPath)
+		}
 		inputPath, isPatched := replacements[originalPath]
 		if !isPatched {
 			inputPath = originalPath
@@ -114,10 +127,9 @@ func BuildPatchedProgram(t testing.TB, packagePath string, patches ...Patch) str
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	requireSuccess(t, err)
-	overlayPath, outputPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, filepath.Base(packagePath))
+	overlayPath := filepath.Join(directory, "overlay.json")
 	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o644))
-	requireSuccess(t, runGoBuild(outputPath, "-overlay", overlayPath, packagePath))
-	return outputPath
+	return overlayPath
 }
 
 func (p Patch) apply(source []byte) ([]byte, error) {
@@ -135,5 +147,5 @@ func (p Patch) apply(source []byte) ([]byte, error) {
 	if len(bodyOffsets) != 1 {
 		return nil, fmt.Errorf("patch does not apply: %s has %d functions named %s, expected 1", p.Path, len(bodyOffsets), p.Function)
 	}
-	return slices.Concat(source[:bodyOffsets[0]], []byte(p.Statement+";"), source[bodyOffsets[0]:]), nil
+	return slices.Concat(source[:bodyOffsets[0]], []byte(p.Statement+";"), source[bodyOffsets[0]:], []byte(p.Declarations)), nil
 }
