@@ -11,12 +11,23 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 )
 
-// minScrubCharge accounts for opening the file of a small shard.
-const minScrubCharge = 128 << 10
+const (
+	// minScrubCharge accounts for opening the file of a small shard.
+	minScrubCharge = 128 << 10
+	// scrubBurstSize is the charge between two waits. A wake-up costs more CPU time than a small shard.
+	scrubBurstSize = 2 << 20
+)
+
+type scrubber struct {
+	*Repairer
+	limiter *rate.Limiter
+	// charge is the size that the limiter has not paid for yet.
+	charge int
+}
 
 // runScrubber verifies every block again and again. The store reports what it finds to the rounds.
 func (r *Repairer) runScrubber(ctx context.Context) {
-	limiter, random := newLimiter(r.options.ScrubRate), rand.New(rand.NewPCG(r.options.Seed, 1))
+	s, random := &scrubber{Repairer: r, limiter: newLimiter(r.options.ScrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
 	for sleepFor(ctx, r.options.ScrubPause); ctx.Err() == nil; sleepFor(ctx, r.options.ScrubPause) {
 		// A pass takes weeks on a large disk. In a fixed order, restarts would starve the last groups.
 		groups := r.store.ListGroups()
@@ -24,24 +35,26 @@ func (r *Repairer) runScrubber(ctx context.Context) {
 		for group := range slices.Chunk(groups, 1) {
 			for _, state := range r.store.ListShards(group) {
 				if state.BlockCount > 0 && ctx.Err() == nil {
-					r.scrubShard(ctx, limiter, shardstore.GetKey(&state))
+					s.scrubShard(ctx, shardstore.GetKey(&state))
 				}
 			}
 		}
 	}
 }
 
-func (r *Repairer) scrubShard(ctx context.Context, limiter *rate.Limiter, key shardstore.Key) {
-	for block := uint64(0); ; {
-		nextBlock, blockCount, err := r.store.VerifyBlocks(key, block)
-		if err != nil {
-			r.options.Logger.Warn("scrubbing failed", "database", key.Name, "block", block, "error", err)
+func (s *scrubber) scrubShard(ctx context.Context, key shardstore.Key) {
+	for block, blockCount := uint64(0), -1; blockCount != 0; {
+		var err error
+		if block, blockCount, err = s.store.VerifyBlocks(key, block); err != nil {
+			s.options.Logger.Warn("scrubbing failed", "database", key.Name, "shard", key.Shard, "error", err)
 		}
 		size := blockCount * placement.BlockSize
-		r.scrubbedBytes.Add(uint64(size))
-		if blockCount == 0 || limiter.WaitN(ctx, max(size, minScrubCharge)) != nil {
-			return
+		s.scrubbedBytes.Add(uint64(size))
+		if s.charge += max(size, minScrubCharge); s.charge >= scrubBurstSize {
+			if s.limiter.WaitN(ctx, s.charge) != nil {
+				return
+			}
+			s.charge = 0
 		}
-		block = nextBlock
 	}
 }

@@ -98,7 +98,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 				if store != target.Store {
 					return false, nil
 				}
-				isDone, err := transferFrom(source, transfer, 1)
+				isDone, err := transferFrom(source.Store, transfer, 1)
 				return !isDone, err
 			})
 		case choice < 8:

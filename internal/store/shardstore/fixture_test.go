@@ -84,7 +84,7 @@ func (r *replica) requireLostBlocks(history *shardtest.History, expected ...uint
 }
 
 // transferFrom applies up to pageCount pages of source.
-func transferFrom(source *replica, transfer *shardstore.Transfer, pageCount int) (isDone bool, err error) {
+func transferFrom(source *shardstore.Store, transfer *shardstore.Transfer, pageCount int) (isDone bool, err error) {
 	for ; pageCount > 0 && !isDone; pageCount-- {
 		page, err := source.ReadChanges(transfer.GetRequest())
 		if err == nil {
@@ -99,7 +99,7 @@ func transferFrom(source *replica, transfer *shardstore.Transfer, pageCount int)
 }
 
 func (r *replica) pullFrom(source *replica) error {
-	_, err := transferFrom(source, r.StartTransfer(testKey), 1000)
+	_, err := transferFrom(source.Store, r.StartTransfer(testKey), 1000)
 	return err
 }
 

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -114,11 +115,16 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 }
 
 func appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int) {
+	for _, block := range w.blocks[:w.getSize()] {
+		if block.isSelected {
+			blockCount++
+		}
+	}
+	page.Deltas = slices.Grow(page.Deltas, blockCount*delta.MaxWholeBlockSize)
 	for index, block := range w.blocks[:w.getSize()] {
 		if !block.isSelected {
 			continue
 		}
-		blockCount++
 		if blockIndex := w.shard.getBlockIndex(w.first + slot(index)); block.isLost {
 			page.Deltas = delta.AppendBlock(page.Deltas, delta.Block{Index: blockIndex, Checksum: block.checksum})
 		} else {

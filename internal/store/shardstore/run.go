@@ -17,7 +17,11 @@ type run struct {
 	location wal.Location
 	deltas   []byte
 	index    []runElement
+	// filter has the bit of each slot modulo filterBitCount. It saves a point read most binary searches.
+	filter [filterBitCount / 64]uint64
 }
+
+const filterBitCount = 2048
 
 type runElement struct {
 	slot slot
@@ -41,14 +45,16 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 			return nil, fmt.Errorf("%w: delta for block %d, expected a block of %v in [%d, %d)",
 				wire.StatusInvalid, block.Index, h.key, minIndex, uint64(maxBlockCount))
 		}
-		result.index = append(result.index, runElement{h.countSlots(block.Index), uint32(len(deltas) - len(remaining))})
+		index := h.countSlots(block.Index)
+		result.index = append(result.index, runElement{index, uint32(len(deltas) - len(remaining))})
+		result.filter[index%filterBitCount/64] |= 1 << (index % 64)
 		minIndex, remaining = block.Index+1, rest
 	}
 	return result, nil
 }
 
 func (r *run) getMemorySize() int64 {
-	const fixedSize, elementSize = 256, 8
+	const fixedSize, elementSize = 512, 8
 	return int64(fixedSize + len(r.deltas) + cap(r.index)*elementSize)
 }
 
@@ -94,6 +100,9 @@ type overlayDelta struct {
 func newOverlay(runs []*run, blocks span) overlay {
 	var cursors overlay
 	for _, r := range runs {
+		if blocks.getSize() == 1 && r.filter[blocks.first%filterBitCount/64]&(1<<(blocks.first%64)) == 0 {
+			continue
+		}
 		if remaining := r.findElements(blocks.first); len(remaining) > 0 && remaining[0].slot < blocks.end {
 			cursors = append(cursors, runCursor{r, remaining})
 		}

@@ -7,6 +7,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/delta"
 )
 
+// maxReadGap is the number of unneeded blocks that cost less to read than a second system call.
+const maxReadGap = 3
+
 // span is the slots in [first, end).
 type span struct {
 	first, end slot
@@ -96,7 +99,7 @@ func selectAll(*windowBlock) bool { return true }
 // loadContent puts the selected blocks into content, which starts at the
 // window's first slot. It reports the lost ones for repair.
 func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
-	for first, end := range w.findRanges(func(block *windowBlock) bool { return block.isSelected && !block.isWhole }) {
+	for first, end := range w.findRanges(maxReadGap, func(block *windowBlock) bool { return block.isSelected && !block.isWhole }) {
 		w.file.readOrClear(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
 	}
 	for _, change := range w.deltas {
@@ -119,7 +122,7 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 // storeContent writes the selected blocks and their table entries. A lost block
 // keeps the checksum that it ought to have, and so stays lost.
 func (w *window) storeContent(content []byte) (writtenSize int, err error) {
-	for first, end := range w.findRanges(func(block *windowBlock) bool { return block.isSelected }) {
+	for first, end := range w.findRanges(0, func(block *windowBlock) bool { return block.isSelected }) {
 		if _, err := w.file.WriteAt(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
 			return 0, err
 		}
@@ -132,18 +135,25 @@ func (w *window) storeContent(content []byte) (writtenSize int, err error) {
 	return writtenSize + blockSize, err
 }
 
-// findRanges yields the bounds in w.blocks of each maximal range of blocks that satisfy predicate.
-func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, int] {
+// findRanges yields the bounds in w.blocks of each range of blocks that satisfy
+// predicate. Ranges that are at most maxGap blocks apart are merged.
+func (w *window) findRanges(maxGap int, predicate func(*windowBlock) bool) iter.Seq2[int, int] {
 	return func(yield func(first, end int) bool) {
-		first := 0
-		for end := 0; end <= w.getSize(); end++ {
-			if end < w.getSize() && predicate(&w.blocks[end]) {
+		first, end := 0, 0
+		for index := range w.getSize() {
+			if !predicate(&w.blocks[index]) {
 				continue
 			}
-			if first < end && !yield(first, end) {
-				return
+			if first == end || index > end+maxGap {
+				if first < end && !yield(first, end) {
+					return
+				}
+				first = index
 			}
-			first = end + 1
+			end = index + 1
+		}
+		if first < end {
+			yield(first, end)
 		}
 	}
 }

@@ -145,10 +145,12 @@ func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
 	if len(tail) < s.options.BulkBlockCount {
 		return added, nil
 	}
-	if headCount := len(added.index) - len(tail); headCount > 0 {
-		logged = &run{stamp: added.stamp, deltas: added.deltas[:tail[0].offset], index: added.index[:headCount]}
+	head, rest := *added, *added
+	head.deltas, head.index, rest.index = added.deltas[:tail[0].offset], added.index[:len(added.index)-len(tail)], tail
+	if len(head.index) == 0 {
+		return nil, &rest
 	}
-	return logged, &run{stamp: added.stamp, deltas: added.deltas, index: tail}
+	return &head, &rest
 }
 
 // commitChange is commitHeader for a change that may make a fold due.
