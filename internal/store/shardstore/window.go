@@ -123,7 +123,7 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 // keeps the checksum that it ought to have, and so stays lost.
 func (w *window) storeContent(content []byte) (writtenSize int, err error) {
 	for first, end := range w.findRanges(0, func(block *windowBlock) bool { return block.isSelected }) {
-		if _, err := w.file.WriteAt(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
+		if err := w.file.writeBlocks(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
 			return 0, err
 		}
 		for index := first; index < end; index++ {
