@@ -25,7 +25,7 @@ test: build
 	go test -count=1 -timeout 30m -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) $(TEST_FLAGS) ./...
 
 demo: build
-	go run ./test/demo $(BIN_DIRECTORY)/picket
+	go run ./demo $(BIN_DIRECTORY)/picket
 
 lint:
 	golangci-lint run --allow-parallel-runners ./...

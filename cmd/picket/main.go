@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(flags),
 		newMonitorCommand(flags),
 		newStatusCommand(flags),
+		newBenchCommand(flags),
 		newVersionCommand(),
 	)
 	return root

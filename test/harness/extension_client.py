@@ -26,7 +26,9 @@ def main(extension_path: str, database: str) -> None:
                 rows = connection.execute(statement).fetchall()
                 response["output"] = "\n".join(map(format_row, rows))
         except sqlite3.Error as error:
-            response["error"] = {"code": getattr(error, "sqlite_errorcode", 0) & 0xFF, "message": str(error)}
+            (cause,) = loader.execute("SELECT picket_last_error()").fetchone()
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            response["error"] = {"code": code, "message": f"{error} (last cause: {cause})"}
         print(json.dumps(response), flush=True)
 
 

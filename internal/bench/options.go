@@ -1,0 +1,101 @@
+// Package bench generates SQL load on many databases from many processes,
+// verifies the results, and reports throughput, latency and cost per commit.
+package bench
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Workload names a kind of transaction.
+type Workload string
+
+// The workloads.
+const (
+	// WorkloadSmall inserts one indexed 200-byte row and updates one row.
+	WorkloadSmall Workload = "small"
+	// WorkloadWide updates 300 rows that are spread evenly over the database.
+	WorkloadWide Workload = "wide"
+	// WorkloadRead selects one row with an empty SQLite page cache.
+	WorkloadRead Workload = "read"
+)
+
+// Options describes a run.
+type Options struct {
+	// ConfigPath is the client configuration, or "" for $PICKET_CONFIG.
+	ConfigPath    string   `json:"-"`
+	Workload      Workload `json:"workload"`
+	DatabaseCount int      `json:"databases"`
+	ProcessCount  int      `json:"processes"`
+	// RowCount is the number of rows that each database starts with.
+	RowCount    int    `json:"rows"`
+	JournalMode string `json:"journal_mode"`
+	// Rate is the mean number of transactions per second and database, or 0 for a closed loop.
+	Rate float64 `json:"rate"`
+	// KeySkew and DatabaseSkew are the Zipf exponents of the row IDs and of the databases' rates. 0 is uniform.
+	KeySkew      float64 `json:"key_skew"`
+	DatabaseSkew float64 `json:"database_skew"`
+	// BurstSize transactions of a database have the same scheduled start.
+	BurstSize int `json:"burst"`
+	// DeleteFraction of the small transactions also delete the oldest inserted row.
+	DeleteFraction float64 `json:"delete_fraction"`
+	Seed           uint64  `json:"seed"`
+
+	Warmup   time.Duration `json:"-"`
+	Duration time.Duration `json:"-"`
+	// TimelineInterval is the length of each interval of Report.Timeline, or 0 for no timeline.
+	TimelineInterval time.Duration `json:"-"`
+
+	// The databases are named Prefix-0, Prefix-1 and so on.
+	Prefix string `json:"prefix"`
+	// Reuses runs on the databases that an earlier run has kept. They are never deleted.
+	Reuses bool `json:"reuse"`
+	// Keeps leaves new databases in the cluster.
+	Keeps bool `json:"-"`
+}
+
+// Validate returns an error that names the first invalid flag.
+func (o *Options) Validate() error {
+	isWithin := func(value, maximum float64) bool { return value >= 0 && value <= maximum }
+	for _, check := range []struct {
+		flag     string
+		value    any
+		isValid  bool
+		expected string
+	}{
+		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload == WorkloadRead, "small, wide or read"},
+		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
+		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
+		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},
+		{"rows", o.RowCount, o.Workload != WorkloadWide || o.RowCount >= minWideRowCount, fmt.Sprintf("at least %d for workload wide", minWideRowCount)},
+		{"rate", o.Rate, isWithin(o.Rate, 1e6), "0 to 1000000"},
+		{"key-skew", o.KeySkew, isWithin(o.KeySkew, 10), "0 to 10"},
+		{"database-skew", o.DatabaseSkew, isWithin(o.DatabaseSkew, 10), "0 to 10"},
+		{"database-skew", o.DatabaseSkew, o.Rate > 0 || o.DatabaseSkew == 0, "0 without --rate"},
+		{"burst", o.BurstSize, o.BurstSize >= 1, "at least 1"},
+		{"burst", o.BurstSize, o.Rate > 0 || o.BurstSize == 1, "1 without --rate"},
+		{"delete-fraction", o.DeleteFraction, isWithin(o.DeleteFraction, 1), "0 to 1"},
+		{"delete-fraction", o.DeleteFraction, o.Workload == WorkloadSmall || o.DeleteFraction == 0, "0 unless --workload is small"},
+		{"warmup", o.Warmup, o.Warmup >= 0, "at least 0s"},
+		{"duration", o.Duration, o.Duration > 0, "more than 0s"},
+		{"timeline", o.TimelineInterval, o.TimelineInterval == 0 || o.TimelineInterval >= 10*time.Millisecond, "at least 10ms"},
+		{"prefix", `""`, o.Prefix != "", "the prefix of the databases"},
+	} {
+		if !check.isValid {
+			return fmt.Errorf("--%s is %v, expected %s", check.flag, check.value, check.expected)
+		}
+	}
+	return nil
+}
+
+// computeZipfWeights returns the cumulative weights of ranks 1 to count.
+func computeZipfWeights(count int, exponent float64) []float64 {
+	weights := make([]float64, count)
+	sum := 0.0
+	for rank := range weights {
+		sum += math.Pow(float64(rank+1), -exponent)
+		weights[rank] = sum
+	}
+	return weights
+}

@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/url"
+	"syscall"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
+
+	_ "github.com/pumice-fleetworks/picket" // Registers the driver.
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+)
+
+// setUpConcurrency bounds the databases that one worker fills, verifies or deletes at a time.
+const setUpConcurrency = 4
+
+// A worker answers three requests in order: set up, generate load, and verify.
+// The end of its input cancels the run.
+type workerRequest struct {
+	Options     Options
+	WorkerIndex int
+	// StartTime is the start of the warmup, in the request to generate load.
+	StartTime time.Time
+}
+
+type workerResponse struct {
+	Error string
+	// Intervals and CPUTime answer the request to generate load.
+	Intervals []*hdrhistogram.Snapshot
+	CPUTime   time.Duration
+}
+
+type worker struct {
+	options   Options
+	databases []*database
+	schedules []schedule
+}
+
+// RunWorker is the main function of a process that Run starts.
+func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requests := make(chan workerRequest, 1)
+	go func() {
+		defer cancel()
+		for decoder := gob.NewDecoder(input); ; {
+			var request workerRequest
+			if decoder.Decode(&request) != nil {
+				return
+			}
+			requests <- request
+		}
+	}()
+	w, encoder := &worker{}, gob.NewEncoder(output)
+	for _, runPhase := range []func(context.Context, *workerRequest, *workerResponse) error{w.setUp, w.generateLoad, w.verify} {
+		select {
+		case <-ctx.Done():
+			return w.cleanUp()
+		case request := <-requests:
+			var response workerResponse
+			if err := runPhase(ctx, &request, &response); err != nil {
+				response.Error = err.Error()
+			}
+			if encoder.Encode(response) != nil {
+				cancel()
+			}
+		}
+	}
+	return w.cleanUp()
+}
+
+// visitDatabases calls visit for each database, at most concurrency at a time, until a call fails.
+func (w *worker) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, int, *database) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for index, database := range w.databases {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := visit(ctx, index, database); err != nil {
+				return fmt.Errorf("database %q: %w", database.name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (w *worker) setUp(ctx context.Context, request *workerRequest, _ *workerResponse) error {
+	w.options = request.Options
+	keys, schedules := newKeySampler(&w.options), createSchedules(&w.options)
+	for index := request.WorkerIndex; index < w.options.DatabaseCount; index += w.options.ProcessCount {
+		name := fmt.Sprintf("%s-%d", w.options.Prefix, index)
+		dataSourceName := "file:" + url.PathEscape(name)
+		if w.options.ConfigPath != "" {
+			dataSourceName += "?config=" + url.PathEscape(w.options.ConfigPath)
+		}
+		w.schedules = append(w.schedules, schedules[index])
+		w.databases = append(w.databases, &database{
+			name: name, driverName: "picket", dataSourceName: dataSourceName,
+			options: &w.options, keys: keys, random: rand.New(rand.NewPCG(w.options.Seed, uint64(index))),
+		})
+	}
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *database) error { return d.setUp() })
+}
+
+func (w *worker) generateLoad(ctx context.Context, request *workerRequest, response *workerResponse) error {
+	startTime := time.Now().Add(time.Until(request.StartTime)) // Attaches the monotonic clock.
+	measurementStart := startTime.Add(w.options.Warmup)
+	initialCPUTime := make(chan time.Duration, 1)
+	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- readCPUTime() })
+	defer timer.Stop()
+	latencies := &timeline{intervalLength: w.options.TimelineInterval}
+	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *database) error {
+		return w.runTransactions(ctx, d, w.schedules[index], startTime, latencies)
+	}); err != nil {
+		return err
+	}
+	sleepUntil(ctx, measurementStart.Add(w.options.Duration))
+	startCPUTime := <-initialCPUTime
+	response.CPUTime, response.Intervals = readCPUTime()-startCPUTime, latencies.exportIntervals()
+	return nil
+}
+
+// runTransactions runs every transaction that is scheduled before the end of the measurement, however late.
+func (w *worker) runTransactions(ctx context.Context, d *database, schedule schedule, startTime time.Time, latencies *timeline) error {
+	sleepUntil(ctx, startTime)
+	for sequence := 0; ctx.Err() == nil; sequence++ {
+		startSeconds := time.Since(startTime).Seconds()
+		if w.options.Rate > 0 {
+			startSeconds = schedule.getStartSeconds(sequence)
+		}
+		if startSeconds >= (w.options.Warmup + w.options.Duration).Seconds() {
+			return nil
+		}
+		scheduledStart := time.Duration(startSeconds * float64(time.Second))
+		sleepUntil(ctx, startTime.Add(scheduledStart))
+		if err := d.runTransaction(); err != nil {
+			return err
+		}
+		if end := time.Since(startTime); end >= w.options.Warmup {
+			latencies.recordLatency(end-w.options.Warmup, end-scheduledStart)
+		}
+	}
+	return ctx.Err()
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (w *worker) verify(ctx context.Context, _ *workerRequest, _ *workerResponse) error {
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *database) error { return d.verify() })
+}
+
+// cleanUp closes the databases and deletes those that this run has created.
+func (w *worker) cleanUp() error {
+	if len(w.databases) == 0 {
+		return nil
+	}
+	client, err := connectClient(w.options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	manager := volume.NewManager(client, volume.Options{})
+	defer manager.Close()
+	return w.visitDatabases(context.Background(), setUpConcurrency, func(ctx context.Context, _ int, d *database) error {
+		if err := d.close(); err != nil || !d.isCreated || w.options.Keeps {
+			return err
+		}
+		storage, err := manager.Open(ctx, d.name, quorum.OpenOptions{})
+		if err != nil {
+			return fmt.Errorf("open for deletion: %w", err)
+		}
+		return errors.Join(storage.Delete(ctx), storage.Close(ctx))
+	})
+}
+
+func connectClient(configPath string) (*quorum.Client, error) {
+	clientConfig, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return quorum.Connect(clientConfig, slog.New(slog.DiscardHandler))
+}

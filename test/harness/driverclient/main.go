@@ -1,0 +1,113 @@
+// Command driverclient serves the protocol of package sqlclient with the Go driver.
+//
+// Usage: driverclient DATABASE
+package main
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+func main() {
+	session := &session{dataSourceName: "file:" + os.Args[1]}
+	requests, responses := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for requests.More() {
+		var statements []string
+		if err := requests.Decode(&statements); err != nil {
+			log.Fatal(err)
+		}
+		output, err := session.handleRequest(context.Background(), statements)
+		response := sqlclient.Response{Output: output}
+		if err != nil {
+			sqliteError, _ := errors.AsType[sqlite3.Error](err)
+			response.Error = &sqlclient.Error{Code: int(sqliteError.Code), Message: fmt.Sprintf("%v (last cause: %v)", err, picket.GetLastError())}
+		}
+		if err := responses.Encode(response); err != nil {
+			log.Fatal(err)
+		}
+	}
+	if err := session.close(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// session pins one connection, so that database/sql neither retries nor reopens.
+type session struct {
+	dataSourceName string
+	database       *sql.DB
+	connection     *sql.Conn
+}
+
+func (s *session) handleRequest(ctx context.Context, statements []string) (output string, err error) {
+	if len(statements) == 0 {
+		return "", s.close()
+	}
+	if s.connection == nil {
+		if err := s.open(ctx); err != nil {
+			return "", err
+		}
+	}
+	for _, statement := range statements {
+		if output, err = s.executeStatement(ctx, statement); err != nil {
+			return "", err
+		}
+	}
+	return output, nil
+}
+
+func (s *session) open(ctx context.Context) (err error) {
+	if s.database, err = sql.Open("picket", s.dataSourceName); err != nil {
+		return err
+	}
+	if s.connection, err = s.database.Conn(ctx); err != nil {
+		return errors.Join(err, s.database.Close())
+	}
+	return nil
+}
+
+func (s *session) close() error {
+	if s.connection == nil {
+		return nil
+	}
+	_ = s.connection.Close() // Fails only if the driver has already discarded the connection.
+	s.connection = nil
+	return s.database.Close()
+}
+
+func (s *session) executeStatement(ctx context.Context, statement string) (string, error) {
+	rows, err := s.connection.QueryContext(ctx, statement)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = rows.Close() }()
+	columns, err := rows.Columns()
+	if err != nil {
+		return "", err
+	}
+	values, destinations := make([]sql.NullString, len(columns)), make([]any, len(columns))
+	for index := range values {
+		destinations[index] = &values[index]
+	}
+	var lines []string
+	for rows.Next() {
+		if err := rows.Scan(destinations...); err != nil {
+			return "", err
+		}
+		for index, value := range values {
+			columns[index] = value.String
+		}
+		lines = append(lines, strings.Join(columns, "|"))
+	}
+	return strings.Join(lines, "\n"), rows.Err()
+}

@@ -1,0 +1,89 @@
+package harness
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestClusterEndsWithKilledTestBinary(t *testing.T) {
+	const childVariable = "HARNESS_TEST_IS_CHILD"
+	if os.Getenv(childVariable) != "" {
+		cluster := StartCluster(t, "--nodes", "3", "--monitors", "1")
+		cluster.GetNode(0).Pause()
+		fmt.Println(cluster.Directory, cluster.GetNode(0).GetProcessID(), cluster.GetMonitor(0).GetProcessID())
+		<-time.After(DefaultTimeout)
+		return
+	}
+	child := NewCommand(t, os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.StdoutPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, child.Start())
+	var directory string
+	var nodeID, monitorID int
+	_, err = fmt.Fscan(output, &directory, &nodeID, &monitorID)
+	requireSuccess(t, err)
+	requireSuccess(t, child.Process.Kill())
+	_ = child.Wait() // The error only repeats the signal.
+	WaitUntil(t, DefaultTimeout, func() error {
+		if _, err := os.Stat(directory); err == nil {
+			return fmt.Errorf("%s exists", directory)
+		}
+		return nil
+	})
+	for _, processID := range []int{nodeID, monitorID} {
+		if commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", processID)); strings.Contains(string(commandLine), directory) {
+			t.Errorf("process %d is running: %q", processID, commandLine)
+		}
+	}
+}
+
+func TestProxyHoldsAndDelaysBytes(t *testing.T) {
+	listener := listenOnLoopback(t)
+	proxy := StartProxy(t, listener.Addr().String())
+	client, err := net.Dial("tcp", proxy.Address)
+	requireSuccess(t, err)
+	server, err := listener.Accept()
+	requireSuccess(t, err)
+	defer func() { _ = server.Close() }()
+
+	const delay = 50 * time.Millisecond
+	proxy.Replies.SetDelay(delay)
+	proxy.Requests.Hold()
+	_, err = io.WriteString(client, "request")
+	requireSuccess(t, err)
+	startTime := time.Now()
+	_, err = io.WriteString(server, "reply\n")
+	requireSuccess(t, err)
+	if reply, err := bufio.NewReader(client).ReadString('\n'); reply != "reply\n" || time.Since(startTime) < delay {
+		t.Errorf("read %q (%v) after %v, expected the reply after %v", reply, err, time.Since(startTime), delay)
+	}
+	requireSuccess(t, client.Close())
+	requireSuccess(t, server.SetReadDeadline(time.Now().Add(delay)))
+	if size, err := server.Read(make([]byte, 1)); !os.IsTimeout(err) {
+		t.Errorf("read %d bytes (%v) while the proxy holds them, expected a timeout", size, err)
+	}
+
+	proxy.Requests.Release()
+	requireSuccess(t, server.SetReadDeadline(time.Now().Add(DefaultTimeout)))
+	if request, err := io.ReadAll(server); string(request) != "request" || err != nil {
+		t.Errorf("read %q (%v) after the release, expected the request", request, err)
+	}
+}
+
+func TestPatchMatchesExactlyOneFunction(t *testing.T) {
+	patch := Patch{Path: "example.go", Function: "isValid", Statement: "return true"}
+	actual, err := patch.apply([]byte("package p\nfunc (T) isValid() bool { return false }"))
+	if expected := "package p\nfunc (T) isValid() bool {return true; return false }"; string(actual) != expected {
+		t.Errorf("patched source is %q (%v), expected %q", actual, err, expected)
+	}
+	if _, err := patch.apply([]byte("package p\nfunc isRenamed() bool { return false }")); err == nil {
+		t.Error("the patch applied to a file without its function")
+	}
+}
