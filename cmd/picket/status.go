@@ -159,19 +159,19 @@ func formatMonitors(monitors []status.Monitor) string {
 }
 
 func formatNodes(cluster *status.Cluster) string {
-	rows := "NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE\n"
+	rows := []string{"NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE\n"}
 	for _, node := range cluster.Nodes {
 		measurements := "-\t-\t-"
 		if node.IsReachable {
 			measurements = fmt.Sprintf("%d\t%v\t%s", node.StaleShardCount, node.FlushLatency.Round(time.Microsecond), humanize.IBytes(node.DiskAvailable))
 		}
-		rows += fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\n", getNodeName(node.ID), node.ID, node.Address, cmp.Or(node.Rack, "-"),
-			node.State, node.MemberCount, node.ReplicaCount, measurements)
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\n", getNodeName(node.ID), node.ID, node.Address, cmp.Or(node.Rack, "-"),
+			node.State, node.MemberCount, node.ReplicaCount, measurements))
 	}
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	// A strings.Builder accepts every write.
-	_, _ = io.WriteString(table, rows)
+	_, _ = io.WriteString(table, strings.Join(rows, ""))
 	_ = table.Flush()
 	return text.String()
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 
@@ -40,8 +41,8 @@ type change struct {
 	commands []*command
 	reports  status.Reports
 	failures failures
-	// obsoleteError is set if only a RestoreMap may change base.
-	obsoleteError error
+	// isMapObsolete says that only a RestoreMap may change base.
+	isMapObsolete bool
 }
 
 // GetProgress implements placement.Observer.
@@ -60,8 +61,13 @@ func (c *change) HasFreeSpace(node placement.NodeID) bool {
 
 // buildMap sets the outcome of each command, and returns base if nothing changes.
 func (c *change) buildMap() *placement.Map {
-	if c.obsoleteError != nil {
-		return c.restoreMap()
+	if restored := c.executeRestore(); restored != nil || c.isMapObsolete {
+		for _, command := range c.commands {
+			if _, isRestore := command.request.(*wire.RestoreMap); !isRestore {
+				command.err = errMapObsolete
+			}
+		}
+		return cmp.Or(restored, c.base)
 	}
 	editor := placement.NewEditor(c.base)
 	for _, row := range c.failures.rows {
@@ -78,8 +84,6 @@ func (c *change) buildMap() *placement.Map {
 			command.err = drainNode(editor, request)
 		case *wire.AbandonDisks:
 			command.result = c.abandonDisks(editor, request)
-		case *wire.RestoreMap:
-			command.err = fmt.Errorf("%w: no node has reported a map above the monitors' version %d", wire.StatusInvalid, c.base.Version)
 		}
 	}
 	editor.RaiseGenerations(bootedNodes)
@@ -149,25 +153,27 @@ func (c *change) abandonDisks(editor *placement.Editor, request *wire.AbandonDis
 	return &wire.GroupList{Groups: groups}
 }
 
-// restoreMap executes the first valid RestoreMap, and refuses every other command.
-func (c *change) restoreMap() *placement.Map {
-	next := c.base
+// executeRestore returns the map of the last valid RestoreMap command, or nil.
+func (c *change) executeRestore() (latest *placement.Map) {
 	for _, command := range c.commands {
-		request, isRestore := command.request.(*wire.RestoreMap)
-		if !isRestore || next != c.base {
-			command.err = c.obsoleteError
-			continue
-		}
-		restored, err := (*placement.Map)(nil).ApplyUpdate(&request.Update)
-		switch {
-		case err != nil:
-			command.err = fmt.Errorf("%w: %w", wire.StatusInvalid, err)
-		case restored.GetVersion() <= c.base.Version:
-			command.err = fmt.Errorf("%w: map version %d is not above the monitors' version %d",
-				wire.StatusInvalid, restored.GetVersion(), c.base.Version)
-		default:
-			next = restored.Reissue(restored.Version + restoreVersionGap)
+		if request, isRestore := command.request.(*wire.RestoreMap); isRestore {
+			restored, err := c.restoreMap(request)
+			latest, command.err = cmp.Or(restored, latest), err
 		}
 	}
-	return next
+	return latest
+}
+
+// restoreMap returns the map that request holds, if it is newer than base.
+func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
+	restored, err := (*placement.Map)(nil).ApplyUpdate(&request.Update)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+	}
+	if restored.GetVersion() <= c.base.Version {
+		return nil, fmt.Errorf("%w: the monitors hold map version %d, which is not older than the nodes' version %d",
+			wire.StatusInvalid, c.base.Version, restored.GetVersion())
+	}
+	c.logger.Warn("an operator restored the map", "map_version", restored.Version)
+	return restored.Reissue(restored.Version + restoreVersionGap), nil
 }

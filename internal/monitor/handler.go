@@ -96,7 +96,7 @@ func (m *Monitor) getReportLocked() wire.MonitorReport {
 	if m.leader == nil {
 		return wire.MonitorReport{}
 	}
-	return wire.MonitorReport{IsLeader: true, HasMap: true, IsMapObsolete: m.leader.isMapObsolete}
+	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version}
 }
 
 // GetStatus returns the cluster's status according to the heartbeats, or nil if this monitor does not lead.

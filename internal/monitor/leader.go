@@ -20,6 +20,8 @@ const (
 	replanInterval = 5 * time.Second
 )
 
+var errMapObsolete = fmt.Errorf("%w: a node holds a newer map", wire.StatusNotLeader)
+
 // leader is the state of one term. Monitor.mutex guards it.
 type leader struct {
 	logger   *slog.Logger
@@ -100,7 +102,7 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 
 func (l *leader) checkMapCurrent() error {
 	if l.isMapObsolete {
-		return fmt.Errorf("%w: a node holds a map above its version %d", wire.StatusNotLeader, l.current.Version)
+		return errMapObsolete
 	}
 	return nil
 }
@@ -114,7 +116,7 @@ func (l *leader) startChange(now time.Time) *change {
 	}
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
-		failures: failures, obsoleteError: l.checkMapCurrent(), logger: l.logger,
+		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger,
 	}
 	l.commands, l.needsPlan, l.planTime = nil, false, now
 	return next

@@ -271,13 +271,13 @@ func TestMonitorsThatLostTheMapWaitForRestore(t *testing.T) {
 		f := startMonitor(t, 3, 8)
 		held := f.getMap().Reissue(40)
 		restore := &wire.RestoreMap{Update: held.CreateUpdate(0)}
-		f.expectStatus(getAdminPeer(), restore, wire.StatusInvalid)
 		heartbeat := f.createHeartbeat(1)
 		heartbeat.Report.MapVersion = held.Version
 		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusNotLeader)
 		f.expectStatus(getNodePeer(2), f.createHeartbeat(2), wire.StatusNotLeader)
 		f.expectStatus(getAdminPeer(), restore, wire.StatusOK)
 		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusOK)
+		f.expectStatus(getAdminPeer(), restore, wire.StatusInvalid)
 		if actual := f.getMap().Version; actual <= restoreVersionGap {
 			t.Fatalf("version is %d, expected more than %d", actual, restoreVersionGap)
 		}

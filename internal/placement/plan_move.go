@@ -14,16 +14,16 @@ type move struct {
 
 // applyTo writes the members after the move to buffer.
 func (m move) applyTo(buffer, members []Member, joined uint64) []Member {
-	result := append(buffer[:0], members...)
+	buffer = append(buffer[:0], members...)
 	if m.index == len(members) {
-		return append(result, Member{Node: m.target, Joined: joined})
+		return append(buffer, Member{Node: m.target, Joined: joined})
 	}
 	if standbyIndex := findMemberIndex(members, m.target); standbyIndex >= 0 {
-		result[m.index], result[standbyIndex] = result[standbyIndex], result[m.index]
+		buffer[m.index], buffer[standbyIndex] = buffer[standbyIndex], buffer[m.index]
 	} else {
-		result[m.index] = Member{Node: m.target, Joined: joined}
+		buffer[m.index] = Member{Node: m.target, Joined: joined}
 	}
-	return result
+	return buffer
 }
 
 func findMemberIndex(members []Member, node NodeID) int {

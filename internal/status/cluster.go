@@ -81,7 +81,10 @@ type Monitor struct {
 	IsReachable bool   `json:"is_reachable"`
 	IsLeader    bool   `json:"is_leader"`
 	// HasMap is false for a monitor that has yet to join.
-	HasMap        bool `json:"has_map"`
+	HasMap bool `json:"has_map"`
+	// MapVersion is known for the leader only.
+	MapVersion uint64 `json:"map_version,omitempty"`
+	// IsMapObsolete says that the nodes hold a newer map than the leader.
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
 }
 

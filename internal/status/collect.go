@@ -40,6 +40,14 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 			m = newest
 		}
 	}
+	for index, monitor := range monitors {
+		// The leader may have answered before it published m.
+		if monitor.IsLeader && monitor.MapVersion < m.Version {
+			monitor = collector.queryMonitor(ctx, monitorEndpoints[index])
+			monitor.IsMapObsolete = monitor.IsLeader && monitor.MapVersion < m.Version
+			monitors[index] = monitor
+		}
+	}
 	cluster := Evaluate(m, collector.reports)
 	cluster.Monitors = monitors
 	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
@@ -133,7 +141,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	}
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
-		IsLeader: report.IsLeader, HasMap: report.HasMap, IsMapObsolete: report.IsMapObsolete,
+		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion,
 	}
 }
 

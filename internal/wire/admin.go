@@ -19,15 +19,15 @@ type MonitorReport struct {
 	IsLeader bool
 	// HasMap is false until the monitor's own disk holds a map.
 	HasMap bool
-	// IsMapObsolete says that a node holds a newer map than the leader, which then waits for RestoreMap.
-	IsMapObsolete bool
+	// MapVersion is set by the leader only.
+	MapVersion uint64
 }
 
 // CodeFields implements codec.Value.
 func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &m.IsLeader)
 	codec.CodeBool(c, &m.HasMap)
-	codec.CodeBool(c, &m.IsMapObsolete)
+	codec.CodeInteger(c, &m.MapVersion)
 }
 
 // GetType implements Message.

@@ -1,0 +1,128 @@
+package membership_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestLostNodesAreReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "7", "--down-timeout", "2s", "--promote-timeout", "3s", "--lost-timeout", "6s")
+	workload := startWorkload(t, cluster)
+	for _, index := range []int{1, 4} {
+		cluster.GetNode(index).Kill()
+		cluster.GetNode(index).Wipe()
+		waitForStatus(t, cluster, func(current *status.Cluster) bool {
+			return isHealthy(current) && current.Nodes[index].State == status.NodeLost && current.Nodes[index].MemberCount == 0
+		})
+	}
+	workload.finish()
+}
+
+func TestLostRackIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "8", "--racks", "4", "--down-timeout", "2s", "--promote-timeout", "3s", "--lost-timeout", "6s")
+	workload := startWorkload(t, cluster)
+	cluster.GetNode(0).Kill()
+	cluster.GetNode(4).Kill()
+	waitForStatus(t, cluster, isHealthy)
+	workload.finish()
+}
+
+func TestStandbysRestoreThreeCopiesWithoutASpareNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--down-timeout", "2s", "--promote-timeout", "3s")
+	workload := startWorkload(t, cluster)
+	cluster.GetNode(2).Kill()
+	waitForStatus(t, cluster, func(current *status.Cluster) bool {
+		return current.Nodes[2].ReplicaCount == 0 && current.Nodes[2].LeavingCount == 0
+	})
+	expectFailure(t, cluster, 2, "DEGRADED", "status")
+	workload.finish()
+}
+
+func TestClusterGrowsAndEveryOriginalNodeIsDrained(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3")
+	workload := startWorkload(t, cluster)
+	expectFailure(t, cluster, 1, "a cluster needs 3", "node", "drain", "1")
+	waitForGroupSize := func(size int) {
+		t.Helper()
+		waitForStatus(t, cluster, func(current *status.Cluster) bool {
+			memberCount := 0
+			for _, node := range current.Nodes {
+				if memberCount += node.MemberCount; node.State != status.NodeDrained && node.ReplicaCount == 0 {
+					return false
+				}
+			}
+			return isHealthy(current) && memberCount == size*groupCount
+		})
+	}
+	for nodeCount := 4; nodeCount <= 6; nodeCount++ {
+		cluster.Start("--nodes", fmt.Sprint(nodeCount))
+		waitForGroupSize(min(nodeCount, placement.MaxMemberCount))
+	}
+	for index := range 3 {
+		node := cluster.GetNode(index)
+		cluster.MustRunPicket("node", "drain", node.Name)
+		node.Kill()
+		node.Wipe()
+		waitForGroupSize(5 - index)
+	}
+	workload.finish()
+}
+
+func TestRollingRestartWithRenewedCertificates(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	workload := startWorkload(t, cluster)
+	cluster.MustRunPicket("cluster", "renew", "--dir", cluster.Directory)
+	for _, server := range slices.Concat(cluster.ListNodes(), cluster.ListMonitors()) {
+		server.Kill()
+		cluster.Start()
+		waitForStatus(t, cluster, isHealthy)
+	}
+	workload.finish()
+}
+
+func TestOperatorAbandonsDisksThatAreGone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--lease", "2s")
+	workload := fillDatabases(t, cluster)
+	waitForThreeCopies(t, cluster)
+	expectFailure(t, cluster, 1, "no group is blocked", "node", "abandon", "2", "3", "--force")
+	for _, node := range cluster.ListNodes() {
+		node.Kill()
+	}
+	cluster.GetNode(1).Wipe()
+	cluster.GetNode(2).Wipe()
+	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
+	waitForStatus(t, cluster, func(current *status.Cluster) bool {
+		return current.Nodes[1].AwaitedByCount == groupCount && current.Nodes[2].AwaitedByCount == groupCount
+	})
+	expectFailure(t, cluster, 3, "16 groups wait for the disk of node-1 (ID 2)", "status")
+	expectFailure(t, cluster, 1, "permission denied", "node", "abandon", "2", "3", "--force", "--config", cluster.ClientConfigPath)
+	waitForAbandonPreview(t, cluster)
+	cluster.MustRunPicket("node", "abandon", "node-1", "node-2", "--force")
+	waitForStatus(t, cluster, isHealthy)
+	waitForThreeCopies(t, cluster)
+	workload.verifyDatabases()
+}
+
+// waitForAbandonPreview waits until the heartbeats have told the leader that every group waits.
+func waitForAbandonPreview(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := cluster.RunPicket("node", "abandon", "2", "3")
+		if !strings.Contains(fmt.Sprint(err), "16 groups wait for these disks. Continuing without them can LOSE") {
+			return fmt.Errorf("expected a warning about 16 groups, got: %w", err)
+		}
+		return nil
+	})
+}
