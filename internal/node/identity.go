@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -24,8 +27,18 @@ type identity struct {
 	NodeID        placement.NodeID `json:"node_id"`
 }
 
-// claimDisk records expected on a new disk, and refuses a disk that records anything else.
-func claimDisk(fileSystem disk.FileSystem, expected identity) error {
+// identityFile tells a damaged identity from that of another node.
+type identityFile struct {
+	identity
+	Checksum uint64 `json:"checksum"`
+}
+
+func (i identity) computeChecksum() uint64 {
+	return xxh3.HashString(fmt.Sprintf("%d %s %d", i.FormatVersion, i.ClusterID, i.NodeID))
+}
+
+// claimDisk refuses a disk that records anything but expected. It writes expected if the record is missing or damaged.
+func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logger) error {
 	file, err := fileSystem.OpenFile(identityPath, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeIdentity(fileSystem, expected)
@@ -33,12 +46,17 @@ func claimDisk(fileSystem disk.FileSystem, expected identity) error {
 	if err != nil {
 		return err
 	}
-	var actual identity
-	if err := errors.Join(json.NewDecoder(io.NewSectionReader(file, 0, maxIdentitySize)).Decode(&actual), file.Close()); err != nil {
-		return fmt.Errorf("read %s (delete it if the data directory is this node's): %w", identityPath, err)
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentitySize))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", identityPath, err)
 	}
-	if actual != expected {
-		return fmt.Errorf("the data directory's %s says %+v, expected %+v", identityPath, actual, expected)
+	var actual identityFile
+	if json.Unmarshal(content, &actual) != nil || actual.Checksum != actual.computeChecksum() {
+		logger.Error("file is corrupt and is written again", "path", identityPath)
+		return writeIdentity(fileSystem, expected)
+	}
+	if actual.identity != expected {
+		return fmt.Errorf("the data directory's %s says %+v, expected %+v", identityPath, actual.identity, expected)
 	}
 	return nil
 }
@@ -49,7 +67,8 @@ func writeIdentity(fileSystem disk.FileSystem, value identity) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Truncate(0), json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(value), file.Sync(), file.Close()); err != nil {
+	content := identityFile{value, value.computeChecksum()}
+	if err := errors.Join(file.Truncate(0), json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(content), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", temporaryPath, err)
 	}
 	if err := fileSystem.RenameFile(temporaryPath, identityPath); err != nil {

@@ -85,7 +85,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no monitor is configured")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}); err != nil {
+	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
 	locks, err := lockstore.Open(options.FileSystem, "locks", lockstore.Options{
