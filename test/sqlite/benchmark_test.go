@@ -1,0 +1,26 @@
+package sqlite_test
+
+import (
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// BenchmarkCommit compares a small commit on an open connection with one that opens and closes its own.
+func BenchmarkCommit(b *testing.B) {
+	cluster := harness.StartCluster(b)
+	for _, journalMode := range journalModes {
+		for idleCount, policy := range []string{"connection-per-request", "open-connection"} {
+			b.Run(journalMode+"/"+policy, func(b *testing.B) {
+				pool := openPool(b, cluster, b.Name()+"?_journal_mode="+journalMode)
+				pool.SetMaxIdleConns(idleCount)
+				_, err := pool.Exec(createItems)
+				requireSuccess(b, err)
+				for b.Loop() {
+					_, err := pool.Exec("INSERT INTO item(value) VALUES (hex(randomblob(50)))")
+					requireSuccess(b, err)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package sqlite_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+var (
+	firstSeed            = flag.Uint64("differential.seed", 1, "the first seed of TestDifferential")
+	differentialDuration = flag.Duration("differential.duration", 0, "run further seeds of TestDifferential for this long")
+)
+
+const (
+	// subjectVariable makes the test binary serve the database that it names.
+	subjectVariable = "PICKET_DIFFERENTIAL_DATABASE"
+
+	seedsPerCluster    = 6
+	statementsPerRound = 800
+	historySize        = 60
+)
+
+// connectionSet executes statements of the form "INDEX STATEMENT" on several connections to one database.
+type connectionSet struct {
+	pool        *sql.DB
+	connections [connectionCount]*sql.Conn
+}
+
+func openConnectionSet(driverName, name string) (*connectionSet, error) {
+	pool, err := sql.Open(driverName, name+"?_busy_timeout=0")
+	if err == nil {
+		pool.SetMaxIdleConns(0)
+	}
+	return &connectionSet{pool: pool}, err
+}
+
+// execute returns the rows, a hash of them if they are long, or the error.
+func (s *connectionSet) execute(request string) string {
+	connection, statement := &s.connections[request[0]-'0'], request[2:]
+	var output string
+	var err error
+	if *connection == nil {
+		*connection, err = s.pool.Conn(context.Background())
+	}
+	switch {
+	case err != nil:
+	case statement == closeCommand:
+		err, *connection = (*connection).Close(), nil
+	default:
+		output, err = queryRows(*connection, statement)
+	}
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	if len(output) > 200 {
+		return fmt.Sprintf("%d bytes with hash %x", len(output), sha256.Sum256([]byte(output)))
+	}
+	return output
+}
+
+func serveSubject(name string) {
+	connections, err := openConnectionSet("picket", name)
+	requests, responses := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for err == nil {
+		var statements []string
+		if requests.Decode(&statements) != nil {
+			return
+		}
+		output := connections.execute(statements[0])
+		if strings.Contains(output, "I/O error") {
+			output += fmt.Sprint(": ", picket.GetLastError())
+		}
+		err = responses.Encode(sqlclient.Response{Output: output})
+	}
+	panic(err)
+}
+
+// comparison runs the same statements on a local file in this process and on Picket in a child process.
+type comparison struct {
+	t         *testing.T
+	cluster   *harness.Cluster
+	name      string
+	generator generator
+	reference *connectionSet
+	subject   *sqlclient.Client
+	history   []string
+}
+
+func (c *comparison) startSubject() {
+	executable, err := os.Executable()
+	requireSuccess(c.t, err)
+	command := c.cluster.NewCommand(executable)
+	command.Env, command.Stderr = append(command.Env, subjectVariable+"="+c.name), os.Stderr
+	c.subject, err = sqlclient.Start(command)
+	requireSuccess(c.t, err)
+	c.t.Cleanup(c.subject.Kill)
+}
+
+func (c *comparison) executeSubject(request string) string {
+	output, err := c.subject.Execute(request)
+	requireSuccess(c.t, err)
+	return output
+}
+
+func (c *comparison) compare(connectionIndex int, statement string) string {
+	request := fmt.Sprint(connectionIndex, " ", statement)
+	actual, expected := c.executeSubject(request), c.reference.execute(request)
+	c.history = append(c.history, fmt.Sprintf("%s -> %q", strings.Join(strings.Fields(request), " "), expected))
+	if actual != expected {
+		c.t.Fatalf("statement %d returned %q, expected the last result of:\n%s",
+			len(c.history), actual, strings.Join(c.history[max(0, len(c.history)-historySize):], "\n"))
+	}
+	if actual == "wal" {
+		// The next read opens the WAL. If a lock prevented that, only a local file would still report the mode.
+		c.compare(connectionIndex, "PRAGMA page_count")
+	}
+	return actual
+}
+
+func (c *comparison) compareRandomStatements() {
+	connectionIndex := 0
+	for range statementsPerRound {
+		if c.generator.IntN(3) == 0 {
+			connectionIndex = c.generator.IntN(connectionCount)
+		}
+		c.compare(connectionIndex, c.generator.generateStatement())
+		if c.generator.IntN(100) == 0 { // Changing the journal mode needs the other connections to be closed.
+			c.closeConnections()
+			c.compare(connectionIndex, "PRAGMA journal_mode="+c.generator.choose("WAL", "DELETE"))
+		}
+	}
+}
+
+func (c *comparison) closeConnections() {
+	for index := range connectionCount {
+		c.compare(index, closeCommand)
+	}
+}
+
+// killSubject kills the child at a random point of a commit, which must then be wholly present or wholly absent.
+func (c *comparison) killSubject() {
+	const readVersions = "SELECT * FROM pragma_user_version, pragma_schema_version"
+	c.closeConnections()
+	for range 4 {
+		c.compare(0, c.generator.generatePragma())
+	}
+	if c.generator.IntN(3) == 0 {
+		c.compare(0, "PRAGMA locking_mode=EXCLUSIVE")
+	} else {
+		c.compare(c.generator.IntN(connectionCount), "SELECT count(*) FROM plain")
+	}
+	commit := c.generator.choose("0 COMMIT", "0 COMMIT", "0 VACUUM")
+	previousVersions := c.compare(0, readVersions)
+	if commit == "0 COMMIT" {
+		c.compare(0, "BEGIN")
+		c.compare(0, fmt.Sprint("PRAGMA user_version=", len(c.history)))
+		c.compare(0, insertItems("indexed", c.generator.generateSize(10), c.generator.generateSize(12)))
+		c.compare(0, "DELETE FROM plain WHERE id % 2")
+	}
+	timer := time.AfterFunc(time.Duration(c.generator.generateSize(14))*time.Microsecond, c.subject.Kill)
+	result, err := c.subject.Execute(commit)
+	timer.Stop()
+	c.subject.Kill()
+	c.startSubject()
+
+	isAcknowledged := err == nil && result == ""
+	if isAcknowledged || c.executeSubject("0 "+readVersions) != previousVersions {
+		c.reference.execute(commit)
+	}
+	c.closeConnections()
+	c.compare(0, readVersions)
+}
+
+func (c *comparison) compareContents() {
+	c.closeConnections()
+	c.compare(0, dumpStatement)
+	if result := c.compare(0, "PRAGMA integrity_check"); result != "ok" {
+		c.t.Fatalf("integrity_check returned %q", result)
+	}
+}
+
+func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
+	reference, err := openConnectionSet("sqlite3", filepath.Join(t.TempDir(), "reference.db"))
+	requireSuccess(t, err)
+	c := &comparison{t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))}, reference: reference}
+	c.startSubject()
+	for _, statement := range generatedSchema {
+		c.compare(0, statement)
+	}
+	for range 2 {
+		c.compareRandomStatements()
+		c.killSubject()
+		c.compareContents()
+	}
+	c.closeConnections()
+	requireSuccess(t, reference.pool.Close())
+}
+
+// TestDifferential runs random statements, PRAGMAs, rollbacks, reopens and
+// kills on several connections, and expects the results of a local file.
+func TestDifferential(t *testing.T) {
+	t.Parallel()
+	deadline := time.Now().Add(*differentialDuration)
+	for seed := *firstSeed; !t.Failed() && (seed == *firstSeed || time.Now().Before(deadline)); {
+		// A new cluster for each batch bounds the disk usage of a long run.
+		t.Run(fmt.Sprint("from-", seed), func(t *testing.T) {
+			cluster := startCluster(t)
+			var group sync.WaitGroup
+			for range seedsPerCluster {
+				currentSeed := seed
+				group.Go(func() { t.Run(fmt.Sprint(currentSeed), func(t *testing.T) { runComparison(t, cluster, currentSeed) }) })
+				seed++
+			}
+			group.Wait()
+		})
+	}
+}

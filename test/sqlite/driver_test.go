@@ -1,0 +1,144 @@
+package sqlite_test
+
+import (
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"testing"
+
+	"github.com/mattn/go-sqlite3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestNamesAreOpaque(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	names := []string{"a", "a-wal", "a-journal", "a-shm", "/a", "//a/b", "../a", "a b+c", "50%", "%61", "a#b&c=d", "日本語"}
+	for _, name := range names {
+		openConnection(t, cluster, name+"?_journal_mode=WAL").execute(createItems, fmt.Sprintf("INSERT INTO item(value) VALUES ('%s')", name))
+	}
+	for _, name := range names {
+		openConnection(t, cluster, "file:"+url.PathEscape(name)).expectOutput("SELECT value FROM item", name)
+	}
+	writer := openConnection(t, cluster, "file:a%3Fb")
+	writer.execute(createItems)
+	writer.close()
+	expectStored(cluster, "file:a%3Fb", countItems, "0")
+}
+
+func TestDataSourceParameters(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	connection := openConnection(t, cluster, "orders?_journal_mode=WAL&_busy_timeout=1234&_foreign_keys=on&lock_timeout=1m")
+	connection.expectOutput("SELECT * FROM pragma_journal_mode, pragma_busy_timeout, pragma_foreign_keys", "wal|1234|1")
+	connection.execute(createItems)
+
+	var status struct {
+		OwnerProcessID int `json:"owner_process_id"`
+	}
+	requireSuccess(t, json.Unmarshal([]byte(connection.execute("PRAGMA picket_status")), &status))
+	if status.OwnerProcessID != os.Getpid() {
+		t.Errorf("owner_process_id is %d, expected %d", status.OwnerProcessID, os.Getpid())
+	}
+	connection.expectOutput("PRAGMA picket_last_error", "")
+	connection.expectError("PRAGMA picket_statistics", sqlite3.ErrError)
+
+	reader := openConnection(t, cluster, "orders?mode=ro")
+	reader.expectOutput(countItems, "0")
+	reader.expectError(insertItems("item", 1, 1), sqlite3.ErrReadonly)
+
+	cluster.StartClient(harness.Driver, "owned").MustExecute(createItems)
+	for _, testCase := range []struct {
+		database, message string
+		code              sqlite3.ErrNo
+	}{
+		{"missing?mode=rw", "missing", sqlite3.ErrCantOpen},
+		{"missing?mode=ro", "missing", sqlite3.ErrCantOpen},
+		{"", "invalid database name", sqlite3.ErrCantOpen},
+		{"orders?lock_timeout=soon", "lock_timeout", sqlite3.ErrCantOpen},
+		{"owned?lock_timeout=0s", "owned", sqlite3.ErrBusy},
+	} {
+		err := openPool(t, cluster, testCase.database).Ping()
+		if getCode(err) != testCase.code {
+			t.Fatalf("opening %q returned %v, expected %v", testCase.database, err, testCase.code)
+		}
+		expectSubstring(t, err.Error(), testCase.message)
+	}
+	if _, err := sql.Open("picket", ":memory:"); err == nil {
+		t.Error("opening :memory: succeeded, expected an error")
+	}
+}
+
+// A transfer keeps the total constant, so any reader that sees another total has a torn snapshot.
+func TestPoolKeepsSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		const writerCount, transferCount = 4, 100
+		pool := openPool(t, cluster, journalMode+"?_busy_timeout=120000&_cache_size=4&_journal_mode="+journalMode)
+		pool.SetMaxIdleConns(3) // Connections open and close during commits.
+		_, err := pool.Exec(`CREATE TABLE item(id INTEGER PRIMARY KEY, value TEXT, balance DEFAULT 0, transfers DEFAULT 0);` + insertItems("item", 200, 1000))
+		requireSuccess(t, err)
+		var group errgroup.Group
+		for writer := range writerCount {
+			group.Go(func() error {
+				for index := range transferCount {
+					if _, err := pool.Exec(`PRAGMA wal_autocheckpoint=20; UPDATE item SET balance = balance + iif(id = ?1, 7, -7),
+						transfers = transfers + 1 WHERE id IN (?1, ?1 + 100)`, 1+(index*37+writer)%100); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			group.Go(func() error {
+				for range 5 * transferCount {
+					var total int
+					if err := pool.QueryRow("SELECT sum(balance) FROM item").Scan(&total); err != nil || total != 0 {
+						return fmt.Errorf("the total is %d, expected 0: %w", total, err)
+					}
+				}
+				return nil
+			})
+		}
+		requireSuccess(t, group.Wait())
+		requireSuccess(t, pool.Close())
+		expectStored(cluster, journalMode, "SELECT sum(balance), sum(transfers) FROM item", fmt.Sprint("0|", 2*writerCount*transferCount))
+	})
+}
+
+// The test process reaches no node while another process takes over and commits.
+func TestPoolReplacesFailedConnections(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartProxies()
+	pool, err := sql.Open("picket", "orders?config="+url.QueryEscape(configPath))
+	requireSuccess(t, err)
+	failed := connect(t, pool)
+	failed.execute(createItems)
+	requireSuccess(t, pool.Ping()) // Leaves an idle connection.
+
+	for _, proxy := range proxies {
+		proxy.Requests.Hold()
+	}
+	successor := cluster.StartClient(harness.Driver, "orders")
+	successor.MustExecute(insertItems("item", 1, 1))
+	successor.MustClose()
+	for _, proxy := range proxies {
+		proxy.Requests.Release()
+	}
+
+	failed.expectError(countItems, sqlite3.ErrIoErr)
+	if picket.GetLastError() == nil {
+		t.Error("GetLastError returned nil after an I/O error")
+	}
+	replacement := connect(t, pool)
+	replacement.execute(insertItems("item", 1, 1))
+	failed.expectError(insertItems("item", 1, 1), sqlite3.ErrIoErr)
+	requireSuccess(t, failed.Close())
+	replacement.expectOutput(countItems, "2")
+}

@@ -1,0 +1,70 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+func TestCommitSurvivesKillInEveryMode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, interfaces, func(t *testing.T, clientInterface harness.Interface) {
+		var names []string
+		for _, journalMode := range []string{"delete", "truncate", "persist", "memory", "wal"} {
+			for _, synchronous := range []string{"off", "normal", "full", "extra"} {
+				for _, lockingMode := range []string{"normal", "exclusive"} {
+					name := fmt.Sprintf("%s-%s-%s-%s", clientInterface, journalMode, synchronous, lockingMode)
+					writer := cluster.StartClient(clientInterface, name)
+					writer.MustExecute("PRAGMA locking_mode="+lockingMode, "PRAGMA synchronous="+synchronous, "PRAGMA cache_size=5")
+					writer.ExpectOutput("PRAGMA journal_mode="+journalMode, journalMode)
+					writer.MustExecute(createItems, insertItems("item", 100, 1000),
+						"BEGIN", insertItems("item", 100, 1000), "UPDATE item SET value = upper(value)", "ROLLBACK",
+						insertItems("item", 1, 1),
+						"BEGIN", insertItems("item", 100, 1000))
+					writer.Kill()
+					names = append(names, name)
+				}
+			}
+		}
+		for _, name := range names {
+			reader := openConnection(t, cluster, name)
+			reader.expectOutput("PRAGMA integrity_check", "ok")
+			reader.expectOutput(countItems+" WHERE value = lower(value)", "101")
+			reader.close()
+		}
+	})
+}
+
+func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var writers []*harness.Client
+	for _, journalMode := range journalModes {
+		writer := cluster.StartClient(harness.Extension, journalMode)
+		writer.MustExecute("PRAGMA journal_mode="+journalMode, createItems, "BEGIN", insertItems("item", 1, 1))
+		writers = append(writers, writer)
+	}
+	cluster.Stop()
+	results := make(chan error)
+	for _, writer := range writers {
+		go func() {
+			_, err := writer.Execute("COMMIT")
+			results <- err
+		}()
+	}
+	for range writers {
+		if err := <-results; sqlclient.GetCode(err) != sqlclient.CodeIOError {
+			t.Errorf("COMMIT without a cluster returned %v, expected an I/O error", err)
+		}
+	}
+	cluster.Start()
+	for _, writer := range writers {
+		expectSubstring(t, writer.MustExecute("PRAGMA picket_last_error"), "database")
+		writer.MustClose()
+		writer.MustExecute(insertItems("item", 1, 1))
+		writer.ExpectOutput("PRAGMA integrity_check", "ok")
+	}
+}

@@ -1,0 +1,93 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestLanguageExamples(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildExtension(t)
+	examples := map[string]func(*testing.T) *exec.Cmd{
+		"go": func(t *testing.T) *exec.Cmd { return cluster.NewCommand(harness.BuildProgram(t, "./examples/go")) },
+		"c": func(t *testing.T) *exec.Cmd {
+			return cluster.NewCommand(compileC(t, getSourcePath("examples/c/visits.c")), extensionPath)
+		},
+		"python": func(t *testing.T) *exec.Cmd {
+			return cluster.NewCommand(harness.RequirePython(t), getSourcePath("examples/python/visits.py"), extensionPath)
+		},
+		"shell": func(t *testing.T) *exec.Cmd {
+			return cluster.NewCommand(harness.RequireTool(t, "sqlite3"), "-bail", ":memory:", ".load "+extensionPath, ".read "+getSourcePath("examples/shell/visits.sql"))
+		},
+		"node": func(t *testing.T) *exec.Cmd {
+			if _, err := os.Stat(getSourcePath("examples/node/node_modules/better-sqlite3")); err != nil {
+				harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
+			}
+			return cluster.NewCommand(harness.RequireTool(t, "node"), getSourcePath("examples/node/visits.js"), extensionPath)
+		},
+	}
+	visitCount := 0
+	for language, newCommand := range examples {
+		t.Run(language, func(t *testing.T) {
+			for range 2 {
+				actual := runCommand(t, newCommand(t))
+				visitCount++
+				if expected := fmt.Sprintln(visitCount); actual != expected {
+					t.Fatalf("the example printed %q, expected %q", actual, expected)
+				}
+			}
+		})
+	}
+	expectStored(cluster, "visits", "SELECT count(*) FROM visit", fmt.Sprint(visitCount))
+}
+
+func TestDjango(t *testing.T) {
+	t.Parallel()
+	pythonPath := harness.RequirePython(t)
+	if err := harness.NewCommand(t, pythonPath, "-c", "import django").Run(); err != nil {
+		harness.SkipUnlessCI(t, "the test needs Django (python3-django): %v", err)
+	}
+	cluster := startCluster(t)
+	runDjango := func(arguments ...string) string {
+		command := cluster.NewCommand(pythonPath, append([]string{"-B", "-m", "django"}, arguments...)...)
+		command.Env = append(command.Env, "PICKET_EXTENSION="+harness.BuildExtension(t),
+			"PYTHONPATH="+getSourcePath("examples/django"), "DJANGO_SETTINGS_MODULE=settings")
+		return runCommand(t, command)
+	}
+	runDjango("migrate")
+	runDjango("migrate", "auth", "zero")
+	runDjango("migrate")
+	runDjango("shell", "-c", `
+from django.contrib.auth.models import Group, User
+from django.db import transaction
+group = Group.objects.create(name="staff")
+for index in range(50):
+    with transaction.atomic():
+        User.objects.create(username=f"user{index}").groups.add(group)
+        transaction.set_rollback(index % 5 == 0)
+User.objects.filter(username__endswith="1").delete()`)
+	expectSubstring(t, runDjango("dumpdata", "auth.user"), `"username": "user49"`)
+	expectStored(cluster, "site", "SELECT count(*) FROM auth_user_groups", "35")
+}
+
+func TestGORM(t *testing.T) {
+	t.Parallel()
+	// A copy of go.mod lets the build follow the main module's dependency versions.
+	directory := t.TempDir()
+	requireSuccess(t, os.CopyFS(directory, os.DirFS(getSourcePath("examples/gorm"))))
+	programPath := filepath.Join(directory, "visitors")
+	build := harness.NewCommand(t, "go", "build", "-buildvcs=false", "-mod=mod", "-modfile", filepath.Join(directory, "go.mod"), "-o", programPath)
+	build.Dir = getSourcePath("examples/gorm")
+	runCommand(t, build)
+
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(programPath))
+	expectSubstring(t, runCommand(t, cluster.NewCommand(programPath)), "2 visitors, the first with 2 pages")
+	expectStored(cluster, "visitors", "SELECT count(*) FROM pages", "4")
+}

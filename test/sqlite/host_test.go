@@ -1,0 +1,65 @@
+package sqlite_test
+
+import (
+	"bytes"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// runCommand returns the standard output of a command that must succeed. It runs in an empty directory by default.
+func runCommand(t *testing.T, command *exec.Cmd) string {
+	t.Helper()
+	var standardError bytes.Buffer
+	command.Stderr = &standardError
+	if command.Dir == "" {
+		command.Dir = t.TempDir()
+	}
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s%s", command, err, output, &standardError)
+	}
+	return string(output)
+}
+
+func getSourcePath(path string) string { return filepath.Join(harness.GetRootDirectory(), path) }
+
+// runHostScript runs one scenario of host.py, which must print nothing.
+func runHostScript(t *testing.T, cluster *harness.Cluster, scenario, database string) {
+	t.Helper()
+	command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/host.py"), harness.BuildExtension(t), scenario, database)
+	if output := runCommand(t, command); output != "" {
+		t.Errorf("scenario %s printed %q, expected nothing", scenario, output)
+	}
+}
+
+// Every scenario leaves 100 rows and exits without closing its database, which must release the lease.
+func TestHostProcess(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	scenarios := []string{"fork_after_load", "load_after_fork", "load_twice", "receive_signals", "use_threads", "write_blob", "copy_with_backup", "explain_failed_open"}
+	runForEach(t, scenarios, func(t *testing.T, scenario string) {
+		runHostScript(t, cluster, scenario, scenario)
+		expectStored(cluster, scenario+"?lock_timeout=0s", countItems, "100")
+	})
+}
+
+func TestCHostWithSignalHandlersAndExitHandler(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/host.c")), harness.BuildExtension(t)))
+	expectStored(cluster, "host?lock_timeout=0s", countItems, "301")
+}
+
+// compileC links a C program with the system's SQLite.
+func compileC(t *testing.T, sourcePath string) string {
+	t.Helper()
+	if err := harness.NewCommand(t, "cc", "-E", "-include", "sqlite3.h", "-xc", "/dev/null").Run(); err != nil {
+		harness.SkipUnlessCI(t, "the test needs sqlite3.h (libsqlite3-dev): %v", err)
+	}
+	programPath := filepath.Join(t.TempDir(), "program")
+	runCommand(t, harness.NewCommand(t, "cc", "-O2", "-Wall", "-Werror", "-o", programPath, sourcePath, "-lsqlite3"))
+	return programPath
+}

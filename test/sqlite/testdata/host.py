@@ -1,0 +1,174 @@
+"""Scenarios for the extension as a guest of a host process. Each leaves 100 rows in the table item.
+
+Usage: host.py EXTENSION_PATH SCENARIO DATABASE
+"""
+
+import ctypes
+import os
+import resource
+import signal
+import sqlite3
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+EXTENSION_PATH, SCENARIO, DATABASE = sys.argv[1:]
+URI = f"file:{DATABASE}?vfs=picket"
+
+
+def load_extension() -> sqlite3.Connection:
+    loader = sqlite3.connect(":memory:")
+    loader.enable_load_extension(True)
+    loader.load_extension(EXTENSION_PATH)
+    return loader
+
+
+def connect(uri: str = URI) -> sqlite3.Connection:
+    return sqlite3.connect(uri, uri=True, isolation_level=None, timeout=60)
+
+
+def insert_rows(connection: sqlite3.Connection, row_count: int) -> None:
+    connection.execute("CREATE TABLE IF NOT EXISTS item(value)")
+    for _ in range(row_count):
+        connection.execute("INSERT INTO item VALUES (randomblob(1000))")
+
+
+def open_database(row_count: int) -> sqlite3.Connection:
+    """Returns a connection that Python never closes."""
+    load_extension().close()
+    connection = connect()
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(connection))
+    insert_rows(connection, row_count)
+    return connection
+
+
+def expect_error(operation: Callable[[], object], expected_code: int) -> None:
+    try:
+        operation()
+    except sqlite3.Error as error:
+        assert error.sqlite_errorcode & 0xFF == expected_code, error
+    else:
+        raise AssertionError(f"the operation succeeded, expected result code {expected_code}")
+
+
+def run_in_child(operation: Callable[[], object]) -> None:
+    process_id = os.fork()
+    if process_id == 0:
+        operation()
+        sys.exit(0)
+    assert os.waitpid(process_id, 0)[1] == 0
+
+
+def fork_after_load() -> None:
+    connection = open_database(50)
+    status = connection.execute("PRAGMA picket_status").fetchone()[0]
+
+    def use_in_child() -> None:
+        expect_error(lambda: insert_rows(connection, 1), sqlite3.SQLITE_IOERR)
+        expect_error(connect, sqlite3.SQLITE_IOERR)
+        assert "fork" in load_extension().execute("SELECT picket_last_error()").fetchone()[0]
+        connection.close()
+
+    run_in_child(use_in_child)
+    insert_rows(connection, 50)
+    epoch = status[status.index('"epoch"'):].split(",")[0]
+    assert epoch in connection.execute("PRAGMA picket_status").fetchone()[0]
+
+
+def load_after_fork() -> None:
+    run_in_child(lambda: open_database(50))
+    open_database(50)
+
+
+def load_twice() -> None:
+    first = open_database(50)
+    open_database(25)
+    first.enable_load_extension(True)
+    for _ in range(2):
+        first.execute("SELECT load_extension(?)", [EXTENSION_PATH])
+    insert_rows(first, 25)
+
+
+def receive_signals() -> None:
+    connection = open_database(0)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    insert_rows(connection, 100)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+
+    # No thread of the extension may take a signal that the host blocks. The default action would end the process.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    os.kill(os.getpid(), signal.SIGTERM)
+    connection.execute("UPDATE item SET value = randomblob(1000)")
+    assert signal.sigwait([signal.SIGTERM]) == signal.SIGTERM
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        connection.execute("BEGIN")
+        insert_rows(connection, 1)
+        os.kill(os.getpid(), signal.SIGINT)
+        time.sleep(60)
+    except KeyboardInterrupt:
+        return
+    raise AssertionError("SIGINT did not raise KeyboardInterrupt")
+
+
+def use_threads() -> None:
+    open_database(0).execute("PRAGMA journal_mode=WAL")
+    with ThreadPoolExecutor(50) as executor:
+        list(executor.map(lambda _: insert_rows(connect(), 2), range(50)))
+
+
+def write_blob() -> None:
+    connection = open_database(99)
+    row_id = connection.execute("INSERT INTO item VALUES (zeroblob(1000000))").lastrowid
+    assert row_id is not None
+    with connection.blobopen("item", "value", row_id) as blob:
+        blob[654321:654326] = b"hello"
+    with connect().blobopen("item", "value", row_id) as blob:
+        assert blob[654320:654327] == b"\0hello\0"
+
+
+def copy_with_backup() -> None:
+    connection = open_database(300)
+    local = connect("file:local.db")
+    connection.backup(local, pages=10)
+    local.executescript("DELETE FROM item WHERE rowid > 100; PRAGMA page_size=1024; VACUUM; PRAGMA journal_mode=WAL")
+    local.backup(connection, pages=10)
+    assert connection.execute("PRAGMA integrity_check").fetchone() == ("ok",)
+    assert connection.execute("PRAGMA page_size").fetchone() == (1024,)
+    connection.execute("PRAGMA journal_mode=WAL")
+    insert_rows(connection, 10)
+    local.backup(connection)
+
+
+def explain_failed_open() -> None:
+    open_database(100)
+    expect_error(lambda: connect(URI + "&config=/missing/client.json"), sqlite3.SQLITE_CANTOPEN)
+    assert "/missing/client.json" in load_extension().execute("SELECT picket_last_error()").fetchone()[0]
+
+
+def undo_commit() -> None:
+    """Shrinks the Picket database in a transaction whose later, local half fails. DATABASE names the main kind."""
+    open_database(100).executescript("PRAGMA auto_vacuum=FULL; VACUUM")
+    connection = connect(URI if DATABASE == "picket" else "file:main.db")
+    if DATABASE != "picket":
+        connection.execute("CREATE TABLE main.extra(value)")
+        connection.execute("ATTACH ? AS remote", [URI])
+    connection.executescript("""
+        ATTACH 'file:last.db?vfs=unix' AS last;
+        CREATE TABLE last.entry(value);
+        BEGIN;
+        CREATE TABLE main.marker(value);
+        DELETE FROM item;
+        INSERT INTO entry VALUES (randomblob(500000));
+    """)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100000, 100000))
+    expect_error(lambda: connection.execute("COMMIT"), sqlite3.SQLITE_IOERR)
+    assert connection.execute("SELECT count(*) FROM entry").fetchone() == (0,)
+    assert connection.execute("SELECT count(*) FROM item").fetchone() == (100,)
+    assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+globals()[SCENARIO]()

@@ -1,0 +1,52 @@
+package sqlite_test
+
+import (
+	"testing"
+
+	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+const sumItems = "SELECT count(*), sum(length(value)), sum(unicode(substr(value, -1))) FROM item"
+
+func TestWALModePersists(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, journalMode := range []string{"wal", "delete", "wal"} {
+		writer := cluster.StartClient(harness.Extension, "orders")
+		writer.ExpectOutput("PRAGMA journal_mode="+journalMode, journalMode)
+		writer.MustClose()
+		expectStored(cluster, "orders", "PRAGMA journal_mode", journalMode)
+	}
+}
+
+// The data exceeds the memory of the WAL, so frames and pre-images spill.
+func TestWALReadersKeepSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	const database = "orders?_journal_mode=WAL&_cache_size=5&_busy_timeout=0"
+	writer := openConnection(t, cluster, database)
+	writer.execute(createItems, insertItems("item", 10_000, 1000))
+
+	readers := map[*connection]string{}
+	for _, statement := range []string{
+		"UPDATE item SET value = upper(value)", "DELETE FROM item WHERE id > 100", "VACUUM", insertItems("item", 3000, 900),
+	} {
+		reader := openConnection(t, cluster, database)
+		readers[reader] = reader.execute("BEGIN", sumItems)
+		writer.execute(statement, "PRAGMA wal_checkpoint(PASSIVE)")
+	}
+	expectSubstring(t, writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")[:2], "1|")
+	for reader, expected := range readers {
+		reader.expectOutput(sumItems, expected)
+		reader.expectOutput("PRAGMA integrity_check", "ok")
+		reader.expectError("DELETE FROM item", sqlite3.ErrBusy)
+		reader.close()
+		writer.execute("PRAGMA wal_checkpoint(PASSIVE)")
+	}
+	writer.expectOutput("PRAGMA wal_checkpoint(TRUNCATE)", "0|0|0")
+	expected := writer.execute(sumItems)
+	writer.close()
+	expectStored(cluster, "orders", sumItems, expected)
+}
