@@ -6,6 +6,8 @@ package quorum
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -85,11 +87,19 @@ func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error)
 	}
 	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: configuration.AddressOverrides})
 	client := NewClient(Options{
-		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: rand.Uint64(),
+		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: generateSeed(),
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
 	})
 	client.closeNetwork = func() { network.Close() }
 	return client, nil
+}
+
+// generateSeed asks the kernel. The Go runtime seeds math/rand at exec, so the
+// workers that a server forks before loading the extension would share tokens.
+func generateSeed() uint64 {
+	var seed [8]byte
+	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
+	return binary.LittleEndian.Uint64(seed[:])
 }
 
 // NewClient returns a client that uses the network and the clock of options.
