@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"runtime/cgo"
 	"runtime/debug"
 	"syscall"
@@ -88,14 +87,14 @@ func callFile(handle C.uintptr_t, defaultCode C.int, operation func(*openFile) e
 			f.reportError(code, describePanic(value))
 		}
 	}()
-	switch err := operation(f); err { //nolint:errorlint // A wrapped io.EOF is a network failure, not a short read.
-	case nil:
+	switch err := operation(f); {
+	case err == nil:
 		return C.ABI_OK
-	case errBusy:
+	case errors.Is(err, errBusy):
 		return C.ABI_BUSY
-	case errRecentOutage:
+	case errors.Is(err, errRecentOutage):
 		return defaultCode
-	case io.EOF:
+	case isShortRead(err):
 		return C.ABI_IOERR_SHORT_READ
 	default:
 		code = getResultCode(err, defaultCode)

@@ -125,9 +125,10 @@ def write_blob() -> None:
     row_id = connection.execute("INSERT INTO item VALUES (zeroblob(1000000))").lastrowid
     assert row_id is not None
     with connection.blobopen("item", "value", row_id) as blob:
-        blob[654321:654326] = b"hello"
+        blob.seek(654321)
+        blob.write(b"hello")
     with connect().blobopen("item", "value", row_id) as blob:
-        assert blob[654320:654327] == b"\0hello\0"
+        assert blob.read()[654320:654327] == b"\0hello\0"
 
 
 def copy_with_backup() -> None:
