@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,8 +28,11 @@ func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
 	for _, counter := range report.Counters {
 		samples = append(samples, Sample{Name: counter.Name, Value: float64(counter.Value)})
 	}
-	if report.MapVersion == 0 || unmergedCount > 0 {
-		return samples, fmt.Errorf("the node has map version %d and does not vote in %v groups", report.MapVersion, unmergedCount)
+	if !report.IsInitialized {
+		return samples, errors.New("the node has not reached a monitor")
+	}
+	if unmergedCount > 0 {
+		return samples, fmt.Errorf("the node does not vote in %v groups", unmergedCount)
 	}
 	return samples, nil
 }

@@ -29,8 +29,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.replyInBackground(func() (wire.Message, error) { return new(n.GetReport(request.IncludesGroups)), nil })
 		return
 	}
-	clusterMap := n.clusterMap.Load()
-	if clusterMap == nil {
+	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && (!isGetMap || n.mapBackup == nil) {
 		c.queueReply(nil, errNoMap)
 		return
 	}
@@ -50,7 +49,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.Probe:
 		c.queueReply(n.probeLock(request))
 	case *wire.GetMap:
-		c.queueReply(&wire.MapUpdate{Update: clusterMap.CreateUpdate(request.Since)}, nil)
+		c.queueReply(&wire.MapUpdate{Update: n.getNewestMap().CreateUpdate(request.Since)}, nil)
 	default:
 		c.replyInBackground(func() (wire.Message, error) { return n.handleBlockingRequest(peer, request) })
 	}

@@ -66,7 +66,7 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint) (*placement.Update, err
 
 func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 	if n.clusterMap.Load() == nil {
-		clusterMap, err := (*placement.Map)(nil).ApplyUpdate(update)
+		clusterMap, err := n.mapBackup.ApplyUpdate(update)
 		if err != nil || clusterMap == nil {
 			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
 		}
@@ -128,6 +128,7 @@ func (n *Node) installMap(update *placement.Update) error {
 		n.isRegistered.Store(true)
 	}
 	notify(n.mapChanged)
+	notify(n.mapBackupRequest)
 	n.repairer.NotifyMapChanged()
 	return nil
 }

@@ -62,16 +62,25 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 }
 
 func writeIdentity(fileSystem disk.FileSystem, value identity) error {
-	const temporaryPath = identityPath + ".tmp"
+	content, err := json.Marshal(identityFile{value, value.computeChecksum()})
+	if err != nil {
+		return err
+	}
+	return replaceFile(fileSystem, identityPath, append(content, '\n'))
+}
+
+// replaceFile writes a file in the root of the data directory, atomically and durably.
+func replaceFile(fileSystem disk.FileSystem, path string, content []byte) error {
+	temporaryPath := path + ".tmp"
 	file, err := fileSystem.OpenFile(temporaryPath, disk.OpenCreate)
 	if err != nil {
 		return err
 	}
-	content := identityFile{value, value.computeChecksum()}
-	if err := errors.Join(file.Truncate(0), json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(content), file.Sync(), file.Close()); err != nil {
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", temporaryPath, err)
 	}
-	if err := fileSystem.RenameFile(temporaryPath, identityPath); err != nil {
+	if err := fileSystem.RenameFile(temporaryPath, path); err != nil {
 		return err
 	}
 	return fileSystem.SyncDirectory(".")

@@ -62,6 +62,10 @@ type Node struct {
 	repairer   *repair.Repairer
 	groups     []group
 
+	// mapBackup is the map that the disk held at the start, or nil.
+	mapBackup        *placement.Map
+	mapBackupRequest chan struct{}
+
 	// isInitialized is wire.NodeReport.IsInitialized.
 	isInitialized atomic.Bool
 	// isRegistered is set once clusterMap is at or above the version that registered bootID.
@@ -97,13 +101,18 @@ func Start(options Options) (*Node, error) {
 	n := &Node{
 		options: options, locks: locks, startTime: time.Now(),
 		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
+		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
 		mergeSlots:       make(chan struct{}, mergeConcurrency),
 	}
+	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
+		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.startTask(n.runHeartbeats)
 	n.startTask(n.runMaintenance)
+	n.startTask(n.runMapBackups)
 	return n, nil
 }
 

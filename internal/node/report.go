@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,7 @@ func (c *counters) countRejection(err error) error {
 func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	clusterMap := n.clusterMap.Load()
 	report := wire.NodeReport{
-		Node: n.options.ID, BootID: n.bootID, MapVersion: clusterMap.GetVersion(), Uptime: time.Since(n.startTime),
+		Node: n.options.ID, BootID: n.bootID, MapVersion: cmp.Or(clusterMap, n.mapBackup).GetVersion(), Uptime: time.Since(n.startTime),
 		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},

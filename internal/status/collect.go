@@ -118,7 +118,7 @@ type collector struct {
 	newestEndpoint transport.Endpoint
 }
 
-// queryServer returns the body of the reply, or nil, and notes the server's map version.
+// queryServer returns the body of the reply, or nil.
 func (c *collector) queryServer(ctx context.Context, endpoint transport.Endpoint, request wire.Message) wire.Message {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -126,12 +126,15 @@ func (c *collector) queryServer(ctx context.Context, endpoint transport.Endpoint
 	if err != nil {
 		return nil
 	}
+	return reply.Body
+}
+
+func (c *collector) recordMapVersion(endpoint transport.Endpoint, version uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if reply.MapVersion > c.newestVersion {
-		c.newestVersion, c.newestEndpoint = reply.MapVersion, endpoint
+	if version > c.newestVersion {
+		c.newestVersion, c.newestEndpoint = version, endpoint
 	}
-	return reply.Body
 }
 
 func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoint) Monitor {
@@ -139,6 +142,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	if !isReachable {
 		return Monitor{Address: endpoint.Address}
 	}
+	c.recordMapVersion(endpoint, report.MapVersion)
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
 		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion,
@@ -152,8 +156,10 @@ func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
 			continue
 		}
 		requests.Go(func() {
-			body := c.queryServer(ctx, transport.GetNodeEndpoint(&node), &wire.GetNodeReport{IncludesGroups: true})
+			endpoint := transport.GetNodeEndpoint(&node)
+			body := c.queryServer(ctx, endpoint, &wire.GetNodeReport{IncludesGroups: true})
 			if report, isReachable := body.(*wire.NodeReport); isReachable && report.Node == node.ID {
+				c.recordMapVersion(endpoint, report.MapVersion)
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
 				c.reports.AddReport(report)

@@ -1,10 +1,15 @@
 package membership_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 func TestEveryMonitorIsReplaced(t *testing.T) {
@@ -37,6 +42,44 @@ func TestClientsWorkWithEveryMonitorDown(t *testing.T) {
 	waitForStatus(t, cluster, isHealthy)
 }
 
+func TestMapIsRestoredFromTheDisksOfStoppedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--lease", "2s")
+	workload := fillDatabases(t, cluster)
+	cluster.Start("--nodes", "4")
+	cluster.MustRunPicket("node", "drain", "node-0")
+	waitForStatus(t, cluster, isHealthy)
+	expected := cluster.GetNode(1).FetchMap().Version
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		content, err := os.ReadFile(filepath.Join(cluster.GetNode(1).GetPath(""), "map"))
+		backup, _ := (*placement.Map)(nil).ApplyEncodedUpdate(content)
+		if err == nil && backup.GetVersion() < expected {
+			err = fmt.Errorf("the backup has version %d, expected %d", backup.GetVersion(), expected)
+		}
+		return err
+	})
+	cluster.Stop()
+	restoreMonitors(t, cluster)
+	waitForStatus(t, cluster, func(current *status.Cluster) bool {
+		return isHealthy(current) && current.Nodes[0].State == status.NodeDrained
+	})
+	workload.verifyDatabases()
+}
+
+// restoreMonitors starts the stopped monitors with empty disks, and gives them the nodes' map.
+func restoreMonitors(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, monitor := range cluster.ListMonitors() {
+		monitor.Wipe()
+	}
+	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
+	waitForStatus(t, cluster, func(current *status.Cluster) bool {
+		return slices.ContainsFunc(current.Monitors, func(monitor status.Monitor) bool { return monitor.IsMapObsolete }) &&
+			!slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return !node.IsReachable })
+	})
+	cluster.MustRunPicket("monitor", "restore-map")
+}
+
 func TestMapIsRestoredAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -45,14 +88,7 @@ func TestMapIsRestoredAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	for _, monitor := range cluster.ListMonitors() {
 		monitor.Kill()
 	}
-	for _, monitor := range cluster.ListMonitors() {
-		monitor.Wipe()
-	}
-	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
-	waitForStatus(t, cluster, func(current *status.Cluster) bool {
-		return slices.ContainsFunc(current.Monitors, func(monitor status.Monitor) bool { return monitor.IsMapObsolete })
-	})
-	cluster.MustRunPicket("monitor", "restore-map")
+	restoreMonitors(t, cluster)
 	cluster.GetNode(0).Kill()
 	cluster.Start()
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[5].ReplicaCount > 0 })

@@ -2,14 +2,11 @@ package etcdstore
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"strconv"
 
-	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
@@ -19,42 +16,16 @@ import (
 //	version                  the latest map version, in decimal
 //	entries/<16 hex digits>  the update that yields that version; the first is a whole map
 //
-// An entry is: formatVersion (1 byte) | placement.Update | XXH3 of the preceding bytes (8, little-endian).
+// An entry is a result of placement.Map.EncodeUpdate.
 const (
-	versionKey    = "version"
-	entryPrefix   = "entries/"
-	formatVersion = 1
-	checksumSize  = 8
+	versionKey  = "version"
+	entryPrefix = "entries/"
 )
 
 // minUpdateSize is the size in bytes that the updates must reach before a whole map replaces them.
 const minUpdateSize = 64 << 10
 
 func getEntryKey(version uint64) string { return fmt.Sprintf("%s%016x", entryPrefix, version) }
-
-func encodeEntry(m *placement.Map, since uint64) []byte {
-	update := m.CreateUpdate(since)
-	return appendChecksum(codec.AppendValue([]byte{formatVersion}, &update))
-}
-
-func appendChecksum(content []byte) []byte {
-	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
-}
-
-func applyEntry(m *placement.Map, entry []byte) (*placement.Map, error) {
-	size := len(entry) - checksumSize
-	if size < 1 || binary.LittleEndian.Uint64(entry[size:]) != xxh3.Hash(entry[:size]) {
-		return nil, fmt.Errorf("entry of %d bytes has a wrong checksum", len(entry))
-	}
-	if entry[0] != formatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", entry[0], formatVersion)
-	}
-	var update placement.Update
-	if err := codec.DecodeValue(entry[1:size], &update); err != nil {
-		return nil, err
-	}
-	return m.ApplyUpdate(&update)
-}
 
 // HasMap reports whether this member's own copy holds a map. It needs no quorum.
 func (s *Store) HasMap(ctx context.Context) (bool, error) {
@@ -70,7 +41,7 @@ func (s *Store) LoadMap(ctx context.Context) (*placement.Map, error) {
 	}
 	var m *placement.Map
 	for index, entry := range response.Kvs {
-		if m, err = applyEntry(m, entry.Value); err != nil {
+		if m, err = m.ApplyEncodedUpdate(entry.Value); err != nil {
 			return nil, fmt.Errorf("read etcd key %s: %w", entry.Key, err)
 		}
 		s.countEntry(entry.Value, index == 0)
@@ -117,7 +88,7 @@ func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) erro
 		since = 0
 		operations = append(operations, clientv3.OpDelete(entryPrefix, clientv3.WithRange(getEntryKey(next.Version))))
 	}
-	entry := encodeEntry(next, since)
+	entry := next.EncodeUpdate(since)
 	operations = append(operations, clientv3.OpPut(getEntryKey(next.Version), string(entry)))
 	revision, err := s.commitIfCurrent(ctx, previous, operations...)
 	if err != nil {

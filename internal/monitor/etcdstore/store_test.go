@@ -155,21 +155,3 @@ func fetchMembers(address string, tlsConfig *tls.Config) error {
 	_, err = io.Copy(io.Discard, response.Body)
 	return errors.Join(err, response.Body.Close())
 }
-
-func FuzzApplyEntry(f *testing.F) {
-	layout := placement.Layout{GroupCount: 2, StripeBlockCount: 1, ShardCount: 1}
-	base, err := placement.CreateMap(layout, time.Second, make([]placement.Node, 3))
-	requireNoError(f, err)
-	entry := encodeEntry(base.Reissue(2), 1)
-	f.Add(entry[:len(entry)-checksumSize])
-	f.Fuzz(func(t *testing.T, content []byte) {
-		entry := appendChecksum(content)
-		if next, err := applyEntry(base, entry); err == nil && len(next.Groups) != int(next.Layout.GroupCount) {
-			t.Fatalf("accepted a map with %d groups and layout %+v", len(next.Groups), next.Layout)
-		}
-		entry[0]++
-		if _, err := applyEntry(base, entry); err == nil {
-			t.Fatal("accepted a damaged entry")
-		}
-	})
-}

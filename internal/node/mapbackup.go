@@ -1,0 +1,58 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// The file at mapBackupPath holds a recent map, as placement.Map.EncodeUpdate
+// writes it. The node never acts on that map. It reports its version, so that
+// monitors that have lost their disks notice, and serves it, so that an operator
+// can restore them.
+const (
+	mapBackupPath     = "map"
+	mapBackupInterval = time.Second
+)
+
+// readMapBackup returns nil if there is no backup.
+func readMapBackup(fileSystem disk.FileSystem) (*placement.Map, error) {
+	file, err := fileSystem.OpenFile(mapBackupPath, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, wire.MaxMessageSize))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return (*placement.Map)(nil).ApplyEncodedUpdate(content)
+}
+
+// getNewestMap returns the current map, or else the backup, or nil.
+func (n *Node) getNewestMap() *placement.Map { return cmp.Or(n.clusterMap.Load(), n.mapBackup) }
+
+func (n *Node) runMapBackups() {
+	for {
+		select {
+		case <-n.mapBackupRequest:
+		case <-n.ctx.Done():
+			return
+		}
+		if err := replaceFile(n.options.FileSystem, mapBackupPath, n.clusterMap.Load().EncodeUpdate(0)); err != nil {
+			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
+		}
+		if clock.Sleep(n.ctx, mapBackupInterval) != nil {
+			return
+		}
+	}
+}
