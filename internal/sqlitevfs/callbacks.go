@@ -16,6 +16,7 @@ import (
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -35,6 +36,8 @@ func GetOpenResultCode(err error) int {
 	switch {
 	case errors.Is(err, quorum.ErrLocked):
 		return C.ABI_BUSY
+	case errors.Is(err, transport.ErrUntrusted): // A configuration error, which a retry does not cure.
+		return C.ABI_CANTOPEN
 	case errors.Is(err, quorum.ErrUnavailable), errors.Is(err, quorum.ErrFailed):
 		return int(getResultCode(err, C.ABI_IOERR))
 	default:
