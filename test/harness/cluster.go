@@ -38,7 +38,12 @@ type Cluster struct {
 // prints the logs if the test failed, and removes the cluster.
 func StartCluster(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	picketPath := BuildPicket(t)
+	return StartClusterWithProgram(t, BuildPicket(t), flags...)
+}
+
+// StartClusterWithProgram is StartCluster with a patched build of the picket command.
+func StartClusterWithProgram(t testing.TB, picketPath string, flags ...string) *Cluster {
+	t.Helper()
 	directory, err := os.MkdirTemp("", "picket-test-") //nolint:usetesting // The watchdog removes it, also if the test binary is killed.
 	requireSuccess(t, err)
 	cluster := &Cluster{

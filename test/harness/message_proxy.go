@@ -59,17 +59,15 @@ func (p *MessageProxy) Hold(shouldHold func(wire.Message) bool) {
 	p.shouldHold = shouldHold
 }
 
-// CountHeld returns the number of held requests that match.
-func (p *MessageProxy) CountHeld(matches func(wire.Message) bool) int {
+// ListHeld returns the held requests. The caller may modify them before Release.
+func (p *MessageProxy) ListHeld() []wire.Message {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := 0
-	for _, held := range p.held {
-		if matches(held.request) {
-			count++
-		}
+	requests := make([]wire.Message, len(p.held))
+	for index, held := range p.held {
+		requests[index] = held.request
 	}
-	return count
+	return requests
 }
 
 // Release stops holding, and delivers the held requests in order.

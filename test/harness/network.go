@@ -1,7 +1,11 @@
 package harness
 
 import (
+	"io"
+	"net/http"
 	"os"
+	"regexp"
+	"strconv"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -110,4 +114,30 @@ func (s *Server) FetchCounter(names ...string) uint64 {
 		sum += value
 	}
 	return sum
+}
+
+var heapSizePattern = regexp.MustCompile(`# HeapAlloc = (\d+)`)
+
+// FetchLiveHeapSize returns the bytes in a node's heap after two garbage collections, which empty every sync.Pool.
+func (s *Server) FetchLiveHeapSize() int64 {
+	s.cluster.t.Helper()
+	s.collectGarbage()
+	return s.collectGarbage()
+}
+
+func (s *Server) collectGarbage() (heapSize int64) {
+	t := s.cluster.t
+	t.Helper()
+	response, err := http.Get("http://" + s.LoadNodeConfig().MetricsAddress + "/debug/pprof/heap?gc=1&debug=1")
+	requireSuccess(t, err)
+	defer func() { _ = response.Body.Close() }()
+	profile, err := io.ReadAll(response.Body)
+	requireSuccess(t, err)
+	match := heapSizePattern.FindSubmatch(profile)
+	if match == nil {
+		t.Fatalf("the heap profile of %s (%s) has no HeapAlloc", s.Name, response.Status)
+	}
+	size, err := strconv.ParseInt(string(match[1]), 10, 64)
+	requireSuccess(t, err)
+	return size
 }
