@@ -30,7 +30,7 @@ type Client struct {
 	tlsConfig   *tls.Config
 	options     ClientOptions
 	callTimeout time.Duration
-	lanes       [LaneCount]laneGroup
+	lanes       [LaneCount]*laneGroup
 	counters    trafficCounters
 	wakeQueue   wakeQueue
 
@@ -58,9 +58,12 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for lane := range LaneCount {
-		c.lanes[lane].laneLimits = getLaneLimits(lane)
+		c.lanes[lane] = newLaneGroup(lane)
 	}
-	c.lanes[LaneCommit].pollerOptions = pollerOptions{startBatch: c.wakeQueue.startBatch, finishBatch: c.wakeQueue.finishBatch}
+	// A client has no flush to share, and waking the writers makes a poller its bottleneck.
+	commits := c.lanes[LaneCommit]
+	commits.streamsPerPoller = 1
+	commits.startBatch, commits.finishBatch = c.wakeQueue.startBatch, c.wakeQueue.finishBatch
 	return c
 }
 
@@ -84,8 +87,8 @@ func (c *Client) Close() {
 	clear(c.connections)
 	c.mutex.Unlock()
 	c.dials.Wait()
-	for lane := range c.lanes {
-		c.lanes[lane].stopPollers(net.ErrClosed)
+	for _, group := range c.lanes {
+		group.stopPollers(net.ErrClosed)
 	}
 }
 

@@ -18,25 +18,43 @@ type laneLimits struct {
 func getLaneLimits(lane Lane) laneLimits {
 	switch lane {
 	case LaneCommit:
+		// On a server, the connections of one poller share each disk flush.
 		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096}
 	case LaneControl:
 		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024}
 	default:
-		// Encryption limits one poller to a few gigabits per second.
+		// Encryption limits one poller to about a gigabyte per second.
 		return laneLimits{streamsPerPoller: 1, maxQueuedSize: 128 << 20, maxActiveRequests: 64}
 	}
 }
 
-const maxPollersPerLane = 8
+const (
+	maxPollersPerLane = 8
+	// A poller that blocks its thread keeps a processor for up to 10 ms after its
+	// last event, so such pollers are limited to a fraction of GOMAXPROCS.
+	processorsPerBlockingPoller = 4
+)
 
 // laneGroup holds what the connections of one lane share in a client or a server.
 type laneGroup struct {
 	laneLimits
 	pollerOptions
-	buffers bufferPool
+	maxPollerCount int
+	buffers        bufferPool
 
 	mutex   sync.Mutex
 	pollers []*poller
+}
+
+func newLaneGroup(lane Lane) *laneGroup {
+	group := &laneGroup{laneLimits: getLaneLimits(lane), maxPollerCount: runtime.GOMAXPROCS(0)}
+	if lane == LaneCommit && group.maxPollerCount >= processorsPerBlockingPoller {
+		// Waiting in the kernel saves a second thread's wake-up for every batch.
+		group.blocksThread = true
+		group.maxPollerCount /= processorsPerBlockingPoller
+	}
+	group.maxPollerCount = min(group.maxPollerCount, maxPollersPerLane)
+	return group
 }
 
 // attachStream assigns s to the poller with the fewest streams, and starts its I/O on connection.
@@ -62,8 +80,7 @@ func (g *laneGroup) selectPollerLocked() (*poller, error) {
 			selected = candidate
 		}
 	}
-	canGrow := len(g.pollers) < min(maxPollersPerLane, runtime.GOMAXPROCS(0))
-	if selected != nil && (selected.countStreams() < g.streamsPerPoller || !canGrow) {
+	if selected != nil && (selected.countStreams() < g.streamsPerPoller || len(g.pollers) == g.maxPollerCount) {
 		return selected, nil
 	}
 	created, err := startPoller(g.pollerOptions)

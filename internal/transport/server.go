@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +22,6 @@ const (
 	maxHandshakeCount = 1024
 	acceptRetryDelay  = 100 * time.Millisecond
 	serverUserTimeout = 3 * CallTimeout
-	// minBlockingProcessors is the GOMAXPROCS from which a commit poller may keep a
-	// processor while it waits, without delaying other goroutines.
-	minBlockingProcessors = 4
 )
 
 // Server passes the requests of authenticated peers to a Handler.
@@ -35,7 +31,7 @@ type Server struct {
 	logger    *slog.Logger
 	// logLimiter keeps a misconfigured peer from flooding the log.
 	logLimiter *rate.Limiter
-	lanes      [LaneCount]laneGroup
+	lanes      [LaneCount]*laneGroup
 
 	counters                                          trafficCounters
 	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
@@ -63,10 +59,9 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for lane := range LaneCount {
-		s.lanes[lane].laneLimits = getLaneLimits(lane)
+		s.lanes[lane] = newLaneGroup(lane)
 		s.lanes[lane].finishBatch = func() { handler.FinishBatch(lane) }
 	}
-	s.lanes[LaneCommit].blocksThread = runtime.GOMAXPROCS(0) >= minBlockingProcessors
 	return s
 }
 
@@ -110,8 +105,8 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.tasks.Wait()
-	for lane := range s.lanes {
-		s.lanes[lane].stopPollers(net.ErrClosed)
+	for _, group := range s.lanes {
+		group.stopPollers(net.ErrClosed)
 	}
 }
 
@@ -145,7 +140,7 @@ func (s *Server) acceptLink(connection net.Conn) error {
 	if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
-	group := &s.lanes[lane]
+	group := s.lanes[lane]
 	if err := accepted.socket.detach(&group.buffers, serverUserTimeout); err != nil {
 		return err
 	}
