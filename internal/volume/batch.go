@@ -85,7 +85,7 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 	var group sync.WaitGroup
 	for index, plan := range plans {
 		write := func() {
-			if err := v.writeBatch(ctx, plan); err != nil {
+			if err := callWithRecovery(func() error { return v.writeBatch(ctx, plan) }); err != nil {
 				errs[index] = fmt.Errorf("write shard %d: %w", plan.shard, err)
 			} else {
 				markWritten(plan.shard)

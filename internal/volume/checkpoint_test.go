@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,5 +159,21 @@ func TestCloseWithEndedContextReleasesLeaseAndLosesNothing(t *testing.T) {
 		checkCalls(t, cluster, map[string]int{"Append": 1, "StartBatch": 1, "Close": 1})
 		setPartCheck(cluster, nil)
 		checkContent(t, takeOverVolume(t, cluster), content)
+	})
+}
+
+func TestPanicInCheckpointIsReportedAndRetried(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		setPartCheck(cluster, func([]byte) error { panic("injected panic") })
+		commitBytes(t, v, generateBytes(1, 2*stripeSize), 0)
+		time.Sleep(4 * idleInterval)
+		if status := v.GetStatus(); !strings.Contains(status.CheckpointError, "injected panic") {
+			t.Errorf("status is %+v, expected the panic as the checkpoint error", status)
+		}
+		setPartCheck(cluster, nil)
+		time.Sleep(2 * maxRetryDelay)
+		if status := v.GetStatus(); status.CheckpointError != "" || status.CheckpointLSN != status.LSN {
+			t.Errorf("status is %+v, expected a complete checkpoint", status)
+		}
 	})
 }

@@ -33,10 +33,12 @@ func (v *Volume) uploadChunks() ([]byte, error) {
 		}
 		reference := &chunkReference{firstBlock: blocks[0], lastBlock: blocks[len(blocks)-1]}
 		references[shard], collected[shard] = append(references[shard], reference), nil
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			defer v.manager.uploadSlots.Release(1)
-			reference.id, err = v.uploadChunk(blocks)
-			return err
+			return callWithRecovery(func() (err error) {
+				reference.id, err = v.uploadChunk(blocks)
+				return err
+			})
 		})
 		return nil
 	}

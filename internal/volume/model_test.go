@@ -221,8 +221,9 @@ func (r *modelRun) commitTransaction(transaction *Transaction, content []byte) {
 // startReader scans the volume while commits, checkpoints and takeovers continue.
 func (r *modelRun) startReader() {
 	v, firstBlock := r.volume, r.random.IntN(maxModelSize/blockSize)
+	step := []int{blockSize, -blockSize}[r.random.IntN(2)]
 	r.readers.Go(func() {
-		for offset := firstBlock * blockSize; offset < maxModelSize; offset += blockSize {
+		for offset := firstBlock * blockSize; 0 <= offset && offset < maxModelSize; offset += step {
 			r.mutex.Lock()
 			firstIndex := r.committedIndex
 			r.mutex.Unlock()

@@ -72,7 +72,7 @@ func (v *Volume) readCommitted(p []byte, offset int64) error {
 		}
 	}
 	for len(missing) > 0 {
-		limit := v.findTransferEnd(missing[0].block)
+		limit := v.findTransfer(missing[0].block).end
 		count := 1
 		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
 			count++
@@ -116,11 +116,11 @@ func (v *Volume) readMissing(parts []segment) error {
 	})
 }
 
-// findTransferEnd returns the end of the largest request that can start at block.
-func (v *Volume) findTransferEnd(block uint64) uint64 {
-	stripeEnd := (v.layout.GetStripe(block) + 1) * uint64(v.layout.StripeBlockCount)
-	transferBlockCount := uint64(v.manager.limits.TransferBlockCount)
-	return min(stripeEnd, (block/transferBlockCount+1)*transferBlockCount)
+// findTransfer returns the largest request that includes block. It is aligned, and within one stripe.
+func (v *Volume) findTransfer(block uint64) blockRange {
+	stripeBlockCount, transferBlockCount := uint64(v.layout.StripeBlockCount), uint64(v.manager.limits.TransferBlockCount)
+	stripeFirst, transferFirst := block-block%stripeBlockCount, block-block%transferBlockCount
+	return blockRange{max(stripeFirst, transferFirst), min(stripeFirst+stripeBlockCount, transferFirst+transferBlockCount)}
 }
 
 // fetchBlocks reads and verifies blocks of one stripe, caches them, and passes

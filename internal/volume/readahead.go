@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// scanCount is the number of interleaved scans that a volume tracks.
+	// scanCount is the number of interleaved scans that a volume tracks in each direction.
 	scanCount = 4
 	// maxScanGap is the number of blocks that a scan may skip, such as pages of another table.
 	maxScanGap = 16
-	// minScanReadCount is the number of ascending reads that start read-ahead.
+	// minScanReadCount is the number of consecutive reads that start read-ahead.
 	minScanReadCount = 4
 	// windowGrowth is the ratio of the read-ahead window to the blocks that a scan has read.
 	windowGrowth = 4
@@ -20,18 +20,31 @@ const (
 	maxWindowTransferCount = 8
 )
 
-// readAhead detects ascending scans among the reads that miss the cache or hit
-// a prefetched block. Other cache hits do not reach it.
+// readAhead detects scans among the reads that miss the cache or hit a
+// prefetched block. Other cache hits do not reach it.
 type readAhead struct {
 	mutex sync.Mutex
-	// scans is ordered by last use, newest first.
-	scans    [scanCount]scan
-	requests []*readAheadRequest
+	// descendingScans holds mirrored positions. PRAGMA integrity_check, for one, reads leaves in descending order.
+	ascendingScans, descendingScans scanList
+	requests                        []*readAheadRequest
 }
 
+// scanList is ordered by last use, newest first.
+type scanList [scanCount]scan
+
+// mirrorBlocks reverses the order of block indexes. It is its own inverse.
+func mirrorBlocks(blocks blockRange) blockRange {
+	const maxBlockCount = MaxSize / blockSize
+	return blockRange{maxBlockCount - blocks.end, maxBlockCount - blocks.first}
+}
+
+func keepBlocks(blocks blockRange) blockRange { return blocks }
+
 type scan struct {
-	// readEnd follows the last block read, and requestedEnd the last block requested.
-	readEnd, requestedEnd uint64
+	// The scan has read blocks in [first, readEnd), and requested those up to requestedEnd.
+	first, readEnd, requestedEnd uint64
+	// window is the number of blocks to keep requested beyond readEnd.
+	window uint64
 	readCount, blockCount int
 }
 
@@ -40,28 +53,33 @@ type readAheadRequest struct {
 	done   chan struct{}
 }
 
-// recordReadLocked adds blocks to the scan that they continue, or to a new one.
-func (r *readAhead) recordReadLocked(blocks blockRange, isMiss bool) *scan {
-	index := slices.IndexFunc(r.scans[:], func(s scan) bool {
-		return s.readCount > 0 && blocks.first >= s.readEnd && blocks.first <= max(s.readEnd+maxScanGap, s.requestedEnd)
-	})
-	var current scan
+// includesBlock reports whether a read of block continues the scan. A B-tree scan
+// reads each interior page before leaves that precede it in the file, so a read
+// may fall anywhere in the window.
+func (s *scan) includesBlock(block uint64) bool {
+	isInWindow := s.first <= block && block < s.requestedEnd && block+s.window >= s.readEnd
+	return s.readCount > 0 && (isInWindow || s.readEnd <= block && block <= s.readEnd+maxScanGap)
+}
+
+// recordRead adds blocks to the scan that they continue, or to a new one.
+func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
+	index := slices.IndexFunc(l[:], func(s scan) bool { return s.includesBlock(blocks.first) })
+	current := scan{first: blocks.first}
 	if index < 0 {
 		index = scanCount - 1
+	} else if matched := l[index]; isMiss && blocks.first < matched.requestedEnd {
+		// The cache evicted a prefetched block before its use, so the window restarts small.
+		current.readCount = matched.readCount
 	} else {
-		current = r.scans[index]
+		current = matched
 	}
-	if isMiss && blocks.first < current.requestedEnd {
-		// The cache evicted a prefetched block before its use, so the window is too large.
-		current.blockCount, current.requestedEnd = 0, 0
-	}
-	current.readEnd = blocks.end
+	current.readEnd = max(current.readEnd, blocks.end)
 	current.requestedEnd = max(current.requestedEnd, blocks.end)
 	current.readCount++
 	current.blockCount += blocks.getCount()
-	copy(r.scans[1:], r.scans[:index])
-	r.scans[0] = current
-	return &r.scans[0]
+	copy(l[1:], l[:index])
+	l[0] = current
+	return &l[0]
 }
 
 // advanceReadAhead records a read and, if it is part of a scan, requests the blocks that follow.
@@ -69,21 +87,28 @@ func (v *Volume) advanceReadAhead(blocks blockRange, isMiss bool) {
 	r := &v.readAhead
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current := r.recordReadLocked(blocks, isMiss)
+	v.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
+	v.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
+}
+
+// fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
+func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockRange) {
 	if current.readCount < minScanReadCount || v.isClosed.Load() {
 		return
 	}
 	maxWindow := min(maxWindowTransferCount*v.manager.limits.TransferBlockCount, v.cache.GetProbationBlockCount()/4)
-	window := uint64(min(windowGrowth*current.blockCount, maxWindow))
-	for {
+	current.window = uint64(min(windowGrowth*current.blockCount, maxWindow))
+	volumeEnd := convert(blockRange{0, v.countBlocks()}).end
+	for current.requestedEnd < volumeEnd {
 		first := current.requestedEnd
-		end := min(first+window/2, v.findTransferEnd(first), v.countBlocks())
-		if end <= first || end > current.readEnd+window || !v.manager.readAheadSlots.TryAcquire(1) {
+		transfer := convert(v.findTransfer(convert(blockRange{first, first + 1}).first))
+		end := min(first+current.window/2, transfer.end, volumeEnd)
+		if end <= first || end > current.readEnd+current.window || !v.manager.readAheadSlots.TryAcquire(1) {
 			return
 		}
 		current.requestedEnd = end
-		request := &readAheadRequest{blocks: blockRange{first, end}, done: make(chan struct{})}
-		r.requests = append(r.requests, request)
+		request := &readAheadRequest{blocks: convert(blockRange{first, end}), done: make(chan struct{})}
+		v.readAhead.requests = append(v.readAhead.requests, request)
 		go v.runReadAhead(request)
 	}
 }
@@ -97,7 +122,8 @@ func (v *Volume) runReadAhead(request *readAheadRequest) {
 		blocks.end--
 	}
 	// A read that needs one of these blocks fetches it again and reports the error.
-	if err := v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {}); err != nil {
+	err := callWithRecovery(func() error { return v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {}) })
+	if err != nil {
 		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", blocks.first, "error", err)
 	}
 	v.manager.readAheadSlots.Release(1)

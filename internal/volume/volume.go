@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -217,4 +218,15 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 	v.size.Store(int64(position.Size))
 	v.accountBacklog(previousSize, v.overlay.memorySize)
 	v.checkpointer.notifyRecordLocked(previousSize == 0)
+}
+
+// callWithRecovery turns a panic into an error. A panic on a goroutine of this
+// package would otherwise end the application that hosts the library.
+func callWithRecovery(call func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("internal error: %v\n%s", value, debug.Stack())
+		}
+	}()
+	return call()
 }

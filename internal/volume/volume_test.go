@@ -245,11 +245,35 @@ func TestScanReadsAheadAndPointReadsDoNot(t *testing.T) {
 		if status := v.GetStatus(); status.CacheMissCount > minScanReadCount || status.FetchedBlockCount != blockCount {
 			t.Errorf("after a scan of %d blocks the status is %+v", blockCount, status)
 		}
-		v = takeOverVolume(t, cluster)
-		for _, block := range rand.New(rand.NewPCG(1, 1)).Perm(blockCount)[:50] {
+
+		readBlock := func(block int) {
 			if _, err := v.ReadAt(make([]byte, blockSize), int64(block*blockSize)); err != nil {
 				t.Fatal(err)
 			}
+		}
+		v = takeOverVolume(t, cluster)
+		for block := blockCount - 1; block >= 0; block-- {
+			readBlock(block)
+		}
+		if status := v.GetStatus(); status.CacheMissCount > minScanReadCount || status.FetchedBlockCount != blockCount {
+			t.Errorf("after a descending scan of %d blocks the status is %+v", blockCount, status)
+		}
+
+		v = takeOverVolume(t, cluster)
+		const interiorPageDistance = 100
+		for block := range blockCount {
+			if block > 0 && block%interiorPageDistance == 0 {
+				readBlock(min(block+interiorPageDistance, blockCount-1))
+			}
+			readBlock(block)
+		}
+		if count := v.GetStatus().FetchedBlockCount; count != blockCount {
+			t.Errorf("a B-tree scan of %d blocks fetched %d", blockCount, count)
+		}
+
+		v = takeOverVolume(t, cluster)
+		for _, block := range rand.New(rand.NewPCG(1, 1)).Perm(blockCount)[:50] {
+			readBlock(block)
 		}
 		checkCalls(t, cluster, map[string]int{"ReadBlocks": 50})
 	})
