@@ -1,6 +1,7 @@
 package lockstore
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -32,12 +33,15 @@ func openStore(t testing.TB, fileSystem disk.FileSystem) *Store {
 
 // createPayload returns size pseudorandom bytes, or nil for size 0.
 func createPayload(seed uint64, size int) []byte {
-	random := rand.NewPCG(seed, 0)
-	var payload []byte
-	for range size {
-		payload = append(payload, byte(random.Uint64()))
+	if size == 0 {
+		return nil
 	}
-	return payload
+	random := rand.NewPCG(seed, 0)
+	payload := make([]byte, 0, size+8)
+	for len(payload) < size {
+		payload = binary.LittleEndian.AppendUint64(payload, random.Uint64())
+	}
+	return payload[:size]
 }
 
 func createRecord(lsn, epoch uint64, size int) *wire.Record {
