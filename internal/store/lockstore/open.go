@@ -38,7 +38,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 
 	for _, database := range sortDatabases(s.databases) {
 		if database.id == 0 {
-			// Damage took the lock object but left some records.
+			// The lock object was in a damaged part of the log.
 			s.assignDatabaseIDLocked(database)
 		}
 	}

@@ -103,7 +103,7 @@ type Log struct {
 	segments     []segment
 	firstSegment uint64
 	runs         []run
-	// start <= end and durableEnd <= end are positions: of the oldest entry, after the last one, and after the last durable one.
+	// The positions of the oldest entry, after the last entry, and after the last durable entry.
 	start, end, durableEnd uint64
 	// pending receives appends while flushing, if it is not nil, is being written.
 	pending, flushing *batch

@@ -104,9 +104,8 @@ func TestReadReturnsEntriesInEveryState(t *testing.T) {
 			index := 0
 			for entry, err := range log.ReadEntries(locations) {
 				single, singleErr := log.Read(locations[index])
-				part, partErr := log.ReadRange(locations[index], 3, locations[index].Size-4)
-				checkError(t, errors.Join(err, singleErr, partErr))
-				if expected := entries[index]; !bytes.Equal(entry, expected) || !bytes.Equal(single, expected) || !bytes.Equal(part, expected[3:len(expected)-1]) {
+				checkError(t, errors.Join(err, singleErr))
+				if expected := entries[index]; !bytes.Equal(entry, expected) || !bytes.Equal(single, expected) {
 					t.Errorf("entry %d at %+v differs from what was appended", index, locations[index])
 				}
 				index++
@@ -135,11 +134,8 @@ func TestInvalidArgumentsAreRejected(t *testing.T) {
 		t.Error("Open accepted an unaligned SegmentSize")
 	}
 	log := openTable(t, fileSystem, Options{})
-	log.commitKeys(t, 1, 10)
-	_, _, appendErr := log.Append(make([]byte, MaxEntrySize+1))
-	_, readErr := log.ReadRange(log.locations[0], 10, 10)
-	if !errors.Is(appendErr, wire.StatusInvalid) || !errors.Is(readErr, wire.StatusInvalid) {
-		t.Errorf("errors %v and %v, expected StatusInvalid", appendErr, readErr)
+	if _, _, err := log.Append(make([]byte, MaxEntrySize+1)); !errors.Is(err, wire.StatusInvalid) {
+		t.Errorf("Append of an oversized entry: %v, expected StatusInvalid", err)
 	}
 	checkError(t, log.Close())
 	if err := log.tryCommitVersion(0, 10); !errors.Is(err, ErrClosed) {

@@ -156,7 +156,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 		return false
 	}
 	for (l.firstSegment+1)*l.segmentSize <= l.end && l.segments[0].liveBytes == 0 {
-		if l.pending.start < (l.firstSegment+1)*l.segmentSize && len(l.pending.data) > 0 {
+		if l.pending.start < (l.firstSegment+1)*l.segmentSize {
 			// The next flush needs the segment's file. The caller flushes, and then calls again.
 			isChanged = true
 			break

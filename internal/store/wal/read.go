@@ -54,19 +54,11 @@ func readExtents(extents []extent) error {
 // wire.StatusCorrupt if the disk fails to return it intact. If the entry has been freed, it
 // may wrap ErrReleased.
 func (l *Log) Read(location Location) ([]byte, error) {
-	data, err := l.readBytes(location, 0, headerSize+uint64(location.Size))
+	data, err := l.readBytes(location, headerSize+uint64(location.Size))
 	if err != nil {
 		return nil, err
 	}
 	return l.verifyEntry(location, data)
-}
-
-// ReadRange is Read for size bytes from offset within the entry. It cannot verify the checksum.
-func (l *Log) ReadRange(location Location, offset, size uint32) ([]byte, error) {
-	if uint64(offset)+uint64(size) > uint64(location.Size) {
-		return nil, fmt.Errorf("%w: %d bytes at offset %d exceed entry %+v", wire.StatusInvalid, size, offset, location)
-	}
-	return l.readBytes(location, headerSize+uint64(offset), uint64(size))
 }
 
 // ReadEntries yields the result of Read for each location. Entries that are
@@ -75,7 +67,7 @@ func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for remaining := locations; len(remaining) > 0; {
 			count, size := l.measureSpan(remaining)
-			span, spanErr := l.readBytes(remaining[0], 0, size)
+			span, spanErr := l.readBytes(remaining[0], size)
 			for _, location := range remaining[:count] {
 				var entry []byte
 				var err error
@@ -133,10 +125,9 @@ func (l *Log) verifyEntry(location Location, data []byte) ([]byte, error) {
 	return payload, nil
 }
 
-// readBytes returns size bytes at offset from the header of an entry. They are all durable or all in one batch.
-func (l *Log) readBytes(location Location, offset, size uint64) ([]byte, error) {
-	entryPosition := l.getPosition(location)
-	position := entryPosition + offset
+// readBytes returns size bytes from the header of an entry on. They are all durable or all in one batch.
+func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
+	position := l.getPosition(location)
 	alignedStart := alignDown(position, l.sectorSize)
 	buffer := disk.AllocateAligned(int(alignUp(position+size, l.sectorSize) - alignedStart))
 	data := buffer[position-alignedStart:][:size:size]
@@ -147,7 +138,7 @@ func (l *Log) readBytes(location Location, offset, size uint64) ([]byte, error) 
 		return nil, err
 	}
 	for _, unflushed := range [...]*batch{l.pending, l.flushing} {
-		if unflushed != nil && entryPosition >= unflushed.start {
+		if unflushed != nil && position >= unflushed.start {
 			copy(data, unflushed.data[position-unflushed.start:])
 			l.mutex.Unlock()
 			return data, nil

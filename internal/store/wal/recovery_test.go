@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -187,6 +188,29 @@ func TestMissingManifestIsDamage(t *testing.T) {
 	checkError(t, errors.Join(log.Close(), fileSystem.RemoveFile("log/manifest-a"), fileSystem.FlipBit("log/manifest-b", 20)))
 	openTable(t, fileSystem, Options{}).checkVersions(t, nil, true)
 	openTable(t, memdisk.New(memdisk.Options{}), Options{MustExist: true}).checkVersions(t, nil, true)
+}
+
+func TestOneManifestCopySurvivesTwoInterruptedSaves(t *testing.T) {
+	// A save writes and syncs each of the two copies.
+	const operationCount, seedCount = 4, 50
+	crash, kill := (*memdisk.FileSystem).Crash, (*memdisk.FileSystem).Kill
+	for seed := range operationCount * operationCount * seedCount {
+		for _, firstStop := range []func(*memdisk.FileSystem) *memdisk.FileSystem{crash, kill} {
+			fileSystem := memdisk.New(memdisk.Options{Seed: uint64(seed)})
+			// The first save completes, and the last one only checks what the interrupted two have left.
+			faultIndexes := []int{operationCount, seed % operationCount, seed / operationCount % operationCount, 0}
+			for step, stop := range []func(*memdisk.FileSystem) *memdisk.FileSystem{crash, firstStop, crash, crash} {
+				var files manifestFiles
+				if previous, err := files.load(fileSystem, "."); err != nil || previous == nil && step > 0 {
+					t.Fatalf("seed %d, step %d: no valid manifest, error %v", seed, step, err)
+				}
+				fileSystem, _ = memdisk.Injector{Stop: stop}.RunWithFault(fileSystem, faultIndexes[step], func() {
+					// Revisions differ in several sectors, so a torn copy is invalid.
+					_, _ = files.save(&manifest{fileNumbers: slices.Repeat([]uint64{uint64(step)}, 2000)})
+				})
+			}
+		}
+	}
 }
 
 func TestUnknownFormatVersionIsRejected(t *testing.T) {

@@ -139,3 +139,17 @@ func TestCompactionOfAFullDiskEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestSegmentThatDiesBeforeItsFlushIsStillWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memdisk.New(memdisk.Options{})
+		log := openCompactingTable(t, fileSystem, Options{})
+		for range 2 {
+			_, err := log.appendVersion(0, testSegmentSize, log.Append)
+			checkError(t, err)
+			synctest.Wait()
+		}
+		log.commitKeys(t, 2, 10)
+		openTable(t, fileSystem.Crash(), Options{}).checkVersions(t, log.versions, false)
+	})
+}

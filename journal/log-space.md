@@ -1,0 +1,47 @@
+# Log compaction and the full disk
+
+## Problem
+
+Most entries die within seconds, but one idle database must not pin a segment. Disk use has to fall after a large
+transaction, an idle node must write nothing, and fences and checkpoints must work on a full disk, since only they free space.
+
+## Oldest first, or emptiest first
+
+Releasing the emptiest segment copies the least, but then a tombstone has to stay live for as long as any older segment
+might hold an entry that it cancels. Releasing strictly the oldest needs no such tracking, and makes a missing segment
+obvious. I chose oldest first without measuring the other. Compaction starts when dead bytes exceed three times the live
+bytes plus four segments, which bounds the log at about four times its live size and leaves short-lived records uncopied.
+
+The log decides when; the owner finds the live entries in its index. Scanning the segment instead would read mostly dead
+bytes, and could not get past a corrupt entry. Reads of neighbouring entries are merged into one request.
+
+## Spare segments
+
+An append never blocks, so it needs prepared space or fails with `StatusOverloaded`. The spare space starts at three
+segments and doubles, up to 16, whenever appends use half of it. Released files wait in a pool, so that a log that
+oscillates does not zero new ones, and are deleted after 5 to 10 s without use.
+
+Measured on the shared development VM, one run each:
+
+| | |
+|---|---|
+| New lock store | 25 MB, opened in 0.31 s at a load average of 45-65 |
+| 2 GiB of chunks, then a checkpoint | 2,129 MB, and 41 MB when measured 23 s later |
+| Commit log growing at 117 MB/s to 330 MB | no append refused |
+
+## The reserve
+
+Payloads leave three prepared segments, entries without a payload leave one and a quarter, and compaction may take
+all, because it is what restores the others.
+
+Two first guesses were wrong.
+
+- The chunk log had no reserve, as it holds no fences. But one live chunk at its head then pins everything behind it on a
+  full disk. It now has a reserve while it has live entries.
+- The reserve was two segments, and on a full disk compaction started when a sixteenth of the log was dead. A test that kept
+  writing small entries used up the reserve before that threshold, after which no checkpoint could be stored. Now the use
+  of half a segment of the reserve starts a pass over the whole log, however little it gains. Only appends trigger it, so
+  it ends on an idle node.
+
+A burst of small entries that outruns that pass gets `StatusDiskFull` until the pass ends. The full disk is tested on the
+simulated file system only.
