@@ -47,9 +47,9 @@ type Options struct {
 	SettleDelay time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
 	RepairRate int
-	// ScrubRate limits the bytes per second that the scrubber reads. The default is 12 MiB.
+	// ScrubRate limits the bytes per second that the scrubber reads. The default is 8 MiB.
 	ScrubRate int
-	// ScrubPause is the time before each pass of the scrubber. The default is 30 s.
+	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
 	ScrubPause time.Duration
 }
 
@@ -82,7 +82,7 @@ func New(options Options) *Repairer {
 	options.Interval = cmp.Or(options.Interval, 3*time.Second)
 	options.SettleDelay = cmp.Or(options.SettleDelay, 200*time.Millisecond)
 	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
-	options.ScrubRate = cmp.Or(options.ScrubRate, 12<<20)
+	options.ScrubRate = cmp.Or(options.ScrubRate, 8<<20)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{
 		options:     options,

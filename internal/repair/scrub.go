@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -15,7 +16,11 @@ const (
 	// minScrubCharge accounts for opening the file of a small shard.
 	minScrubCharge = 128 << 10
 	// scrubBurstSize is the charge between two waits. A wake-up costs more CPU time than a small shard.
-	scrubBurstSize = 2 << 20
+	scrubBurstSize = 3 << 20
+	// The pause after a pass is scrubPauseFactor times its duration, up to maxScrubPause,
+	// so that a node with little data is mostly idle.
+	scrubPauseFactor = 10
+	maxScrubPause    = 24 * time.Hour
 )
 
 type scrubber struct {
@@ -28,7 +33,8 @@ type scrubber struct {
 // runScrubber verifies every block again and again. The store reports what it finds to the rounds.
 func (r *Repairer) runScrubber(ctx context.Context) {
 	s, random := &scrubber{Repairer: r, limiter: newLimiter(r.options.ScrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
-	for sleepFor(ctx, r.options.ScrubPause); ctx.Err() == nil; sleepFor(ctx, r.options.ScrubPause) {
+	for sleepFor(ctx, r.options.ScrubPause); ctx.Err() == nil; {
+		start := time.Now()
 		// A pass takes weeks on a large disk. In a fixed order, restarts would starve the last groups.
 		groups := r.store.ListGroups()
 		random.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
@@ -39,6 +45,7 @@ func (r *Repairer) runScrubber(ctx context.Context) {
 				}
 			}
 		}
+		sleepFor(ctx, max(r.options.ScrubPause, min(scrubPauseFactor*time.Since(start), maxScrubPause)))
 	}
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -13,9 +14,7 @@ import (
 )
 
 const (
-	// maxGroupsPerList keeps a ShardList far below the size limit of a message.
-	maxGroupsPerList = 32
-	listTimeout      = 3 * time.Second
+	listTimeout = 3 * time.Second
 	// downListTimeout is short, because every round waits for the nodes that are down.
 	downListTimeout = 300 * time.Millisecond
 )
@@ -77,7 +76,10 @@ func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) 
 	answers := make([]map[placement.GroupIndex]*listing, len(peers))
 	var requests sync.WaitGroup
 	for index, peer := range peers {
-		requests.Go(func() { answers[index] = r.listPeer(ctx, clusterMap, clusterMap.GetNode(peer), surveysByPeer[peer]) })
+		answers[index] = make(map[placement.GroupIndex]*listing)
+		requests.Go(func() {
+			r.listPeer(ctx, clusterMap.Layout, clusterMap.GetNode(peer), surveysByPeer[peer], answers[index])
+		})
 	}
 	requests.Wait()
 	for index, peer := range peers {
@@ -90,29 +92,32 @@ func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) 
 	return surveys
 }
 
-// listPeer returns the listings of the groups for which node has answered.
-func (r *Repairer) listPeer(ctx context.Context, clusterMap *placement.Map, node *placement.Node, surveys []*groupSurvey) map[placement.GroupIndex]*listing {
-	listings := make(map[placement.GroupIndex]*listing, len(surveys))
-	for chunk := range slices.Chunk(surveys, maxGroupsPerList) {
-		request := &wire.ListShards{}
-		for _, survey := range chunk {
-			request.Groups = append(request.Groups, survey.group.Index)
-		}
-		list, mapVersion, err := r.fetchList(ctx, node, request)
-		if err != nil {
-			r.options.Logger.Debug("listing shards failed", "peer", node.ID, "error", err)
-			break
-		}
-		for _, group := range request.Groups {
-			listings[group] = &listing{node: node, mapVersion: mapVersion}
-		}
-		for _, state := range list.Shards {
-			if target := listings[clusterMap.Layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
-				target.shards = append(target.shards, state)
-			}
+// listPeer adds to listings the groups for which node answers.
+func (r *Repairer) listPeer(
+	ctx context.Context, layout placement.Layout, node *placement.Node, surveys []*groupSurvey, listings map[placement.GroupIndex]*listing,
+) {
+	request := &wire.ListShards{}
+	for _, survey := range surveys {
+		request.Groups = append(request.Groups, survey.group.Index)
+	}
+	list, mapVersion, err := r.fetchList(ctx, node, request)
+	if errors.Is(err, wire.StatusInternal) && len(surveys) > 1 {
+		// This is how a server reports an answer above the size limit of a message.
+		r.listPeer(ctx, layout, node, surveys[:len(surveys)/2], listings)
+		r.listPeer(ctx, layout, node, surveys[len(surveys)/2:], listings)
+		return
+	} else if err != nil {
+		r.options.Logger.Debug("listing shards failed", "peer", node.ID, "error", err)
+		return
+	}
+	for _, group := range request.Groups {
+		listings[group] = &listing{node: node, mapVersion: mapVersion}
+	}
+	for _, state := range list.Shards {
+		if target := listings[layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
+			target.shards = append(target.shards, state)
 		}
 	}
-	return listings
 }
 
 func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64, err error) {
