@@ -33,8 +33,6 @@ type clientConnection struct {
 	client        *Client
 	key           connectionKey
 	lastRequestID atomic.Uint64
-	lastWrittenID atomic.Uint64
-	lastRepliedID atomic.Uint64
 	// Only the poller accesses reply.
 	reply wire.Reply
 
@@ -69,23 +67,8 @@ func (c *clientConnection) startCall(request wire.Message, completion Completion
 		return err
 	}
 	c.queueFrame(buffer)
-	if c.key.lane == LaneCommit && c.isWriteDeferred(requestID) {
-		return nil
-	}
 	c.flushFrames()
 	return nil
-}
-
-// isWriteDeferred leaves a request of a busy connection to the flush that follows the next reply.
-func (c *clientConnection) isWriteDeferred(requestID uint64) bool {
-	const maxUndeferredCalls = 4
-	c.callsMutex.Lock()
-	defer c.callsMutex.Unlock()
-	if len(c.calls) > maxUndeferredCalls && c.lastRepliedID.Load() < c.lastWrittenID.Load() {
-		return true
-	}
-	c.lastWrittenID.Store(requestID)
-	return false
 }
 
 func (c *clientConnection) addCall(requestID uint64, call pendingCall) error {
@@ -152,7 +135,6 @@ func (c *clientConnection) handleFrame(received frame) error {
 	call, isPending := c.calls[received.requestID]
 	delete(c.calls, received.requestID)
 	c.callsMutex.Unlock()
-	c.lastRepliedID.Store(received.requestID)
 	if isPending {
 		call.completion.Complete(&c.reply, nil)
 	}
