@@ -1,0 +1,201 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/history"
+	"github.com/pumice-fleetworks/picket/test/simulation/seeded"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+const (
+	// maxNodeCount bounds the nodes of a cluster, including those that are added later.
+	maxNodeCount = 8
+	// maxMessageAge bounds the time that a message stays in the network.
+	maxMessageAge = 2 * transport.CallTimeout
+	// recoveryTimeout bounds each step of the recovery once faults have stopped.
+	recoveryTimeout = 2 * time.Minute
+)
+
+// settings are the parameters of a cluster.
+type settings struct {
+	NodeCount, RackCount int
+	Layout               placement.Layout
+	Lease                time.Duration
+	Timeouts             monitor.Timeouts
+	SegmentSize          int64
+	SectorSize           int
+	DiskLatency          time.Duration
+	NetworkDelay         time.Duration
+	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
+	DiskAuditPeriod uint64
+	// HasClockFaults waives the checks that depend on accurate lease clocks.
+	HasClockFaults bool
+}
+
+// cluster is the processes of one simulation and the model of its databases.
+type cluster struct {
+	t *testing.T
+	// ctx ends at the first failure.
+	ctx    context.Context
+	cancel context.CancelFunc
+	settings
+	logger         *slog.Logger
+	spillDirectory string
+	network        *simnet.Network
+	observer       *observer
+	// auditor has a node's role, so that it may read what repair does.
+	admin, auditor *simnet.Process
+	monitors       *monitorSet
+	// nodes is indexed by ID-1. Those beyond settings.NodeCount are stopped until they are added.
+	nodes []*nodeHost
+	// processes counts the goroutines that shut a process down when it ends.
+	processes   sync.WaitGroup
+	lastInstant atomic.Uint64
+	commitCount atomic.Uint64
+
+	mutex     sync.Mutex
+	databases []*database
+	counts    map[string]uint64
+}
+
+// runCluster starts a healthy cluster in a bubble and calls run. It then checks
+// the history of every database, and that every goroutine of the product ends.
+func runCluster(t *testing.T, seed uint64, createSettings func(generator) settings, run func(*cluster, generator)) {
+	spillDirectory := t.TempDir()
+	seeded.RunBubble(t, seed, func(t *testing.T, source *rand.Rand) {
+		random := generator{source}
+		c := &cluster{
+			t: t, settings: createSettings(random), logger: newLogger("simulation"), spillDirectory: spillDirectory,
+			network: simnet.New(random.Uint64()), counts: map[string]uint64{},
+		}
+		c.ctx, c.cancel = context.WithCancel(t.Context())
+		defer c.shutDown()
+		c.start(random)
+		run(c, random)
+		for _, model := range c.databases {
+			c.checkSuccess("history of "+model.name, history.Check(model.opens, !c.HasClockFaults))
+		}
+	})
+}
+
+func (c *cluster) start(random generator) {
+	c.logger.Info("start", "settings", fmt.Sprintf("%+v", c.settings))
+	c.network.SetConditions(simnet.Conditions{MaxDelay: c.NetworkDelay})
+	c.network.AddFilter(printMessage)
+	c.observer = newObserver(c)
+	c.network.AddFilter(c.observer.observeMessage)
+	c.admin = c.network.StartProcess("admin", transport.Peer{Role: transport.RoleAdmin})
+	c.auditor = c.network.StartProcess("auditor", transport.Peer{Role: transport.RoleNode, Node: maxNodeCount + 1})
+
+	var rows []placement.Node
+	for index := range maxNodeCount {
+		host := newNodeHost(c, placement.NodeID(index+1), random.forkGenerator())
+		c.nodes, rows = append(c.nodes, host), append(rows, placement.Node{Address: host.name, Rack: host.rack})
+	}
+	initialMap, err := placement.CreateMap(c.Layout, c.Lease, rows[:c.NodeCount])
+	c.requireSuccess("create the map", err)
+	c.monitors = startMonitors(c, initialMap, random.forkGenerator())
+	for _, host := range c.nodes[:c.NodeCount] {
+		host.startProcess()
+	}
+	c.requireSuccess("start the cluster", c.waitUntil(c.checkHealth))
+}
+
+func (c *cluster) shutDown() {
+	c.cancel()
+	c.processes.Wait()
+	time.Sleep(maxMessageAge + transport.CallTimeout)
+}
+
+// reportFailure fails the test and ends the simulation. Only the first failure is reported.
+func (c *cluster) reportFailure(format string, arguments ...any) {
+	if c.ctx.Err() == nil {
+		c.cancel()
+		c.t.Errorf("at %s: %s", formatTime(time.Now()), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *cluster) checkSuccess(operation string, err error) {
+	if err != nil {
+		c.reportFailure("%s: %v", operation, err)
+	}
+}
+
+// requireSuccess is checkSuccess for the test's goroutine, which it ends after any failure.
+func (c *cluster) requireSuccess(operation string, err error) {
+	if c.checkSuccess(operation, err); c.ctx.Err() != nil {
+		c.t.FailNow()
+	}
+}
+
+// waitUntil polls check until it succeeds. It returns the last error after recoveryTimeout.
+func (c *cluster) waitUntil(check func() error) error {
+	deadline := time.Now().Add(recoveryTimeout)
+	for delay := 20 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+		err := check()
+		if err == nil || time.Now().After(deadline) || clock.Sleep(c.ctx, delay) != nil {
+			return err
+		}
+	}
+}
+
+func (c *cluster) takeInstant() history.Instant { return history.Instant(c.lastInstant.Add(1)) }
+
+// addCount adds to a statistic of the run.
+func (c *cluster) addCount(name string, value uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counts[name] += value
+}
+
+func (c *cluster) getNode(id placement.NodeID) *nodeHost { return c.nodes[id-1] }
+
+func (c *cluster) findNode(name string) *nodeHost {
+	return c.nodes[slices.IndexFunc(c.nodes, func(host *nodeHost) bool { return host.name == name })]
+}
+
+// callNode sends the auditor's request to a node.
+func callNode[T wire.Message](c *cluster, id placement.NodeID, request wire.Message) (T, error) {
+	body, err := transport.Fetch[T](c.ctx, c.auditor, c.getNode(id).getEndpoint(), transport.LaneBulk, request)
+	if err != nil {
+		err = fmt.Errorf("%T to node %d: %w", request, id, err)
+	}
+	return body, err
+}
+
+// process is what nodes, monitors and clients have in common.
+type process struct {
+	*simnet.Process
+	// ctx ends when the process does.
+	ctx    context.Context
+	cancel context.CancelFunc
+	clock  *skewedClock
+}
+
+// startProcess calls run in a new goroutine. run must return after process.ctx ends.
+func (c *cluster) startProcess(host string, peer transport.Peer, random generator, run func(*process)) *process {
+	started := &process{Process: c.network.StartProcess(host, peer), clock: newSkewedClock(random.drawDuration(1000*time.Hour, 30))}
+	started.ctx, started.cancel = context.WithCancel(c.ctx)
+	context.AfterFunc(started.ctx, started.Crash)
+	c.processes.Go(func() { run(started) })
+	return started
+}
+
+func (p *process) kill() {
+	p.Crash()
+	p.cancel()
+}

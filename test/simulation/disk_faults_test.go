@@ -1,0 +1,211 @@
+package simulation
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// claimBadDisk returns the node whose disk may lose data now. The fault model
+// allows one at a time, so that is the previous one until it is repaired.
+func (in *injector) claimBadDisk() *nodeHost {
+	if in.badHost == nil || in.isRepaired != nil && in.isRepaired.Load() {
+		in.badHost = in.drawNode()
+	}
+	in.isRepaired = nil
+	in.logger.Info("the bad disk is that of " + in.badHost.name)
+	return in.badHost
+}
+
+// watchRepair frees the claim on the bad disk once every copy has been replaced.
+func (in *injector) watchRepair() {
+	isRepaired := new(atomic.Bool)
+	in.isRepaired = isRepaired
+	in.processes.Go(func() {
+		for !isRepaired.Load() && clock.Sleep(in.faultContext, time.Second) == nil {
+			isRepaired.Store(in.checkRedundancy() == nil)
+		}
+	})
+}
+
+func (in *injector) destroyNode() func() {
+	host := in.claimBadDisk()
+	if !in.reserveRemoval(host) {
+		return nil
+	}
+	host.setRetired(true)
+	host.replaceDisk(nil)
+	in.watchRepair()
+	in.processes.Go(func() { in.runOperator(host) })
+	return nil
+}
+
+// runOperator does what the cluster leaves to its operator after a node is lost.
+// Groups shrink only by a drain, and a group with too few disks waits for a new machine.
+func (c *cluster) runOperator(lost *nodeHost) {
+	for clock.Sleep(c.ctx, 2*time.Second) == nil {
+		evaluated, activeCount := c.evaluateStatus(), 0
+		row := evaluated.Map.GetNode(lost.id)
+		if row == nil || row.State == placement.NodeActive || row.IsUp {
+			continue
+		}
+		for _, other := range evaluated.Map.Nodes {
+			if other.State == placement.NodeActive && other.IsUp {
+				activeCount++
+			}
+		}
+		if row.State == placement.NodeLost && activeCount < placement.MaxMemberCount {
+			c.sendDrain(lost.id, false)
+		}
+		lacksDisks := func(group placement.Group) bool { return isRequiredSource(&group, lost.id) }
+		if slices.ContainsFunc(evaluated.Map.Groups, lacksDisks) && evaluated.GetNode(lost.id).AwaitedByCount > 0 {
+			c.logger.Info("the operator replaces " + lost.name)
+			c.addCount("operator replacements", 1)
+			lost.setRetired(false)
+			lost.startProcess()
+			return
+		}
+	}
+}
+
+// isRequiredSource reports whether, without node, a restarted member has too few disks to merge from.
+func isRequiredSource(group *placement.Group, node placement.NodeID) bool {
+	_, isMember := group.FindMember(node)
+	disks := slices.DeleteFunc(slices.Clone(group.Members), func(member placement.Member) bool {
+		return member.Node == node || member.Joined == group.ChangeGeneration
+	})
+	return isMember && len(disks) <= int(group.SourceCount)
+}
+
+func (in *injector) wipeDisk() func() {
+	host := in.claimBadDisk()
+	host.replaceDisk(nil)
+	in.watchRepair()
+	return host.startProcess
+}
+
+// rollBackDisk restores the snapshot of the previous call, and takes new ones.
+func (in *injector) rollBackDisk() func() {
+	previous := in.snapshots
+	in.snapshots = nil
+	for _, host := range in.nodes {
+		snapshot, _ := host.snapshotDisk()
+		in.snapshots = append(in.snapshots, snapshot)
+	}
+	if previous == nil {
+		return nil
+	}
+	host := in.claimBadDisk()
+	host.replaceDisk(previous[host.id-1])
+	in.snapshots[host.id-1] = previous[host.id-1]
+	if !slices.Contains(in.corruptHosts, host) {
+		in.watchRepair()
+	}
+	return host.startProcess
+}
+
+// corruptDisk damages a few files. Nothing tells when all of the damage has
+// been found, so the disk stays the bad one unless it is wiped.
+func (in *injector) corruptDisk() func() {
+	host := in.claimBadDisk()
+	in.corruptHosts = append(in.corruptHosts, host)
+	isOffline := in.random.drawBool(0.5)
+	if isOffline {
+		host.cutPower()
+	}
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
+		host.damageTime = time.Now().Add(time.Hour)
+		fileSystem.SetFaultHook(nil)
+		for range 1 + in.random.drawSkewed(8, 3) {
+			if paths := fileSystem.ListFiles(); len(paths) > 0 {
+				in.checkSuccess("corrupt a file", in.corruptFile(fileSystem, drawElement(in.random, paths...), isOffline))
+			}
+		}
+	})
+	return host.startProcess
+}
+
+// corruptFile flips a bit. If isOffline, it may also truncate or delete the file.
+func (in *injector) corruptFile(fileSystem *memdisk.FileSystem, path string, isOffline bool) error {
+	file, err := fileSystem.OpenFile(path, 0)
+	if err != nil {
+		return ignoreRemovedFile(err)
+	}
+	defer func() { _ = file.Close() }()
+	size, err := file.GetSize()
+	if err != nil || size == 0 {
+		return err
+	}
+	offset, choice := int64(in.random.drawSkewed(int(size), 3)), in.random.IntN(4)
+	switch {
+	case isOffline && choice == 0:
+		in.logger.Info("deleting " + path)
+		return fileSystem.RemoveFile(path)
+	case isOffline && choice == 1:
+		in.logger.Info("truncating "+path, "size", offset)
+		return file.Truncate(offset)
+	}
+	in.logger.Info("flipping a bit of "+path, "offset", offset)
+	return ignoreRemovedFile(fileSystem.FlipBit(path, offset))
+}
+
+// ignoreRemovedFile tolerates that the running node removed or shrank the file.
+func ignoreRemovedFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (in *injector) slowDisk() func() {
+	host, latency := in.drawNode(), in.random.drawDuration(4*time.Second, 8)
+	in.logger.Info("slowing "+host.name, "latency", latency)
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(latency) })
+	return func() {
+		host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(in.DiskLatency) })
+	}
+}
+
+// fillDisks leaves little or no free space on one node or on all.
+func (in *injector) fillDisks() func() {
+	hosts := drawElement(in.random, []*nodeHost{in.drawNode()}, in.nodes[:in.nodeCount])
+	for _, host := range hosts {
+		freeSize := uint64(in.random.drawSkewed(256<<10, 10))
+		in.logger.Info("filling "+host.name, "free_size", freeSize)
+		host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes() + freeSize + 1) })
+	}
+	return func() {
+		for _, host := range hosts {
+			host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(0) })
+		}
+	}
+}
+
+// failAtDiskOperation cuts a node's power just before one of its next disk operations, or fails that flush.
+func (in *injector) failAtDiskOperation() func() {
+	host, failsFlush := in.drawNode(), in.random.drawBool(0.3)
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(1 + in.random.drawSkewed(100, 4)))
+	hook := func(operation memdisk.Operation) error {
+		if failsFlush && operation.Kind != memdisk.OperationSync || remainingCount.Add(-1) != 0 {
+			return nil
+		}
+		in.logger.Info("failing "+host.name, "operation", operation, "fails_flush", failsFlush)
+		if failsFlush {
+			return errFlushFailed
+		}
+		host.cutPower()
+		return nil
+	}
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(hook) })
+	return func() {
+		remainingCount.Store(0)
+		host.startProcess()
+	}
+}

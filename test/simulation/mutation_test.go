@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// mutation removes one mechanism from a test build.
+type mutation struct {
+	name  string
+	patch harness.Patch
+	// test must then fail with a message that contains expected.
+	test, expected string
+}
+
+func listMutations() []mutation {
+	return []mutation{
+		{"epoch check", harness.Patch{
+			Path: "internal/node/lease.go", Function: "admitOwner",
+			Statement: "if l := v.findLease(); l != nil && claim.Epoch < l.database.GetLock().Epoch { return l, nil }",
+		}, "TestPromiseEpochFencesOwner", "after it granted epoch"},
+		{"deadline check", harness.Patch{
+			Path: "internal/node/write.go", Function: "checkDeadline", Statement: "return nil",
+		}, "TestPromiseNodesRejectLapsedLease", "after the lease had lapsed"},
+		{"barrier", harness.Patch{
+			Path: "internal/quorum/recovery.go", Function: "appendBarrier",
+			Statement: "if count := len(recovery.Records); count > 0 { return s.replicateRecord(recovery.Records[count-1]) }",
+		}, "TestRuleOpenEndsWithBarrier", "state after an open on ABC"},
+		{"flush", harness.Patch{
+			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
+		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},
+		{"merge", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
+		}, "TestRuleNoNodeVotesUnmerged", "state"},
+		{"generation check", harness.Patch{
+			Path: "internal/node/group.go", Function: "checkGeneration", Statement: "return nil",
+		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
+		{"shard version check of reads", harness.Patch{
+			Path: "internal/store/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MinVersion = 0",
+		}, "TestRuleStaleReplicaRefusesReads", "state after an open"},
+		{"shard version check of batches", harness.Patch{
+			Path: "internal/store/shardstore/write.go", Function: "WritePart", Statement: "part.Base = 0",
+		}, "TestRuleStaleReplicaRefusesBatches", "wrong bytes"},
+	}
+}
+
+func TestMutations(t *testing.T) {
+	t.Parallel()
+	for _, removed := range listMutations() {
+		t.Run(removed.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := buildWorker(t, removed.patch).runTests(t.Context(), "^"+removed.test+"$")
+			if err == nil || !bytes.Contains(output, []byte(removed.expected)) {
+				t.Errorf("%s without the %s: %v, expected a failure with %q\n%s", removed.test, removed.name, err, removed.expected, output)
+			}
+		})
+	}
+}

@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/node"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/repair"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// supervisorDelay is the time until a node that stopped by itself is started again.
+const supervisorDelay = time.Second
+
+// errFlushFailed is the injected failure of a flush.
+var errFlushFailed = fmt.Errorf("simulated flush failure: %w", syscall.EIO)
+
+// nodeHost is the machine of one storage node.
+type nodeHost struct {
+	cluster    *cluster
+	id         placement.NodeID
+	name, rack string
+
+	mutex  sync.Mutex
+	random generator
+	disk   *memdisk.FileSystem
+	// process is nil while the node is stopped, and node also while it starts.
+	process *process
+	node    *node.Node
+	// isRetired prevents any further start.
+	isRetired bool
+	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
+	damageTime time.Time
+}
+
+func newNodeHost(c *cluster, id placement.NodeID, random generator) *nodeHost {
+	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random}
+	h.disk = h.createDisk()
+	return h
+}
+
+func (h *nodeHost) getEndpoint() transport.Endpoint {
+	return transport.Endpoint{Address: h.name, ServerName: transport.GetNodeName(h.id)}
+}
+
+func (h *nodeHost) createDisk() *memdisk.FileSystem {
+	created := memdisk.New(memdisk.Options{Seed: h.random.Uint64(), SectorSize: h.cluster.SectorSize})
+	created.SetLatency(h.cluster.DiskLatency)
+	return created
+}
+
+// startProcess starts the node in the background, unless it runs or is retired.
+func (h *nodeHost) startProcess() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.process != nil || h.isRetired || h.cluster.ctx.Err() != nil {
+		return
+	}
+	options := node.Options{
+		ID: h.id, Address: h.name, Rack: h.rack, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
+		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
+		ShardOptions: shardstore.Options{BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
+	}
+	options.Logger.Info("process starts")
+	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
+	h.process = h.cluster.startProcess(h.name, peer, h.random, func(p *process) { h.runNode(p, options) })
+}
+
+func (h *nodeHost) runNode(p *process, options node.Options) {
+	ctx, stop := context.WithCancelCause(p.ctx)
+	defer stop(nil)
+	options.Network, options.Clock, options.OnFatalError = p, p.clock.readTime, stop
+	started, err := node.Start(options)
+	if err == nil {
+		defer func() { _ = started.Close() }() // It fails on the disk of a killed process.
+		h.mutex.Lock()
+		if h.process == p {
+			h.node = started
+		}
+		h.mutex.Unlock()
+		p.Serve(started)
+		<-ctx.Done()
+		err = context.Cause(ctx)
+		for _, counter := range started.GetReport(false).Counters {
+			h.cluster.addCount("node "+counter.Name, counter.Value)
+		}
+	}
+	if p.ctx.Err() != nil {
+		return
+	}
+	if !errors.Is(err, errFlushFailed) && (!errors.Is(err, syscall.ENOSPC) || !h.mayLackFiles()) {
+		h.cluster.reportFailure("%s stopped: %v", h.name, err)
+	}
+	h.killProcess()
+	h.cluster.processes.Go(func() {
+		if clock.Sleep(h.cluster.ctx, supervisorDelay) == nil {
+			h.startProcess()
+		}
+	})
+}
+
+// mayLackFiles reports whether the node may need disk space in order to start.
+func (h *nodeHost) mayLackFiles() bool {
+	_, damageTime := h.snapshotDisk()
+	row := h.cluster.monitors.getMap().GetNode(h.id)
+	return row == nil || !row.IsInitialized || !damageTime.IsZero()
+}
+
+// stopProcess ends the process, if there is one, and replaces the disk with the result of replace.
+func (h *nodeHost) stopProcess(replace func(*memdisk.FileSystem) *memdisk.FileSystem) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.process != nil {
+		newLogger(h.name).Info("process ends")
+		h.process.kill()
+	}
+	h.process, h.node, h.disk = nil, nil, replace(h.disk)
+}
+
+func (h *nodeHost) killProcess() { h.stopProcess((*memdisk.FileSystem).Kill) }
+func (h *nodeHost) cutPower()    { h.stopProcess((*memdisk.FileSystem).Crash) }
+
+// replaceDisk stops the node and gives it a copy of snapshot, or an empty disk if that is nil.
+func (h *nodeHost) replaceDisk(snapshot *memdisk.FileSystem) {
+	h.stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
+		previous.Kill()
+		if now := time.Now(); snapshot == nil || now.After(h.damageTime) {
+			h.damageTime = now
+		}
+		if snapshot == nil {
+			return h.createDisk()
+		}
+		restored := snapshot.Clone()
+		restored.SetCapacity(0)
+		restored.SetLatency(h.cluster.DiskLatency)
+		return restored
+	})
+}
+
+func (h *nodeHost) setRetired(isRetired bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isRetired = isRetired
+}
+
+// changeDisk calls change with the current disk, which no restart replaces meanwhile. change must not block.
+func (h *nodeHost) changeDisk(change func(*memdisk.FileSystem)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	change(h.disk)
+}
+
+// snapshotDisk returns the durable state of the disk, and when it last lost durable data.
+func (h *nodeHost) snapshotDisk() (snapshot *memdisk.FileSystem, damageTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.disk.CloneDurable(), h.damageTime
+}
+
+// getProcess returns nil if the node is stopped.
+func (h *nodeHost) getProcess() *process {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.process
+}
+
+// getReport returns nil unless the node runs.
+func (h *nodeHost) getReport() *wire.NodeReport {
+	h.mutex.Lock()
+	running := h.node
+	h.mutex.Unlock()
+	if running == nil {
+		return nil
+	}
+	return new(running.GetReport(true))
+}

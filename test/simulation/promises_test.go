@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+func (s *scenario) changeAllDisks(change func(*memdisk.FileSystem)) {
+	for _, letter := range memberLetters {
+		s.getMember(letter).changeDisk(change)
+	}
+}
+
+// P1, P6: flushes are slower than the network, and the power fails as soon as the commit returns.
+func TestPromiseCommitSurvivesPowerLoss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.changeAllDisks(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(50 * time.Millisecond) })
+		owner.requireCommit(1, "durable")
+		owner.client.kill()
+		s.cutPower(s.nodes[:s.NodeCount])()
+		s.requireHealth()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// P2: the owner's stopped clock keeps its deadlines valid, so only the epoch rejects its commit.
+func TestPromiseEpochFencesOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		fenced := s.openFrozenOwner()
+		successor := s.openOn(memberLetters)
+		s.requireError("commit of the earlier owner", fenced.fillBlocks(0, 1, 'f'), quorum.ErrFailed)
+		successor.client.kill()
+		s.verifyOn(memberLetters, successor)
+	})
+}
+
+// P2: writes arrive after the lease has lapsed, at nodes that have seen no later owner.
+func TestPromiseNodesRejectLapsedLease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		writes := selector{client: owner.client.name, types: []wire.Message{&wire.WriteShard{}}}
+		releaseBatches, batchCount := s.addFilter(simnet.Hold, writes)
+		owner.requireCommit(1, "acknowledged")
+		time.Sleep(checkpointDelay)
+		writes.types = []wire.Message{&wire.Append{}}
+		releaseRecords, recordCount := s.addFilter(simnet.Hold, writes)
+		time.AfterFunc(time.Second, owner.client.kill)
+		s.requireError("commit", owner.fillBlocks(1, 1, 'l'), quorum.ErrFailed)
+		s.requireEqual("writes are in flight", batchCount.Load() > 0 && recordCount.Load() > 0, true)
+
+		removeFilter := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if message.Client == owner.client.name && message.Reply != nil && message.Reply.Status == wire.StatusOK {
+				s.reportFailure("%s accepted %T after the lease had lapsed", message.Server, message.Request)
+			}
+			return simnet.Deliver
+		})
+		time.Sleep(s.Lease)
+		releaseBatches()
+		releaseRecords()
+		time.Sleep(time.Second)
+		removeFilter()
+		s.verifyOn("ABC", owner)
+	})
+}
+
+// P4: without a majority each operation fails in bounded time, and a rejected commit is absent.
+func TestPromiseMinorityFailsInBoundedTime(t *testing.T) {
+	const timeout = 15 * time.Second
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		heal, _ := s.addFilter(simnet.Drop, selector{members: "BCD"})
+		time.Sleep(s.Lease)
+		for index, operation := range []func() error{
+			owner.checkLease,
+			owner.verifyContent,
+			func() error { return owner.fillBlocks(0, 1, 'r') },
+			func() error {
+				_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{})
+				return err
+			},
+		} {
+			start, description := time.Now(), fmt.Sprintf("operation %d", index)
+			s.requireError(description, operation(), quorum.ErrUnavailable)
+			s.requireEqual(description+" has bounded time", time.Since(start) < timeout, true)
+		}
+		heal()
+		s.requireSuccess("read after the partition", owner.verifyContent())
+		owner.client.kill()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// P5 holds with every monitor down, and with a member down.
+func TestPromiseTakeoverNeedsNoMonitor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.monitors.killProcesses()
+		s.getMember('A').cutPower()
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(1, "without monitors")
+		owner.client.kill()
+		s.verifyOn(memberLetters, owner)
+	})
+}

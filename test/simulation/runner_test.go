@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/simulation/seeded"
+)
+
+var (
+	seedFlag        = flag.Uint64("seed", 0, "replay this seed and print its log")
+	firstSeedFlag   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCountFlag   = flag.Uint64("seeds", 400, "the number of seeds of TestSeeds")
+	workerCountFlag = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
+	isWorkerFlag    = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
+)
+
+const (
+	resultPrefix = "RESULT "
+	// maxBatchSize is the number of seeds that share the start of a process.
+	maxBatchSize = 25
+	// workerTimeout ends a worker whose simulated time has stopped, as it does if a goroutine sleeps while it holds a mutex.
+	workerTimeout   = 10 * time.Minute
+	maxFailureCount = 30
+	// minMeanCommitCount is the traffic that TestSeeds requires before recovery, per seed.
+	minMeanCommitCount = 50
+)
+
+// workerProgram is this package's test binary, built with the seeded scheduler.
+type workerProgram string
+
+func buildWorker(t *testing.T, mutations ...harness.Patch) workerProgram {
+	path := filepath.Join(t.TempDir(), "simulation.test")
+	overlayPath := harness.WriteOverlay(t, append(seeded.ListPatches(), mutations...)...)
+	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlayPath, "-o", path, fmt.Sprintf("-race=%t", harness.IsRaceEnabled()))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
+	return workerProgram(path)
+}
+
+func (w workerProgram) runTests(ctx context.Context, pattern string, arguments ...string) (output []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, string(w), append([]string{"-test.run=" + pattern, "-worker"}, arguments...)...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off")
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	return command.CombinedOutput()
+}
+
+// runSeeds stops at the first seed that fails. output is what the worker printed after the last result.
+func (w workerProgram) runSeeds(ctx context.Context, first, count uint64, arguments ...string) (results []seedResult, output []byte, err error) {
+	allOutput, err := w.runTests(ctx, "^TestSeeds$", append(arguments, fmt.Sprint("-first-seed=", first), fmt.Sprint("-seeds=", count))...)
+	var previousOutput []byte
+	for line := range bytes.Lines(allOutput) {
+		var result seedResult
+		if encoding, isResult := bytes.CutPrefix(line, []byte(resultPrefix)); isResult && json.Unmarshal(encoding, &result) == nil {
+			results, previousOutput, output = append(results, result), output, nil
+		} else {
+			output = append(output, line...)
+		}
+	}
+	if err == nil {
+		output = previousOutput
+	}
+	if err == nil && uint64(len(results)) != count {
+		err = fmt.Errorf("worker printed %d results, expected %d", len(results), count)
+	}
+	return results, output, err
+}
+
+func TestSeeds(t *testing.T) {
+	switch {
+	case *isWorkerFlag:
+		for offset := range *seedCountFlag {
+			encoding, err := json.Marshal(runSeed(t, *firstSeedFlag+offset))
+			if err != nil {
+				t.Fatal(err)
+			}
+			fmt.Printf("%s%s\n", resultPrefix, encoding)
+		}
+	case *seedFlag != 0:
+		_, output, err := buildWorker(t).runSeeds(t.Context(), *seedFlag, 1, "-log", "-messages="+strconv.FormatBool(*messagesFlag))
+		if fmt.Printf("%s", output); err != nil {
+			t.Errorf("seed %d: %v", *seedFlag, err)
+		}
+	default:
+		runSeedRange(t, buildWorker(t), *firstSeedFlag, *seedCountFlag)
+	}
+}
+
+// summary accumulates the results of concurrent workers.
+type summary struct {
+	mutex                     sync.Mutex
+	passedCount, failureCount uint64
+	counts                    map[string]uint64
+}
+
+// addResults returns false once there are too many failures.
+func (s *summary) addResults(results []seedResult, err error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.passedCount += uint64(len(results))
+	for _, result := range results {
+		for name, count := range result.Counts {
+			s.counts[name] += count
+		}
+	}
+	if err != nil {
+		s.failureCount++
+	}
+	return s.failureCount < maxFailureCount
+}
+
+func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
+	start, total := time.Now(), &summary{counts: map[string]uint64{}}
+	batchSize := min(maxBatchSize, 1+count/uint64(4**workerCountFlag))
+	var batches errgroup.Group
+	batches.SetLimit(*workerCountFlag)
+	for batchStart := first; batchStart < first+count && total.addResults(nil, nil); batchStart += batchSize {
+		batches.Go(func() error {
+			for seed, end := batchStart, min(batchStart+batchSize, first+count); seed < end; seed++ {
+				results, output, err := worker.runSeeds(t.Context(), seed, end-seed)
+				if seed += uint64(len(results)); err != nil {
+					t.Errorf("seed %d failed: %v\n%.4000s\nreplay: go test ./test/simulation -race=%t -run TestSeeds -v -seed %d",
+						seed, err, output, harness.IsRaceEnabled(), seed)
+				}
+				if !total.addResults(results, err) {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = batches.Wait() // The batches report their failures to t.
+
+	var report strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(total.counts)) {
+		fmt.Fprintf(&report, "\n%14d %s", total.counts[name], name)
+	}
+	t.Logf("%d seeds passed and %d failed, %.1f seeds/s with %d workers%s",
+		total.passedCount, total.failureCount, float64(total.passedCount)/time.Since(start).Seconds(), *workerCountFlag, &report)
+	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
+		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
+	}
+}
+
+// TestSeedsAreReproducible compares every message and its time between a batch
+// of seeds and the replay of each, with its log, in a process of its own.
+func TestSeedsAreReproducible(t *testing.T) {
+	t.Parallel()
+	const seedCount = 8
+	worker := buildWorker(t)
+	results, output, err := worker.runSeeds(t.Context(), *firstSeedFlag, seedCount)
+	if err != nil {
+		t.Fatalf("seed %d: %v\n%s", *firstSeedFlag+uint64(len(results)), err, output)
+	}
+	hashes := map[uint64]bool{}
+	for _, expected := range results {
+		hashes[expected.TraceHash] = true
+		replayed, _, err := worker.runSeeds(t.Context(), expected.Seed, 1, "-log", "-messages")
+		if err != nil || replayed[0].TraceHash != expected.TraceHash {
+			t.Errorf("replay of seed %d = %+v, %v; expected %+v", expected.Seed, replayed, err, expected)
+		}
+	}
+	if len(hashes) != seedCount {
+		t.Errorf("%d seeds have %d distinct trace hashes", seedCount, len(hashes))
+	}
+}

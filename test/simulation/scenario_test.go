@@ -1,0 +1,199 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// memberLetters names the five initial members of a scenario's only group. A, B and C are its replicas.
+const memberLetters = "ABCDE"
+
+// checkpointDelay is enough time for an idle owner to attempt a checkpoint.
+const checkpointDelay = 8 * time.Second
+
+// scenario is a cluster with one group and one database, in which filters decide the fate of each message.
+// The history, the observer and the audit of every commit check it as they do a random run.
+type scenario struct {
+	*cluster
+	random      generator
+	model       *database
+	clientCount int
+}
+
+func runScenario(t *testing.T, run func(*scenario)) {
+	createSettings := func(generator) settings {
+		return settings{
+			NodeCount: len(memberLetters), RackCount: 1, Layout: placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 2},
+			Lease: 2 * time.Second, Timeouts: monitor.Timeouts{Promote: time.Hour, Lost: time.Hour},
+			SegmentSize: 64 << 10, DiskLatency: 200 * time.Microsecond, DiskAuditPeriod: 1,
+		}
+	}
+	runCluster(t, *firstSeedFlag, createSettings, func(c *cluster, random generator) {
+		run(&scenario{cluster: c, random: random, model: c.addDatabase("db")})
+	})
+}
+
+func (s *scenario) getMember(letter rune) *nodeHost {
+	return s.getNode(s.monitors.initialMap.Groups[0].Members[strings.IndexRune(memberLetters, letter)].Node)
+}
+
+// selector matches messages. A zero field matches everything.
+type selector struct {
+	client string
+	// members holds the letters of the servers.
+	members string
+	types   []wire.Message
+	// isReply selects the replies instead of the requests.
+	isReply bool
+	minLSN  uint64
+}
+
+func selectTypes(members string, types ...wire.Message) selector {
+	return selector{members: members, types: types}
+}
+
+// addFilter applies action to the selected messages, and counts them.
+func (s *scenario) addFilter(action simnet.Action, selected selector) (removeFilter func(), matchCount *atomic.Int64) {
+	matchCount = new(atomic.Int64)
+	return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		isServer := func(letter rune) bool { return s.getMember(letter).name == message.Server }
+		isType := func(example wire.Message) bool { return example.GetType() == message.Request.GetType() }
+		request, isAppend := message.Request.(*wire.Append)
+		if selected.isReply != (message.Reply != nil) || selected.client != "" && selected.client != message.Client ||
+			selected.members != "" && !strings.ContainsFunc(selected.members, isServer) ||
+			selected.types != nil && !slices.ContainsFunc(selected.types, isType) ||
+			isAppend && request.Record.LSN < selected.minLSN {
+			return simnet.Deliver
+		}
+		matchCount.Add(1)
+		return action
+	}), matchCount
+}
+
+// blockMessages fails the selected calls until unblock is called.
+func (s *scenario) blockMessages(selected selector) (unblock func()) {
+	unblock, _ = s.addFilter(simnet.Reset, selected)
+	return unblock
+}
+
+// blockCheckpoints keeps every commit in the commit log.
+func (s *scenario) blockCheckpoints() (unblock func()) {
+	return s.blockMessages(selectTypes("", &wire.WriteShard{}, &wire.SetCheckpoint{}))
+}
+
+// startLimitedClient returns a client that reaches the lock object and the log only on the given members.
+func (s *scenario) startLimitedClient(members string) *client {
+	s.clientCount++
+	started := s.startClient(fmt.Sprintf("client-%d", s.clientCount), volume.ComputeLimits(smallMemoryBudget), s.random, func(*client) {})
+	if others := strings.Join(strings.FieldsFunc(memberLetters, func(letter rune) bool { return strings.ContainsRune(members, letter) }), ""); others != "" {
+		s.blockMessages(selector{client: started.name, members: others, types: []wire.Message{
+			&wire.Probe{}, &wire.Acquire{}, &wire.Renew{}, &wire.Append{}, &wire.ReadLog{}, &wire.SetCheckpoint{}, &wire.WriteChunk{}, &wire.ReadChunk{},
+		}})
+	}
+	return started
+}
+
+// openOn opens the database in a new process, with startLimitedClient.
+func (s *scenario) openOn(members string) *session {
+	return s.startLimitedClient(members).requireSession(s.model)
+}
+
+// verifyOn opens the database in a new process, requires the last acknowledged state of previous, and crashes.
+func (s *scenario) verifyOn(members string, previous *session) {
+	opened := s.openOn(members)
+	s.requireEqual("state after an open on "+members, opened.state, previous.state)
+	s.requireSuccess("read on "+members, opened.verifyContent())
+	opened.client.kill()
+}
+
+// requireFailedOpen crashes the client after an open that must fail.
+func (s *scenario) requireFailedOpen(members string, expected error) {
+	contender := s.startLimitedClient(members)
+	_, err := contender.openSession(s.model, quorum.OpenOptions{})
+	s.requireError("open on "+members, err, expected)
+	contender.kill()
+}
+
+// fillBlocks commits blockCount blocks from firstBlock on, filled with value.
+func (s *session) fillBlocks(firstBlock, blockCount int, value byte) error {
+	t := s.beginTransaction()
+	t.writeBytes(bytes.Repeat([]byte{value}, blockCount*blockSize), firstBlock*blockSize)
+	return t.commit(nil)
+}
+
+// requireCommit commits value to the first bytes of block.
+func (s *session) requireCommit(block int, value string) {
+	t := s.beginTransaction()
+	t.writeBytes([]byte(value), block*blockSize)
+	s.client.cluster.requireSuccess("commit "+value, t.commit(nil))
+}
+
+// createStripes creates a database of eight blocks, of which the log holds nothing.
+func (s *scenario) createStripes() {
+	creator := s.openOn(memberLetters)
+	s.requireSuccess("fill the stripes", creator.fillBlocks(0, 8, 'x'))
+	s.requireSuccess("close", creator.close())
+}
+
+// commitPartly makes a commit whose outcome is unknown, because it does not reach missedMembers. The client then crashes.
+func (s *scenario) commitPartly(owner *session, missedMembers string) {
+	s.blockMessages(selector{client: owner.client.name, members: missedMembers, types: []wire.Message{&wire.Append{}}})
+	s.requireError("commit without "+missedMembers, owner.fillBlocks(1, 1, 'p'), quorum.ErrFailed)
+	owner.client.kill()
+}
+
+// startOperation runs operation in the background. The function that it returns waits for the result.
+func startOperation(operation func() error) (wait func() error) {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	return func() error { return <-result }
+}
+
+func (s *scenario) requireHealth() { s.requireSuccess("recover", s.waitUntil(s.checkHealth)) }
+
+func (s *scenario) requireError(operation string, actual, expected error) {
+	if !errors.Is(actual, expected) {
+		s.requireSuccess(operation, fmt.Errorf("returned %q, expected %q", fmt.Sprint(actual), expected.Error()))
+	}
+}
+
+func (s *scenario) requireEqual(description string, actual, expected any) {
+	if actual != expected {
+		s.requireSuccess(description, fmt.Errorf("is %v, expected %v", actual, expected))
+	}
+}
+
+// isVoter reports whether the member has merged the group since it started.
+func (s *scenario) isVoter(letter rune) bool {
+	report := s.getMember(letter).getReport()
+	return report != nil && report.MapVersion > 0 && (len(report.Groups) == 0 || report.Groups[0].MergedGeneration > 0)
+}
+
+func (s *scenario) drainMember(letter rune) {
+	id := s.getMember(letter).id
+	s.requireSuccess("drain "+string(letter), s.waitUntil(func() error {
+		if s.monitors.getMap().Groups[0].Leaving != id && !s.isMember(id) {
+			return nil
+		}
+		s.sendDrain(id, false)
+		return errors.New("it is still in the group")
+	}))
+}
+
+func (s *scenario) isMember(id placement.NodeID) bool {
+	_, isMember := s.monitors.getMap().Groups[0].FindMember(id)
+	return isMember
+}

@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+)
+
+const (
+	// warmUpCommitCount is the traffic that precedes the first fault.
+	warmUpCommitCount = 5
+	faultPhaseTime    = 30 * time.Second
+	// takeoverTimeout is the bound of P5 beyond the lease.
+	takeoverTimeout = 30 * time.Second
+)
+
+// seedResult is the outcome of a seed that passed.
+type seedResult struct {
+	Seed      uint64
+	TraceHash uint64
+	Counts    map[string]uint64
+}
+
+func drawSettings(random generator) settings {
+	downTimeout := drawElement(random, time.Second, 3*time.Second)
+	return settings{
+		NodeCount: drawElement(random, 3, 4, 5, 5, 6, 7),
+		RackCount: drawElement(random, 1, 3, maxNodeCount),
+		Layout: placement.Layout{
+			GroupCount:       drawElement[uint32](random, 1, 2, 4, 6),
+			StripeBlockCount: drawElement[uint32](random, 1, 2, 4, 16),
+			ShardCount:       drawElement[uint8](random, 1, 2, 3, 4),
+		},
+		Lease:           drawElement(random, 2*time.Second, 2*time.Second, 4*time.Second, 10*time.Second),
+		Timeouts:        monitor.Timeouts{Down: downTimeout, Promote: 2 * downTimeout, Lost: drawElement[time.Duration](random, 3, 8) * downTimeout},
+		SegmentSize:     drawElement[int64](random, 16<<10, 32<<10, 128<<10),
+		SectorSize:      drawElement(random, 512, 4096),
+		DiskLatency:     drawElement(random, 100*time.Microsecond, 500*time.Microsecond, 5*time.Millisecond),
+		NetworkDelay:    drawElement(random, 0, 300*time.Microsecond, 3*time.Millisecond),
+		DiskAuditPeriod: 32,
+		HasClockFaults:  random.drawBool(0.3),
+	}
+}
+
+// runSeed checks safety under random faults, and then progress and redundancy without them.
+func runSeed(t *testing.T, seed uint64) seedResult {
+	var finished *cluster
+	runCluster(t, seed, drawSettings, func(c *cluster, random generator) {
+		ctx, stopFaults := context.WithCancel(c.ctx)
+		defer stopFaults()
+		w := startWorkload(ctx, c, random.forkGenerator())
+		c.requireSuccess("commit before the faults", c.waitUntil(func() error {
+			if count := c.commitCount.Load(); count < warmUpCommitCount {
+				return fmt.Errorf("%d commits, expected %d", count, warmUpCommitCount)
+			}
+			return nil
+		}))
+		time.AfterFunc(faultPhaseTime, stopFaults)
+		injectFaults(ctx, w, random.forkGenerator())
+		c.logger.Info("FAULTS HAVE STOPPED")
+		c.addCount("commits before recovery", c.commitCount.Load())
+
+		c.requireSuccess("drain the network", clock.Sleep(c.ctx, maxMessageAge))
+		c.requireSuccess("recover", c.waitUntil(c.checkRedundancy))
+		c.logger.Info("CLUSTER HAS RECOVERED")
+		close(w.isRecovered)
+		c.requireSuccess("finish the sessions", w.waitForWorkers())
+		for _, model := range c.databases {
+			c.requireProgress(model, w.listClients())
+		}
+		finished = c
+	})
+	if t.Failed() {
+		t.FailNow()
+	}
+	callCount, hash := finished.network.GetTrace()
+	finished.counts["calls"] = uint64(callCount)
+	return seedResult{Seed: seed, TraceHash: hash, Counts: finished.counts}
+}
+
+func (w *workload) waitForWorkers() error {
+	ctx, cancel := context.WithTimeoutCause(w.cluster.ctx, recoveryTimeout, errors.New("an operation has not returned (P4)"))
+	defer cancel()
+	go func() {
+		w.workers.Wait()
+		cancel()
+	}()
+	if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// requireProgress has each client open, verify, commit and close. All three replicas must then hold the content.
+func (c *cluster) requireProgress(model *database, clients []*client) {
+	var content []byte
+	for _, running := range clients {
+		s := running.requireSession(model)
+		c.requireSuccess(running.name+": verify "+model.name, s.verifyContent())
+		c.requireSuccess(running.name+": commit to "+model.name, s.beginTransaction().commit(nil))
+		c.requireSuccess(running.name+": close "+model.name, s.close())
+		content = s.content
+	}
+	c.requireSuccess("replicate "+model.name, c.waitUntil(func() error { return c.checkStripes(model.name, content) }))
+}
+
+// requireSession opens a database that has no live owner, within the bound of P5.
+func (c *client) requireSession(model *database) *session {
+	start := time.Now()
+	s, err := c.openSession(model, quorum.OpenOptions{Creates: true})
+	if elapsed := time.Since(start); err == nil && elapsed > c.cluster.Lease+takeoverTimeout {
+		err = fmt.Errorf("took %v (P5)", elapsed)
+	}
+	c.cluster.requireSuccess(c.name+": open "+model.name, err)
+	return s
+}

@@ -1,0 +1,45 @@
+package seeded
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	heapCheckInterval = 500 * time.Millisecond
+	// maxGarbageSize is the heap growth in bytes that triggers a collection.
+	maxGarbageSize = 48 << 20
+)
+
+// RunBubble calls run in a synctest bubble, with a random source derived from
+// seed. In a build with ListPatches, seed also determines the schedule.
+// run must not call synctest.Wait.
+func RunBubble(t *testing.T, seed uint64, run func(t *testing.T, random *rand.Rand)) {
+	synctest.Test(t, func(t *testing.T) {
+		go func() {
+			for t.Context().Err() == nil {
+				synctest.Wait()
+				collectGarbage()
+				select {
+				case <-time.After(heapCheckInterval):
+				case <-t.Context().Done():
+				}
+			}
+		}()
+		run(t, rand.New(rand.NewPCG(seed, seed)))
+	})
+}
+
+// collectGarbage runs while every other goroutine is blocked, so that a
+// collection preempts none of them.
+func collectGarbage() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	if samples[0].Value.Uint64() > samples[1].Value.Uint64()+maxGarbageSize {
+		runtime.GC()
+	}
+}

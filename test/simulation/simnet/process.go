@@ -1,0 +1,215 @@
+package simnet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// connectionErrorDelay is the minimum time that a failing call takes.
+const connectionErrorDelay = time.Millisecond
+
+// The errors of a call.
+var (
+	ErrTimeout = errors.New("simulated call timed out")
+	ErrReset   = errors.New("simulated connection was refused or reset")
+)
+
+// Process is the transport of one process, from its start to its crash.
+type Process struct {
+	network *Network
+	host    string
+	peer    transport.Peer
+
+	// The fields below are guarded by network.mutex.
+	handler   transport.Handler
+	isCrashed bool
+	// resumed is not nil while the process is paused.
+	resumed chan struct{}
+}
+
+var _ transport.Network = (*Process)(nil)
+
+// StartProcess returns the transport of a new process on host, which authenticates as peer.
+func (n *Network) StartProcess(host string, peer transport.Peer) *Process {
+	return &Process{network: n, host: host, peer: peer}
+}
+
+// Serve passes the requests for the host's address to handler.
+func (p *Process) Serve(handler transport.Handler) {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	if !p.isCrashed {
+		p.handler, p.network.listeners[p.host] = handler, p
+	}
+}
+
+// Crash makes every further call from or to the process fail. Messages that it has sent still arrive.
+func (p *Process) Crash() {
+	p.network.mutex.Lock()
+	p.isCrashed = true
+	p.network.mutex.Unlock()
+	p.Resume()
+}
+
+// Pause delays everything that the process sends or receives, timeouts included, until Resume.
+func (p *Process) Pause() {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	if p.resumed == nil && !p.isCrashed {
+		p.resumed = make(chan struct{})
+	}
+}
+
+// Resume ends a pause, if there is one.
+func (p *Process) Resume() {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	if p.resumed != nil {
+		close(p.resumed)
+		p.resumed = nil
+	}
+}
+
+// WaitUntilResumed blocks while the process is paused. It reports whether the process is alive.
+func (p *Process) WaitUntilResumed() (isAlive bool) {
+	p.network.mutex.Lock()
+	resumed, isCrashed := p.resumed, p.isCrashed
+	p.network.mutex.Unlock()
+	if resumed == nil {
+		return !isCrashed
+	}
+	<-resumed
+	return p.WaitUntilResumed()
+}
+
+// transmit sends a message of c as soon as the process is not paused. It does not block.
+func (p *Process) transmit(c *call, message *Message, encoding []byte, deliver func()) {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	switch {
+	case p.isCrashed:
+		time.AfterFunc(connectionErrorDelay, c.reset)
+	case p.resumed != nil:
+		go func() {
+			p.WaitUntilResumed()
+			p.transmit(c, message, encoding, deliver)
+		}()
+	default:
+		p.network.transmitLocked(message, encoding, deliver, c.reset)
+	}
+}
+
+type call struct {
+	client      *Process
+	lane        transport.Lane
+	encoding    []byte
+	message     Message
+	completion  transport.Completion
+	timeout     *time.Timer
+	isCompleted atomic.Bool
+}
+
+// Send implements transport.Network.
+func (p *Process) Send(endpoint transport.Endpoint, lane transport.Lane, request wire.Message, completion transport.Completion) {
+	c := &call{client: p, lane: lane, completion: completion, encoding: encodeMessage(&wire.Request{Body: request})}
+	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
+	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.complete(nil, ErrTimeout) })
+	p.transmit(c, &c.message, c.encoding, c.deliverRequest)
+}
+
+func (c *call) reset() {
+	c.timeout.Stop()
+	c.complete(nil, ErrReset)
+}
+
+func (c *call) complete(reply *wire.Reply, err error) {
+	if !c.client.WaitUntilResumed() {
+		reply, err = nil, ErrReset
+	}
+	if !c.isCompleted.Swap(true) {
+		c.completion.Complete(reply, err)
+	}
+	if reply != nil {
+		*reply = wire.Reply{Status: wire.StatusInternal, Detail: "reply was used after Complete returned"}
+	}
+}
+
+func (c *call) deliverRequest() {
+	network := c.client.network
+	network.mutex.Lock()
+	network.callCount++
+	server := network.listeners[c.message.Server]
+	network.mutex.Unlock()
+	if server == nil || !server.WaitUntilResumed() {
+		time.AfterFunc(connectionErrorDelay, c.reset)
+		return
+	}
+	request := decodeMessage[wire.Request](bytes.Clone(c.encoding)).Body
+	var transientPayload []byte
+	if appendRequest, isAppend := request.(*wire.Append); isAppend {
+		transientPayload = appendRequest.Record.Payload
+	}
+	r := &responder{call: c, server: server, message: c.message}
+	r.message.HandledAt = time.Now()
+	server.handler.HandleRequest(&c.client.peer, request, r)
+	clear(transientPayload)
+	isQueued := r.queued.Load() != nil
+	server.handler.FinishBatch(c.lane)
+	if isQueued {
+		r.FlushReplies()
+	}
+}
+
+// responder answers one delivery of a call.
+type responder struct {
+	call       *call
+	server     *Process
+	message    Message
+	isAnswered atomic.Bool
+	queued     atomic.Pointer[[]byte]
+}
+
+func (r *responder) QueueReply(reply *wire.Reply) {
+	if r.isAnswered.Swap(true) {
+		panic(fmt.Sprintf("%s answered %T twice", r.message.Server, r.message.Request))
+	}
+	r.queued.Store(new(encodeMessage(reply)))
+}
+
+func (r *responder) FlushReplies() {
+	encoding := r.queued.Swap(nil)
+	if encoding == nil {
+		return
+	}
+	r.message.Reply = decodeMessage[wire.Reply](*encoding)
+	r.server.transmit(r.call, &r.message, *encoding, func() {
+		r.call.timeout.Stop()
+		r.call.complete(decodeMessage[wire.Reply](*encoding), nil)
+	})
+}
+
+func encodeMessage(message codec.Value) []byte {
+	encoding := codec.AppendValue(make([]byte, 0, 96), message)
+	if len(encoding) > wire.MaxMessageSize {
+		panic(fmt.Sprintf("%T has %d bytes, limit is %d", message, len(encoding), wire.MaxMessageSize))
+	}
+	return encoding
+}
+
+func decodeMessage[T any, P interface {
+	*T
+	codec.Value
+}](encoding []byte) *T {
+	message := new(T)
+	if err := codec.DecodeValue(encoding, P(message)); err != nil {
+		panic(fmt.Sprintf("decode %T: %v", message, err))
+	}
+	return message
+}

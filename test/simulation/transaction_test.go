@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/test/simulation/history"
+)
+
+// transaction applies each change to a volume.Transaction and to the model.
+// After its first error it does nothing, and commit returns that error.
+type transaction struct {
+	session *session
+	actual  *volume.Transaction
+	content []byte
+	err     error
+}
+
+func (s *session) beginTransaction() *transaction {
+	return &transaction{session: s, actual: s.volume.Begin(), content: slices.Clone(s.content)}
+}
+
+func (t *transaction) runStep(description string, step func() error) {
+	if t.err == nil {
+		t.err = t.session.runOperation(description, step)
+	}
+}
+
+func (t *transaction) writeBytes(data []byte, offset int) {
+	if len(data) == 0 {
+		return
+	}
+	t.content = resizeContent(t.content, max(len(t.content), offset+len(data)))
+	copy(t.content[offset:], data)
+	t.runStep("write", func() error {
+		_, err := t.actual.WriteAt(data, int64(offset))
+		return err
+	})
+}
+
+func (t *transaction) truncateContent(size int) {
+	t.content = resizeContent(t.content, size)
+	t.runStep("truncate", func() error { return t.actual.Truncate(int64(size)) })
+}
+
+func (t *transaction) verifyRange(offset, size int) {
+	t.runStep("read own writes", func() error { return compareRange(t.actual, offset, size, t.content) })
+}
+
+// commit writes the header of a new state and commits. readConcurrently, if it
+// is not nil, runs during the commit and receives the new content.
+func (t *transaction) commit(readConcurrently func(content []byte)) error {
+	defer t.actual.Rollback()
+	s, c := t.session, t.session.client.cluster
+	t.content = resizeContent(t.content, max(len(t.content), headerSize))
+	state := s.model.addState(t.content)
+	if t.writeBytes(t.content[:headerSize], 0); t.err != nil {
+		s.model.removeState(state)
+		return t.err
+	}
+	if readConcurrently != nil {
+		isDone := make(chan struct{})
+		defer func() { <-isDone }()
+		go func() {
+			defer close(isDone)
+			readConcurrently(t.content)
+		}()
+	}
+	commit := history.Commit{Start: c.takeInstant(), State: state}
+	err := s.runOperation("commit", t.actual.Commit)
+	switch {
+	case err == nil:
+		commit.Outcome = history.Acknowledged
+		if s.state != s.record.Initial {
+			s.model.removeState(s.state)
+		}
+		s.state, s.content = state, t.content
+		lsn := s.volume.GetStatus().LSN
+		s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
+		c.addCount("commits", 1)
+		c.checkSuccess("commit of "+s.client.name, c.checkCopies(recordKey{s.client.name, s.model.name, lsn}))
+	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
+		commit.Outcome = history.Rejected
+		c.addCount("rejected commits", 1)
+	default:
+		c.addCount("unknown commits", 1)
+	}
+	s.record.Commits = append(s.record.Commits, commit)
+	return err
+}

@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+)
+
+// workload is a fixed number of client processes that contend for every database.
+type workload struct {
+	cluster *cluster
+	// ctx ends when the faults stop. isRecovered is closed once the cluster has recovered from them.
+	ctx         context.Context
+	isRecovered chan struct{}
+	maxSize     int
+	maxIdleTime time.Duration
+	workers     sync.WaitGroup
+
+	mutex      sync.Mutex
+	random     generator
+	clients    []*client
+	startCount int
+}
+
+func startWorkload(ctx context.Context, c *cluster, random generator) *workload {
+	w := &workload{
+		cluster: c, ctx: ctx, isRecovered: make(chan struct{}), random: random, clients: make([]*client, 2+random.IntN(3)),
+		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
+	}
+	for index := range 1 + random.IntN(3) {
+		c.addDatabase(fmt.Sprintf("db-%d", index))
+	}
+	for index := range w.clients {
+		w.restartClient(index)
+	}
+	return w
+}
+
+// restartClient kills the process at index, if there is one, and starts another.
+func (w *workload) restartClient(index int) {
+	w.mutex.Lock()
+	w.startCount++
+	name, random, previous := fmt.Sprintf("client-%d", w.startCount), w.random.forkGenerator(), w.clients[index]
+	w.mutex.Unlock()
+	if previous != nil {
+		previous.logger.Info("process ends")
+		previous.kill()
+	}
+	workerRandom := random.forkGenerator()
+	w.workers.Add(1)
+	started := w.cluster.startClient(name, drawLimits(random), random, func(started *client) {
+		defer w.workers.Done()
+		var workers sync.WaitGroup
+		for _, model := range w.cluster.databases {
+			workers.Go((&worker{workload: w, client: started, model: model, random: workerRandom.forkGenerator()}).runSessions)
+		}
+		workers.Wait()
+	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.clients[index] = started
+}
+
+func drawLimits(random generator) volume.Limits {
+	limits := volume.ComputeLimits(drawElement[int64](random, smallMemoryBudget, smallMemoryBudget, 4<<20))
+	limits.CacheSize = drawElement[int64](random, 4, 16, 64) * blockSize
+	limits.InlinePayloadSize = drawElement(random, 3*blockSize, limits.InlinePayloadSize)
+	limits.TransferBlockCount = drawElement(random, 2, 8, limits.TransferBlockCount)
+	return limits
+}
+
+func (w *workload) listClients() []*client {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Clone(w.clients)
+}
+
+// worker uses one database from one client.
+type worker struct {
+	*workload
+	client *client
+	model  *database
+	random generator
+	// previousContent is the content before the session's last commit.
+	previousContent []byte
+}
+
+// sleepRandomly reports whether the worker continues.
+func (w *worker) sleepRandomly(limit time.Duration, halvingCount int) bool {
+	return clock.Sleep(w.ctx, w.random.drawDuration(limit, halvingCount)) == nil && w.client.WaitUntilResumed()
+}
+
+func (w *worker) runSessions() {
+	for w.sleepRandomly(3*time.Second, 3) {
+		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8)}
+		if w.random.drawBool(0.5) {
+			options.LockTimeout = new(w.random.drawDuration(2*w.cluster.Lease, 4))
+		}
+		if opened, err := w.client.openSession(w.model, options); err == nil {
+			w.runSession(opened)
+			_ = opened.close() // It may fail as any operation may.
+		}
+	}
+}
+
+func (w *worker) runSession(s *session) {
+	w.previousContent = s.content
+	for range w.random.drawSkewed(120, 3) {
+		if !w.sleepRandomly(w.maxIdleTime, 14) {
+			w.requireProgress(s)
+			return
+		}
+		var err error
+		switch choice := w.random.IntN(200); {
+		case choice == 0:
+			_ = s.deleteDatabase() // The session ends in any case.
+			return
+		case choice < 4:
+			w.sleepRandomly(2*w.cluster.Lease, 0)
+		case choice < 20:
+			err = s.checkLease()
+		case choice < 26:
+			err = s.verifyContent()
+		case choice < 60:
+			err = s.verifyRange(w.random.IntN(len(s.content)+1), 1+w.random.drawSkewed(8*blockSize, 4), s.content)
+		default:
+			err = w.runTransaction(s)
+		}
+		// A failed session sometimes goes on, to show that it fails for good.
+		if errors.Is(err, quorum.ErrFailed) && w.random.drawBool(0.7) {
+			return
+		}
+	}
+}
+
+// requireProgress checks that a session that has outlived the faults either commits or says that it never will.
+func (w *worker) requireProgress(s *session) {
+	select {
+	case <-w.isRecovered:
+	case <-w.client.ctx.Done():
+		return
+	}
+	err := s.verifyContent()
+	if err == nil {
+		err = s.beginTransaction().commit(nil)
+	}
+	if !errors.Is(err, quorum.ErrFailed) && w.client.ctx.Err() == nil {
+		w.cluster.checkSuccess(w.client.name+": use "+s.model.name+" after recovery", err)
+	}
+}
+
+func (w *worker) runTransaction(s *session) error {
+	t := s.beginTransaction()
+	for range 1 + w.random.drawSkewed(6, 2) {
+		w.changeRandomly(t)
+	}
+	if w.random.drawBool(0.03) {
+		t.actual.Rollback()
+		return t.err
+	}
+	w.previousContent = s.content
+	if !w.random.drawBool(0.3) {
+		return t.commit(nil)
+	}
+	before, random := s.content, w.random.forkGenerator()
+	return t.commit(func(after []byte) {
+		if size := min(len(before), len(after)); size > 0 {
+			offset := random.IntN(size)
+			time.Sleep(random.drawDuration(2*w.cluster.NetworkDelay+time.Millisecond, 1))
+			_ = s.verifyRange(offset, 1+random.IntN(size-offset), before, after) // It reports wrong content itself.
+		}
+	})
+}
+
+func (w *worker) changeRandomly(t *transaction) {
+	random := w.random
+	offset := random.IntN(min(len(t.content)+2*blockSize, w.maxSize))
+	if random.drawBool(0.3) {
+		offset -= offset % blockSize
+	}
+	switch choice := random.IntN(100); {
+	case choice < 5:
+		t.truncateContent(random.IntN(w.maxSize))
+	case choice < 7:
+		size := len(t.content)
+		t.truncateContent(min(offset, size))
+		t.truncateContent(size)
+	case choice < 11:
+		offset = random.IntN(offset + 1)
+		t.writeBytes(w.createBytes(random.IntN(w.maxSize-offset)), offset)
+	case choice < 16:
+		t.writeBytes(make([]byte, random.drawSkewed(2*blockSize, 4)), offset)
+	case choice < 24:
+		// Restoring old bytes makes a range change and change back between checkpoints.
+		if offset < len(w.previousContent) {
+			t.writeBytes(w.previousContent[offset:min(offset+3*blockSize, len(w.previousContent))], offset)
+		}
+	case choice < 34:
+		t.verifyRange(offset, 1+random.drawSkewed(4*blockSize, 4))
+	default:
+		t.writeBytes(w.createBytes(1+random.drawSkewed(2*blockSize, 8)), offset)
+	}
+}
+
+func (w *worker) createBytes(size int) []byte {
+	data := make([]byte, 0, size+8)
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, w.random.Uint64())
+	}
+	return data[:size]
+}
