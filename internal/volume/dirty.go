@@ -31,7 +31,7 @@ func (d *dirtyBlocks) hasBlock(index uint64) bool {
 // readSegment fills part if its block is dirty.
 func (d *dirtyBlocks) readSegment(part segment) (isFound bool, err error) {
 	if content := d.contents[part.block]; content != nil {
-		copy(part.data, content[part.offset:])
+		part.copyFrom(content[:])
 		return true, nil
 	}
 	if d.spill.hasBlock(part.block) {

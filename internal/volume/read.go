@@ -25,6 +25,9 @@ type segment struct {
 	data   []byte
 }
 
+// copyFrom fills the segment from the content of its block.
+func (s segment) copyFrom(content []byte) { copy(s.data, content[s.offset:]) }
+
 // splitSegments divides p, which starts at offset in the volume, at block boundaries.
 func splitSegments(p []byte, offset int64) iter.Seq[segment] {
 	return func(yield func(segment) bool) {
@@ -88,9 +91,9 @@ func (v *Volume) readCommitted(p []byte, offset int64) error {
 // readCached fills part from the cache, or from a read-ahead request in flight.
 func (v *Volume) readCached(part segment) bool {
 	key := v.getKey(part.block)
-	priority, isFound := v.cache.Read(key, part.data, part.offset)
+	priority, isFound := v.cache.Visit(key, part.copyFrom)
 	if !isFound && v.readAhead.waitForBlock(part.block) {
-		priority, isFound = v.cache.Read(key, part.data, part.offset)
+		priority, isFound = v.cache.Visit(key, part.copyFrom)
 	}
 	if !isFound {
 		v.counters.cacheMisses.Add(1)
@@ -111,8 +114,7 @@ func (v *Volume) readMissing(parts []segment) error {
 		clear(part.data) // A concurrent commit can truncate the block.
 	}
 	return v.fetchBlocks(blocks, blockcache.UsedOnce, func(block uint64, content []byte) {
-		part := parts[block-blocks.first]
-		copy(part.data, content[part.offset:])
+		parts[block-blocks.first].copyFrom(content)
 	})
 }
 

@@ -44,7 +44,7 @@ type scan struct {
 	// The scan has read blocks in [first, readEnd), and requested those up to requestedEnd.
 	first, readEnd, requestedEnd uint64
 	// window is the number of blocks to keep requested beyond readEnd.
-	window uint64
+	window                uint64
 	readCount, blockCount int
 }
 

@@ -212,8 +212,7 @@ func (t *Transaction) fillHoles() error {
 	return checkLimit(uint64(dirty.getCount()))
 }
 
-// encodeDeltas returns the dirty blocks as an inline payload, unless they are
-// too large. It never waits for a read: a block that is not cached is logged whole.
+// encodeDeltas returns the dirty blocks as an inline payload, unless they are too large.
 func (v *Volume) encodeDeltas() (payload []byte, isInline bool, err error) {
 	manager := v.manager
 	if v.dirtyBlocks.getCount() > manager.limits.BufferedBlockCount {
@@ -221,29 +220,11 @@ func (v *Volume) encodeDeltas() (payload []byte, isInline bool, err error) {
 	}
 	buffer := manager.acquireBuffer(1)
 	defer manager.bufferPool.Put(buffer)
-	previous := manager.blockPool.Get().(*[blockSize]byte)
-	defer manager.blockPool.Put(previous)
-
 	*buffer = append(*buffer, formatDeltas)
-	committedBlockCount := v.countBlocks()
 	indexes := slices.AppendSeq(make([]uint64, 0, 16), v.dirtyBlocks.listBlocks())
 	err = v.dirtyBlocks.visitBlocks(indexes, func(index uint64, content []byte) {
-		if len(*buffer) > manager.limits.InlinePayloadSize {
-			return
-		}
-		// The cache can hold stale blocks past the committed size.
-		isCached := false
-		if index < committedBlockCount {
-			_, isCached = v.cache.Read(v.getKey(index), previous[:], 0)
-		}
-		if isCached && bytes.Equal(previous[:], content) {
-			return
-		}
-		checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
-		if isCached {
-			*buffer = delta.AppendDifference(*buffer, index, checksum, previous[:], content)
-		} else {
-			*buffer = delta.AppendWholeBlock(*buffer, index, checksum, content)
+		if len(*buffer) <= manager.limits.InlinePayloadSize {
+			*buffer = v.appendDelta(*buffer, index, content)
 		}
 	})
 	if err != nil || len(*buffer) > manager.limits.InlinePayloadSize {
@@ -253,4 +234,22 @@ func (v *Volume) encodeDeltas() (payload []byte, isInline bool, err error) {
 		return nil, true, nil
 	}
 	return slices.Clone(*buffer), true, nil
+}
+
+// appendDelta appends the change to a block, if any. It never waits for a read:
+// a block that is not cached is logged whole.
+func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
+	// The cache can hold stale blocks past the committed size.
+	if index < v.countBlocks() {
+		_, isCached := v.cache.Visit(v.getKey(index), func(previous []byte) {
+			if !bytes.Equal(previous, content) {
+				dst = delta.AppendDifference(dst, index, checksum, previous, content)
+			}
+		})
+		if isCached {
+			return dst
+		}
+	}
+	return delta.AppendWholeBlock(dst, index, checksum, content)
 }

@@ -203,21 +203,40 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 		// Close may have handed the cached blocks on. The next open finds this record in the log.
 		return
 	}
-	priority := blockcache.Written
-	if content.chunks != nil {
-		priority = blockcache.UsedOnce
-	}
-	for _, buffered := range v.dirtyBlocks.buffered {
-		v.cache.Put(v.getKey(buffered.index), buffered.content[:], priority)
-	}
-	for index := range v.dirtyBlocks.spill.listBlocks() {
-		v.cache.Remove(v.getKey(index))
-	}
+	v.updateCacheLocked(content)
 	previousSize := v.overlay.memorySize
 	v.overlay.addRecord(position, content)
 	v.size.Store(int64(position.Size))
 	v.accountBacklog(previousSize, v.overlay.memorySize)
 	v.checkpointer.notifyRecordLocked(previousSize == 0)
+}
+
+// updateCacheLocked gives each block that content changes its new bytes in the cache, or removes it.
+func (v *Volume) updateCacheLocked(content commit) {
+	if content.chunks != nil {
+		for index := range v.dirtyBlocks.listBlocks() {
+			v.replaceCachedBlock(index, blockcache.UsedOnce)
+		}
+	}
+	for index := range content.changes {
+		changed := &content.changes[index]
+		isUpdated := false
+		if !changed.isWhole {
+			// Applying the delta touches a tenth of the memory that a copy would.
+			_, isUpdated = v.cache.Visit(v.getKey(changed.Index), changed.Apply)
+		}
+		if !isUpdated {
+			v.replaceCachedBlock(changed.Index, blockcache.Written)
+		}
+	}
+}
+
+func (v *Volume) replaceCachedBlock(index uint64, priority blockcache.Priority) {
+	if content := v.dirtyBlocks.contents[index]; content != nil {
+		v.cache.Put(v.getKey(index), content[:], priority)
+	} else {
+		v.cache.Remove(v.getKey(index))
+	}
 }
 
 // callWithRecovery turns a panic into an error. A panic on a goroutine of this

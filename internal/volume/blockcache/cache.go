@@ -30,7 +30,7 @@ type Key struct {
 	Block     uint64
 }
 
-// Priority is the number of times a block is spared from eviction. Each read raises it.
+// Priority is the number of times a block is spared from eviction. Each visit raises it.
 type Priority int8
 
 // The priorities at which blocks are stored.
@@ -44,7 +44,7 @@ const (
 	maxPriority Priority = 3
 )
 
-// Cache is safe for concurrent use. Its methods copy contents and retain no argument.
+// Cache is safe for concurrent use. Its methods retain no argument.
 type Cache struct {
 	memory     []byte
 	partitions []partition
@@ -94,15 +94,16 @@ func (c *Cache) lockPartition(key Key) *partition {
 	return p
 }
 
-// Read copies the block's bytes from offset on into dst, and returns the priority it had before.
-func (c *Cache) Read(key Key, dst []byte, offset int) (priority Priority, isFound bool) {
+// Visit passes a cached block to visit, and returns the priority it had before.
+// visit runs under a lock. It may modify content, but not retain it or call the cache.
+func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
 	slot, isFound := p.slots[key]
 	if !isFound {
 		return 0, false
 	}
-	copy(dst, p.getContent(slot)[offset:])
+	visit(p.getContent(slot))
 	priority = p.entries[slot].priority
 	p.entries[slot].priority = min(priority+1, maxPriority)
 	return priority, true

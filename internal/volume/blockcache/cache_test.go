@@ -31,9 +31,8 @@ func putValue(cache *Cache, key Key, value uint64, priority Priority) {
 }
 
 func readValue(cache *Cache, key Key) (value uint64, isFound bool) {
-	var tail [8]byte
-	_, isFound = cache.Read(key, tail[:], blockSize-8)
-	return binary.LittleEndian.Uint64(tail[:]), isFound
+	_, isFound = cache.Visit(key, func(content []byte) { value = binary.LittleEndian.Uint64(content[blockSize-8:]) })
+	return value, isFound
 }
 
 func TestReadReturnsLatestContentOrNothing(t *testing.T) {
