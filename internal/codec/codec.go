@@ -50,6 +50,9 @@ func DecodeValue(data []byte, value Value) error {
 // IsDecoding reports whether the pass writes to the fields.
 func (c *Codec) IsDecoding() bool { return c.isDecoding }
 
+// AppendEncoded adds the result of an earlier AppendValue to an encoding pass.
+func (c *Codec) AppendEncoded(data []byte) { c.buffer = append(c.buffer, data...) }
+
 // Reject fails a decoding pass. Only the first failure is reported.
 func (c *Codec) Reject(format string, arguments ...any) {
 	if c.err == nil {

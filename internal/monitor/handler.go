@@ -76,10 +76,17 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 	}
 	switch request := command.request.(type) {
 	case *wire.GetMap:
-		return leader.getUpdate(request.Since), leader.checkMapCurrent()
+		if leader.isMapObsolete {
+			return nil, errMapObsolete
+		}
+		return leader.updates.getUpdate(leader.current, request.Since)
 	case *wire.Heartbeat:
-		if needsStore, err := leader.recordHeartbeat(request, time.Now()); !needsStore {
-			return leader.getUpdate(request.Report.MapVersion), err
+		needsStore, err := leader.recordHeartbeat(request, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		if !needsStore {
+			return leader.answerHeartbeat(&request.Report)
 		}
 	}
 	return nil, leader.queueCommand(command)

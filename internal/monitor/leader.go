@@ -14,8 +14,6 @@ import (
 const (
 	// maxCommandCount bounds the requests that wait for the next map version.
 	maxCommandCount = 2 * placement.MaxNodeID
-	// maxCachedUpdateCount bounds leader.updates.
-	maxCachedUpdateCount = 16
 	// replanInterval is the period of planning when nothing but free space and time has changed.
 	replanInterval = 5 * time.Second
 )
@@ -29,9 +27,7 @@ type leader struct {
 	detector *detector
 	reports  status.Reports
 	commands []*command
-	// updates caches the replies that lead to current, by Update.Since, so that a
-	// new version costs one scan of the map and not one per node.
-	updates map[uint64]*wire.MapUpdate
+	updates  *updateCache
 	// isMapObsolete is set once a node has reported a version above current.
 	isMapObsolete bool
 	needsPlan     bool
@@ -41,27 +37,13 @@ type leader struct {
 func newLeader(current *placement.Map, options Options) *leader {
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()),
-		reports: status.Reports{}, updates: map[uint64]*wire.MapUpdate{},
+		reports: status.Reports{}, updates: newUpdateCache(),
 	}
-}
-
-func (l *leader) getUpdate(since uint64) *wire.MapUpdate {
-	since = min(since, l.current.Version)
-	update := l.updates[since]
-	if update == nil {
-		if len(l.updates) == maxCachedUpdateCount {
-			clear(l.updates)
-		}
-		update = &wire.MapUpdate{Update: l.current.CreateUpdate(since)}
-		l.updates[since] = update
-	}
-	return update
 }
 
 func (l *leader) publishMap(next *placement.Map) {
 	if next != l.current {
 		l.current, l.needsPlan, l.isMapObsolete = next, true, false
-		clear(l.updates)
 	}
 }
 
@@ -73,18 +55,26 @@ func (l *leader) queueCommand(command *command) error {
 	return nil
 }
 
+// answerHeartbeat returns the update for the sender of report.
+func (l *leader) answerHeartbeat(report *wire.NodeReport) (*wire.MapUpdate, error) {
+	update, err := l.updates.getUpdate(l.current, report.MapVersion)
+	if err != nil && report.IsInitialized {
+		// The node has a map to work with, and would take an error for a change of leader.
+		return &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion, Version: report.MapVersion}}, nil
+	}
+	return update, err
+}
+
 // recordHeartbeat notes that the node is alive, and reports whether the reply must wait for the store.
 func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
 	if report.MapVersion > l.current.Version && !l.isMapObsolete {
-		// Either another monitor leads now, or the monitors have lost their disks. New
-		// versions would then reuse the numbers of versions with other contents.
-		l.isMapObsolete = true
-		l.logger.Error("a node holds a newer map; if the monitors have lost their data, run `picket monitor restore-map`",
-			"node", report.Node, "node_map_version", report.MapVersion, "map_version", l.current.Version)
+		// Either another monitor has saved a version, or the monitors have lost their disks,
+		// and new versions would reuse the numbers of others. The store tells which.
+		l.isMapObsolete, l.needsPlan = true, true
 	}
-	if err := l.checkMapCurrent(); err != nil {
-		return false, err
+	if l.isMapObsolete {
+		return false, errMapObsolete
 	}
 	row := l.current.GetNode(report.Node)
 	if !report.IsInitialized {
@@ -100,18 +90,11 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 	return row == nil || *row != registerNode(*row, heartbeat), nil
 }
 
-func (l *leader) checkMapCurrent() error {
-	if l.isMapObsolete {
-		return errMapObsolete
-	}
-	return nil
-}
-
 // startChange takes the inputs of the next version, or returns nil if there is nothing to do.
 func (l *leader) startChange(now time.Time) *change {
 	failures := l.detector.detectFailures(l.current, now)
-	needsPlan := l.needsPlan || failures.isNew || now.Sub(l.planTime) >= replanInterval
-	if len(l.commands) == 0 && (!needsPlan || l.isMapObsolete) {
+	needsPlan := l.needsPlan || failures.isNew && !l.isMapObsolete || now.Sub(l.planTime) >= replanInterval
+	if len(l.commands) == 0 && !needsPlan {
 		return nil
 	}
 	next := &change{

@@ -145,7 +145,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	}
 	next := change.buildMap()
 	var err error
-	if next != change.base || len(change.commands) > 0 {
+	if next != change.base || len(change.commands) > 0 || change.isMapObsolete {
 		saveContext, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		err = m.options.Store.SaveMap(saveContext, change.base, next)
@@ -156,11 +156,15 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 		}
 		return err
 	}
+	if change.isMapObsolete && next == change.base {
+		m.options.Logger.Error("a node holds a newer map than the monitors; if they have lost their data, run `picket monitor restore-map`",
+			"map_version", next.Version)
+	}
 	m.mutex.Lock()
 	leader.publishMap(next)
 	for _, command := range change.commands {
-		if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat {
-			command.result = leader.getUpdate(heartbeat.Report.MapVersion)
+		if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat && command.err == nil {
+			command.result, command.err = leader.answerHeartbeat(&heartbeat.Report)
 		}
 	}
 	m.mutex.Unlock()

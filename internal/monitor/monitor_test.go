@@ -226,6 +226,18 @@ func TestDeposedLeaderDoesNotCallANodeUninitialized(t *testing.T) {
 	})
 }
 
+func TestLeaderReloadsAVersionThatItsPredecessorSavedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startMonitor(t, 3, 8)
+		f.runFor(time.Second)
+		if err := f.store.SaveMap(t.Context(), f.getMap(), f.getMap().Reissue(f.getMap().Version+1)); err != nil {
+			t.Fatal(err)
+		}
+		f.runFor(time.Second)
+		f.expectStatus(getNodePeer(1), f.createHeartbeat(1), wire.StatusOK)
+	})
+}
+
 func TestUnknownNodeIsAddedBeforeItIsRegistered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 3, 8)

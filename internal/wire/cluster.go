@@ -23,11 +23,25 @@ func (*GetMap) GetType() Type { return 1 }
 // MapUpdate answers GetMap and Heartbeat.
 type MapUpdate struct {
 	Update placement.Update
+	// encoded is set by Preencode.
+	encoded []byte
+}
+
+// Preencode makes each later encoding of m a copy, and returns its size in bytes. m must not change afterwards.
+func (m *MapUpdate) Preencode() int {
+	if m.encoded == nil {
+		m.encoded = codec.AppendValue(nil, &m.Update)
+	}
+	return len(m.encoded)
 }
 
 // CodeFields implements codec.Value.
 func (m *MapUpdate) CodeFields(c *codec.Codec) {
-	m.Update.CodeFields(c)
+	if m.encoded != nil && !c.IsDecoding() {
+		c.AppendEncoded(m.encoded)
+	} else {
+		m.Update.CodeFields(c)
+	}
 }
 
 // GetType implements Message.
