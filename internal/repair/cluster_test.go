@@ -20,11 +20,12 @@ import (
 )
 
 var (
-	testLayout = placement.Layout{GroupCount: 1, StripeBlockCount: 16, ShardCount: 1}
+	testLayout = placement.Layout{GroupCount: 2, StripeBlockCount: 16, ShardCount: 1}
 	testKey    = shardstore.Key{Name: "orders"}
+	testGroup  = testLayout.GetShardGroup(testKey.Name, testKey.Shard)
 )
 
-// testCluster is four nodes with one group, whose first replicas are the nodes 1 to 3. It runs under synctest.
+// testCluster is four nodes with identical groups, initially on the nodes 1 to 3. It runs under synctest.
 type testCluster struct {
 	*shardtest.History
 	t          *testing.T
@@ -37,6 +38,7 @@ type testNode struct {
 	store         *shardstore.Store
 	fileSystem    *memdisk.FileSystem
 	isUnreachable atomic.Bool
+	hasLongLists  atomic.Bool
 	hasOldMap     atomic.Bool
 }
 
@@ -69,9 +71,12 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 // setGroup publishes the next map and returns the group's generation.
 func (c *testCluster) setGroup(members []placement.NodeID, leaving placement.NodeID, downNodes ...placement.NodeID) uint64 {
 	next := &placement.Map{Version: c.clusterMap.Load().GetVersion() + 1, Layout: testLayout}
-	next.Groups = []placement.Group{{Generation: next.Version, Leaving: leaving}}
+	group := placement.Group{Generation: next.Version, Leaving: leaving}
 	for _, id := range members {
-		next.Groups[0].Members = append(next.Groups[0].Members, placement.Member{Node: id})
+		group.Members = append(group.Members, placement.Member{Node: id})
+	}
+	for ; uint32(group.Index) < testLayout.GroupCount; group.Index++ {
+		next.Groups = append(next.Groups, group)
 	}
 	for id := placement.NodeID(1); id <= 4; id++ {
 		next.Nodes = append(next.Nodes, placement.Node{ID: id, Address: fmt.Sprint(id), IsUp: !slices.Contains(downNodes, id)})
@@ -94,6 +99,9 @@ func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.Lane, reques
 	switch request := request.(type) {
 	case *wire.ListShards:
 		reply = wire.NewReply(&wire.ShardList{Shards: node.store.ListShards(request.Groups)}, nil)
+		if node.hasLongLists.Load() && len(request.Groups) > 1 {
+			reply = wire.NewReply(nil, errors.New("message is too large"))
+		}
 	case *wire.ReadChanges:
 		reply = wire.NewReply(node.store.ReadChanges(request))
 	}
@@ -128,7 +136,7 @@ func (c *testCluster) getCounter(id placement.NodeID, name string) uint64 {
 func (c *testCluster) requireProgress(id placement.NodeID, expectedGeneration uint64, expectedStaleCount uint32) {
 	c.t.Helper()
 	time.Sleep(10 * time.Second)
-	if generation, staleCount := c.nodes[id].GetProgress(0); generation != expectedGeneration || staleCount != expectedStaleCount {
+	if generation, staleCount := c.nodes[id].GetProgress(testGroup); generation != expectedGeneration || staleCount != expectedStaleCount {
 		c.t.Fatalf("node %d has generation %d and %d stale shards, expected %d and %d",
 			id, generation, staleCount, expectedGeneration, expectedStaleCount)
 	}

@@ -32,6 +32,15 @@ func TestMissedCheckpointAndFenceAreRepairedIncrementally(t *testing.T) {
 	})
 }
 
+func TestOversizedListIsSplit(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
+		c.nodes[1].hasLongLists.Store(true)
+		c.commitTo(10, 0, 1)
+		c.requireProgress(3, 1, 0)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[3].store))
+	})
+}
+
 func TestCheckpointsInFlightAreNotRepaired(t *testing.T) {
 	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
 		for range 200 {
@@ -50,7 +59,7 @@ func TestThrottledCopyCatchesUpWhileCheckpointsContinue(t *testing.T) {
 		const blockCount = 2560
 		c.commitTo(blockCount, 0, 1, 2, 3)
 		generation, start := c.setGroup([]placement.NodeID{1, 2, 4}, 3), time.Now()
-		for reported := uint64(0); reported != generation; reported, _ = c.nodes[4].GetProgress(0) {
+		for reported := uint64(0); reported != generation; reported, _ = c.nodes[4].GetProgress(testGroup) {
 			if time.Since(start) > 15*time.Second {
 				t.Fatal("the new replica has not caught up")
 			}
