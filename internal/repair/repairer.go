@@ -37,10 +37,8 @@ type Options struct {
 	Network transport.Network
 	// GetMap returns the node's current map, or nil if it has none.
 	GetMap func() *placement.Map
-	// OnProgress, if not nil, is called when a group's shard generation rises. It must not block.
-	OnProgress func()
-	Seed       uint64
-	Logger     *slog.Logger
+	Seed   uint64
+	Logger *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
 	Interval time.Duration
 	// SettleDelay is the time that a checkpoint in flight gets to reach this replica. The default is 200 ms.

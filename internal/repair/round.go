@@ -53,7 +53,9 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 		progress[survey.group.Index] = r.advanceProgress(clusterMap, survey, stale)
 		tasks = append(tasks, stale...)
 	}
-	r.publishProgress(progress)
+	r.mutex.Lock()
+	r.progress = progress
+	r.mutex.Unlock()
 	r.queueTasks(tasks)
 	return shardCount
 }
@@ -138,19 +140,6 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 	}
 	progress.staleShardCount = uint32(len(stale))
 	return progress
-}
-
-func (r *Repairer) publishProgress(progress map[placement.GroupIndex]groupProgress) {
-	r.mutex.Lock()
-	hasAdvanced := false
-	for group, next := range progress {
-		hasAdvanced = hasAdvanced || next.shardGeneration > r.progress[group].shardGeneration
-	}
-	r.progress = progress
-	r.mutex.Unlock()
-	if hasAdvanced && r.options.OnProgress != nil {
-		r.options.OnProgress()
-	}
 }
 
 // dropHandedOverShards deletes each shard that all three replicas have at the same or a higher version.

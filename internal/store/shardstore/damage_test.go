@@ -2,7 +2,6 @@ package shardstore_test
 
 import (
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
@@ -151,50 +150,15 @@ func TestLogOlderThanFileLosesNewerBlocks(t *testing.T) {
 	r.requireLostBlocks(history, 13)
 }
 
-func TestTransferCopiesOnlyChangedBlocks(t *testing.T) {
-	r, peer, history := createPair(t, 1200)
-	commitToAll(t, history, 13, peer)
-	requireSuccess(t, peer.FoldAll())
-	commitToAll(t, history, 1190, peer)
-	page, err := peer.ReadChanges(r.StartTransfer(testKey).GetRequest())
-	if err != nil || !page.IsLastPage || len(page.Deltas)/4096 != 2 {
-		t.Fatalf("ReadChanges returned %d bytes, %v; expected one page of 2 blocks", len(page.Deltas), err)
-	}
-	requireSuccess(t, r.pullFrom(peer))
-	requireSuccess(t, history.VerifyCurrent(r.Store))
-	requireError(t, r.pullFrom(peer), wire.StatusShardAhead)
-}
-
-func TestTransferDoesNotSkipLostBlocksOfSource(t *testing.T) {
+func TestPatchFromNewerPeerRaisesBegun(t *testing.T) {
 	r, peer, history := createPair(t, 48)
-	history.Commit(48, 13, 14)
-	requireSuccess(t, history.WriteBatch(peer.Store, 1))
-	requireSuccess(t, peer.FoldAll())
-	path, blockOffset, _ := peer.GetBlockLocation(testKey, 13)
-	_, _, tableOffset := peer.GetBlockLocation(testKey, 14)
-	requireSuccess(t, peer.fileSystem.FlipBit(path, blockOffset))
-	requireSuccess(t, peer.fileSystem.FlipBit(path, tableOffset+8))
-	requireSuccess(t, r.pullFrom(peer))
-	if block, _ := r.FindDamage(testKey, 0); block != 13 {
-		t.Errorf("first damaged block = %d, expected 13", block)
+	commitToAll(t, history, 13, peer)
+	r.ReportCorruption(testKey.Name, 13)
+	requireSuccess(t, r.patchFrom(peer))
+	if state := r.getState(); state.Version != 1 || state.Begun != 2 {
+		t.Errorf("state = %+v, expected version 1 and begun 2", state)
 	}
-	r.requireLostBlocks(history, 13, 14)
-	requireError(t, r.patchFrom(peer), wire.StatusCorrupt)
-}
-
-func TestDropShardIsDurable(t *testing.T) {
-	r, history := createReplica(t, 48)
-	commitToAll(t, history, 12, r)
-	requireError(t, r.DropShard(testKey, 1), wire.StatusShardAhead)
-	requireSuccess(t, r.DropShard(testKey, 2))
-	r.restartOn(r.fileSystem.CloneDurable())
-	path, _, _ := r.GetBlockLocation(testKey, 12)
-	if groups, paths := r.ListGroups(), r.fileSystem.ListFiles(); len(groups) > 0 || slices.Contains(paths, path) {
-		t.Fatalf("groups %v and files %v remain after a drop", groups, paths)
-	}
-	requireSuccess(t, history.WriteBatch(r.Store, 0))
-	r.restartOn(r.fileSystem.Crash())
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	r.requireLostBlocks(history)
 }
 
 // FuzzShardFile overwrites part of a shard file. No read may return wrong content.

@@ -1,0 +1,87 @@
+package shardstore_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+func TestBatchAbortsTransfer(t *testing.T) {
+	peer, history := createReplica(t, 48)
+	r := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions)
+	transfer := r.StartTransfer(testKey)
+	_, err := transferFrom(peer.Store, transfer, 1)
+	requireSuccess(t, err)
+	commitToAll(t, history, 12, peer)
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	commitToAll(t, history, 13, peer)
+	_, err = transferFrom(peer.Store, transfer, 10)
+	requireError(t, err, wire.StatusOutOfSequence)
+}
+
+func TestTransferAbortsOnlyStalledBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, peer, history := createPair(t, 48)
+		commitToAll(t, history, 12, peer)
+		history.Commit(48, 12, 13)
+		parts := history.CreateBatch(1, 1)
+		requireSuccess(t, history.WriteParts(r.Store, parts[0]))
+		requireError(t, r.pullFrom(peer), wire.StatusOutOfSequence)
+		time.Sleep(time.Minute)
+		// The transfer replaces the batch's block 12 by an older one.
+		requireSuccess(t, r.pullFrom(peer))
+		requireError(t, history.WriteParts(r.Store, parts[1]), wire.StatusOutOfSequence)
+		requireSuccess(t, history.WriteParts(r.Store, parts...))
+		requireSuccess(t, history.VerifyCurrent(r.Store))
+	})
+}
+
+func TestTransferCopiesOnlyChangedBlocks(t *testing.T) {
+	r, peer, history := createPair(t, 1200)
+	commitToAll(t, history, 13, peer)
+	requireSuccess(t, peer.FoldAll())
+	commitToAll(t, history, 1190, peer)
+	page, err := peer.ReadChanges(r.StartTransfer(testKey).GetRequest())
+	if err != nil || !page.IsLastPage || len(page.Deltas)/4096 != 2 {
+		t.Fatalf("ReadChanges returned %d bytes, %v; expected one page of 2 blocks", len(page.Deltas), err)
+	}
+	requireSuccess(t, r.pullFrom(peer))
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+	requireError(t, r.pullFrom(peer), wire.StatusShardAhead)
+}
+
+func TestTransferDoesNotSkipLostBlocksOfSource(t *testing.T) {
+	r, peer, history := createPair(t, 48)
+	history.Commit(48, 13, 14)
+	requireSuccess(t, history.WriteBatch(peer.Store, 1))
+	requireSuccess(t, peer.FoldAll())
+	path, blockOffset, _ := peer.GetBlockLocation(testKey, 13)
+	_, _, tableOffset := peer.GetBlockLocation(testKey, 14)
+	requireSuccess(t, peer.fileSystem.FlipBit(path, blockOffset))
+	requireSuccess(t, peer.fileSystem.FlipBit(path, tableOffset+8))
+	requireSuccess(t, r.pullFrom(peer))
+	if block, _ := r.FindDamage(testKey, 0); block != 13 {
+		t.Errorf("first damaged block = %d, expected 13", block)
+	}
+	r.requireLostBlocks(history, 13, 14)
+	requireError(t, r.patchFrom(peer), wire.StatusCorrupt)
+}
+
+func TestDropShardIsDurable(t *testing.T) {
+	r, history := createReplica(t, 48)
+	commitToAll(t, history, 12, r)
+	requireError(t, r.DropShard(testKey, 1), wire.StatusShardAhead)
+	requireSuccess(t, r.DropShard(testKey, 2))
+	r.restartOn(r.fileSystem.CloneDurable())
+	path, _, _ := r.GetBlockLocation(testKey, 12)
+	if groups, paths := r.ListGroups(), r.fileSystem.ListFiles(); len(groups) > 0 || slices.Contains(paths, path) {
+		t.Fatalf("groups %v and files %v remain after a drop", groups, paths)
+	}
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	r.restartOn(r.fileSystem.Crash())
+	requireSuccess(t, history.VerifyCurrent(r.Store))
+}
