@@ -114,8 +114,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) error {
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	part := manager.acquireBuffer(0)
-	defer manager.bufferPool.Put(part)
+	var part []byte
 	writer := v.session.StartBatch(plan.shard, plan.base, plan.target)
 	var union delta.Union
 	var changes history
@@ -125,21 +124,21 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) error {
 			return err
 		}
 		isLast := len(changes) == 0
-		if isLast || len(*part) >= manager.limits.TransferBlockCount*blockSize {
-			v.counters.checkpointBytes.Add(uint64(len(*part)))
-			if err := writer.WritePart(ctx, *part, isLast); err != nil || isLast {
+		if isLast || len(part) >= manager.limits.TransferBlockCount*blockSize {
+			v.counters.checkpointBytes.Add(uint64(len(part)))
+			if err := writer.WritePart(ctx, part, isLast); err != nil || isLast {
 				return err
 			}
-			*part = (*part)[:0]
+			part = part[:0]
 		}
 		if len(changes) == 1 {
-			*part = delta.AppendBlock(*part, changes[0].Block)
+			part = delta.AppendBlock(part, changes[0].Block)
 			continue
 		}
 		for _, added := range slices.Backward(changes) {
 			union.AddBlock(added.Block)
 		}
-		*part = union.Flush(*part)
+		part = union.Flush(part)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 type Limits struct {
 	CacheSize int64
 
-	// TotalBacklogSize caps the inline deltas of all volumes, and BacklogSize those of one.
+	// TotalBacklogSize caps the inline deltas of all volumes, large records in flight included, and BacklogSize those of one.
 	TotalBacklogSize, BacklogSize int64
 	// CheckpointSize is the mean backlog at which a volume starts a checkpoint,
 	// unless its share of TotalBacklogSize is smaller.
@@ -40,7 +40,7 @@ type Limits struct {
 	InlinePayloadSize int
 	// TransferBlockCount is the usual size of a chunk, a shard part and a read-ahead request.
 	TransferBlockCount int
-	// TransferCount caps each of: chunk uploads, batches that read chunks, and read-ahead requests.
+	// TransferCount caps the chunk uploads, and the batches that read chunks. Read-ahead gets twice as many requests.
 	TransferCount int64
 }
 
@@ -58,8 +58,8 @@ func ComputeLimits(budget int64) Limits {
 		ReservationBlockCount:    int(min(32, totalBufferedBlockCount)),
 		TotalBufferedBlockCount:  totalBufferedBlockCount,
 		BufferedBlockCount:       int(min(4096, 4*totalBufferedBlockCount)),
-		InlinePayloadSize:        int(min(3<<20, totalBacklogSize/2)),
+		InlinePayloadSize:        int(min(3<<20, totalBacklogSize/8)),
 		TransferBlockCount:       256,
-		TransferCount:            min(max(budget>>24, 2), 32),
+		TransferCount:            min(max(budget>>25, 2), 32),
 	}
 }

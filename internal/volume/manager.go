@@ -49,7 +49,7 @@ type Manager struct {
 
 	bufferedBlocks                          *semaphore.Weighted
 	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
-	// backlogSize is the memory of all overlays, and backlogCount the number that are not empty.
+	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
 	backlogSize, backlogCount atomic.Int64
 
 	mutex         sync.Mutex
@@ -81,7 +81,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
-		readAheadSlots:      semaphore.NewWeighted(limits.TransferCount),
+		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
 		closedVolumesByName: map[string]*list.Element{},
 	}
 }

@@ -1,11 +1,8 @@
 package volume
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
@@ -169,7 +166,8 @@ func (t *Transaction) commitBlocks() error {
 		return err
 	}
 	v.dirtyBlocks.sortBuffered()
-	payload, isInline, err := v.encodeDeltas()
+	payload, isInline, err := v.encoder.encodeDeltas()
+	defer v.encoder.releaseMemory()
 	if err != nil {
 		return err
 	}
@@ -210,46 +208,4 @@ func (t *Transaction) fillHoles() error {
 		}
 	}
 	return checkLimit(uint64(dirty.getCount()))
-}
-
-// encodeDeltas returns the dirty blocks as an inline payload, unless they are too large.
-func (v *Volume) encodeDeltas() (payload []byte, isInline bool, err error) {
-	manager := v.manager
-	if v.dirtyBlocks.getCount() > manager.limits.BufferedBlockCount {
-		return nil, false, nil
-	}
-	buffer := manager.acquireBuffer(1)
-	defer manager.bufferPool.Put(buffer)
-	*buffer = append(*buffer, formatDeltas)
-	indexes := slices.AppendSeq(make([]uint64, 0, 16), v.dirtyBlocks.listBlocks())
-	err = v.dirtyBlocks.visitBlocks(indexes, func(index uint64, content []byte) {
-		if len(*buffer) <= manager.limits.InlinePayloadSize {
-			*buffer = v.appendDelta(*buffer, index, content)
-		}
-	})
-	if err != nil || len(*buffer) > manager.limits.InlinePayloadSize {
-		return nil, false, err
-	}
-	if len(*buffer) == 1 {
-		return nil, true, nil
-	}
-	return slices.Clone(*buffer), true, nil
-}
-
-// appendDelta appends the change to a block, if any. It never waits for a read:
-// a block that is not cached is logged whole.
-func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
-	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
-	// The cache can hold stale blocks past the committed size.
-	if index < v.countBlocks() {
-		_, isCached := v.cache.Visit(v.getKey(index), func(previous []byte) {
-			if !bytes.Equal(previous, content) {
-				dst = delta.AppendDifference(dst, index, checksum, previous, content)
-			}
-		})
-		if isCached {
-			return dst
-		}
-	}
-	return delta.AppendWholeBlock(dst, index, checksum, content)
 }

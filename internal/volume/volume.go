@@ -53,8 +53,9 @@ type Volume struct {
 	checkpointer *checkpointer
 	readAhead    readAhead
 	counters     counters
-	// dirtyBlocks belongs to the current transaction. It is kept for its allocations.
+	// dirtyBlocks and encoder belong to the current transaction. They are kept for their allocations.
 	dirtyBlocks dirtyBlocks
+	encoder     inlineEncoder
 	transaction *Transaction
 
 	// size is overlay.head.Size. It is stored after the cache has a commit's blocks.
@@ -79,7 +80,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.checksumSeed = delta.GetSeed(v.name)
 	v.namespace = m.acquireNamespace(v.name, recovery)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
-	v.dirtyBlocks.manager = m
+	v.dirtyBlocks.manager, v.encoder.volume = m, v
 	v.size.Store(int64(v.overlay.head.Size))
 	v.accountBacklog(0, v.overlay.memorySize)
 	v.checkpointer = startCheckpointer(v)

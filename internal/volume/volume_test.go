@@ -124,6 +124,24 @@ func TestCommitLogsOnlyChangedBytes(t *testing.T) {
 	})
 }
 
+func TestLargeCommitsUseChunksWhenBacklogMemoryIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager := startManager(t, ComputeLimits(16<<20))
+		content := generateBytes(1, 100*blockSize)
+		var chunkBytes uint64
+		for range 30 {
+			cluster := newModelCluster(t, 0, testLayout)
+			cluster.checkPart = func([]byte) error { return wire.StatusOverloaded }
+			v := openTestVolume(t, cluster, manager)
+			commitBytes(t, v, content, 0)
+			chunkBytes += v.GetStatus().ChunkBytes
+		}
+		if size, limit := manager.backlogSize.Load(), manager.limits.TotalBacklogSize; size > limit || size < limit/2 || chunkBytes == 0 {
+			t.Errorf("backlogs take %d bytes with limit %d, and chunks %d", size, limit, chunkBytes)
+		}
+	})
+}
+
 func TestCommitOfUncachedBlockReadsNothing(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, generateBytes(1, blockSize), 0)

@@ -1,0 +1,99 @@
+package volume
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/delta"
+)
+
+const (
+	// payloadCopyCount is the number of copies of a payload in memory while it is sent: its own, and one per replica.
+	payloadCopyCount = 4
+	// maxRetainedBufferSize caps the buffer that a volume keeps between commits.
+	maxRetainedBufferSize = 32 << 10
+)
+
+// inlineEncoder turns a volume's dirty blocks into a payload in formatDeltas.
+type inlineEncoder struct {
+	volume *Volume
+	buffer []byte
+	// reservedSize is the part of the manager's backlogSize that the current payload holds.
+	reservedSize int64
+}
+
+// encodeDeltas returns the payload, unless it is too large for a record or for
+// the memory that is free. The caller calls releaseMemory once it has sent the payload.
+func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error) {
+	dirty, limits := &e.volume.dirtyBlocks, &e.volume.manager.limits
+	if dirty.getCount() > limits.BufferedBlockCount {
+		return nil, false, nil
+	}
+	e.buffer = append(e.buffer[:0], formatDeltas)
+	unreservedSize := 1 + limits.ReservationBlockCount*delta.MaxWholeBlockSize
+	isInline = true
+	indexes := slices.AppendSeq(make([]uint64, 0, 16), dirty.listBlocks())
+	err = dirty.visitBlocks(indexes, func(index uint64, content []byte) {
+		if isInline {
+			e.buffer = e.volume.appendDelta(e.buffer, index, content)
+			isInline = len(e.buffer) <= limits.InlinePayloadSize && (len(e.buffer) <= unreservedSize || e.reserveMemory())
+		}
+	})
+	if err != nil || !isInline {
+		e.releaseMemory()
+		return nil, false, err
+	}
+	if len(e.buffer) == 1 {
+		return nil, true, nil
+	}
+	return slices.Clone(e.buffer), true, nil
+}
+
+// reserveMemory reserves room for the largest payload that the dirty blocks can
+// give. It never waits: chunks are the alternative, and they leave no backlog in memory.
+func (e *inlineEncoder) reserveMemory() bool {
+	if e.reservedSize > 0 {
+		return true
+	}
+	manager := e.volume.manager
+	maxSize := min(1+e.volume.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
+	e.reservedSize = int64(payloadCopyCount * maxSize)
+	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize {
+		e.releaseReservation()
+		return false
+	}
+	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0))
+	return true
+}
+
+func (e *inlineEncoder) releaseReservation() {
+	if e.reservedSize > 0 {
+		e.volume.manager.backlogSize.Add(-e.reservedSize)
+		e.reservedSize = 0
+	}
+}
+
+func (e *inlineEncoder) releaseMemory() {
+	e.releaseReservation()
+	if cap(e.buffer) > maxRetainedBufferSize {
+		e.buffer = nil
+	}
+}
+
+// appendDelta appends the change to a block, if any. It never waits for a read:
+// a block that is not cached is logged whole.
+func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
+	// The cache can hold stale blocks past the committed size.
+	if index < v.countBlocks() {
+		_, isCached := v.cache.Visit(v.getKey(index), func(previous []byte) {
+			if !bytes.Equal(previous, content) {
+				dst = delta.AppendDifference(dst, index, checksum, previous, content)
+			}
+		})
+		if isCached {
+			return dst
+		}
+	}
+	return delta.AppendWholeBlock(dst, index, checksum, content)
+}
