@@ -10,7 +10,7 @@ list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 export CGO_ENABLED := 1
 
-.PHONY: build test demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+.PHONY: build test fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
 build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
@@ -23,6 +23,15 @@ $(BIN_DIRECTORY)/libpicket.so:
 # -count=1 because the test cache does not see the sources of the programs that the tests build.
 test: build
 	go test -count=1 -timeout 30m -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) $(TEST_FLAGS) ./...
+
+# A longer run: make fault-check FAULT_FLAGS='-duration 1h -databases 32'
+fault-check:
+	go test -count=1 -timeout 0 -v ./test/fault -run TestPromisesUnderFaults $(FAULT_FLAGS)
+
+# For machines without Go; see docs/guarantees.md.
+fault-check-programs: build
+	go build -o $(BIN_DIRECTORY)/faultcheck ./test/fault/faultcheck
+	go test -c -o $(BIN_DIRECTORY)/fault.test ./test/fault
 
 demo: build
 	go run ./demo $(BIN_DIRECTORY)/picket

@@ -56,9 +56,13 @@ func IsRaceEnabled() bool {
 var builds sync.Map
 
 // buildOnce builds bin/test/name once per test binary. The test binaries of one
-// run share the file: go build leaves a current output untouched.
+// run share the file: go build leaves a current output untouched. On a machine
+// without Go, $PICKET_TEST_PROGRAMS is the absolute path of a directory of built programs.
 func buildOnce(t testing.TB, name string, arguments ...string) string {
 	t.Helper()
+	if directory := os.Getenv("PICKET_TEST_PROGRAMS"); directory != "" {
+		return filepath.Join(directory, name)
+	}
 	outputPath := filepath.Join(GetRootDirectory(), "bin", "test", name)
 	build, _ := builds.LoadOrStore(outputPath, sync.OnceValue(func() error {
 		if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {

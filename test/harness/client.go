@@ -1,7 +1,6 @@
 package harness
 
 import (
-	_ "embed" // For extensionClientScript.
 	"os"
 	"os/exec"
 	"syscall"
@@ -9,9 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
-
-//go:embed extension_client.py
-var extensionClientScript string
 
 // ClientPackage is the main package of the client process that uses the Go driver.
 const ClientPackage = "./test/harness/driverclient"
@@ -58,7 +54,7 @@ func (c *Cluster) StartClientWithOptions(options ClientOptions) *Client {
 	var command *exec.Cmd
 	switch {
 	case options.Interface == Extension:
-		command = c.NewCommand(RequirePython(c.t), "-c", extensionClientScript, BuildExtension(c.t), options.Database)
+		command = c.NewCommand(RequirePython(c.t), "-c", sqlclient.ExtensionScript, BuildExtension(c.t), options.Database)
 	case options.ProgramPath != "":
 		command = c.NewCommand(options.ProgramPath, options.Database)
 	default:

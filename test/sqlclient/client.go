@@ -6,6 +6,7 @@
 package sqlclient
 
 import (
+	_ "embed" // For ExtensionScript.
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,10 +14,17 @@ import (
 	"sync"
 )
 
+// ExtensionScript serves the protocol with the loadable extension:
+// python3 -c SCRIPT EXTENSION_PATH DATABASE.
+//
+//go:embed extension_client.py
+var ExtensionScript string
+
 // The primary SQLite result codes that callers distinguish.
 const (
 	CodeBusy     = 5
 	CodeIOError  = 10
+	CodeFull     = 13
 	CodeCantOpen = 14
 )
 

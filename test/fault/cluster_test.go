@@ -1,0 +1,66 @@
+package fault
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// startCluster starts a cluster whose stripes are so small that a database of 1 MB has 16.
+func startCluster(t *testing.T, nodeCount int, flags ...string) *harness.Cluster {
+	t.Helper()
+	return harness.StartCluster(t, append([]string{"--nodes", strconv.Itoa(nodeCount), "--groups", "16", "--stripe-size", "64KiB"}, flags...)...)
+}
+
+// waitUntilHealthy waits until every member votes and every shard has three complete copies.
+func waitUntilHealthy(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		var clusterStatus status.Cluster
+		if err := cluster.ReadStatus(&clusterStatus); err != nil {
+			return err
+		}
+		if clusterStatus.Health != status.Healthy {
+			return fmt.Errorf("the cluster is %v with groups %+v and %d stale shards, expected healthy",
+				clusterStatus.Health, clusterStatus.Groups, clusterStatus.StaleShardCount)
+		}
+		return nil
+	})
+}
+
+func setMemoryBudget(t *testing.T, configPath string, budgetMiB int) {
+	t.Helper()
+	clientConfig, err := config.LoadClient(configPath)
+	requireSuccess(t, err)
+	clientConfig.MemoryBudgetMiB = budgetMiB
+	requireSuccess(t, config.Save(configPath, clientConfig))
+}
+
+// chooseElements returns count distinct random elements.
+func chooseElements[T any](elements []T, count int) []T {
+	chosen := make([]T, count)
+	for chosenIndex, index := range rand.Perm(len(elements))[:count] {
+		chosen[chosenIndex] = elements[index]
+	}
+	return chosen
+}
+
+func runCommand(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
+	}
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

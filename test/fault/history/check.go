@@ -1,0 +1,118 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// TakeoverTimeout is P5's limit, counted from the expiry of the lease.
+	TakeoverTimeout = 30 * time.Second
+	// OperationTimeout is P4's limit for one operation, in addition to one lease.
+	OperationTimeout = 45 * time.Second
+)
+
+// Rule is a promise, or a condition for a run to count.
+type Rule string
+
+// The rules.
+const (
+	P1      Rule = "P1"
+	P2      Rule = "P2"
+	P3      Rule = "P3"
+	P4      Rule = "P4"
+	P5      Rule = "P5"
+	P6      Rule = "P6"
+	Traffic Rule = "traffic"
+)
+
+// Options describe the run that a history is from.
+type Options struct {
+	Lease time.Duration
+	// ClockTolerance bounds the difference between the clocks of two recorders.
+	ClockTolerance time.Duration
+	// A history with fewer acknowledged commits or takeovers violates Traffic.
+	MinCommitCount, MinTakeoverCount int
+}
+
+// Violation is evidence that a rule does not hold.
+type Violation struct {
+	Rule    Rule
+	Message string
+	Events  []*Event
+}
+
+func (v Violation) String() string {
+	text := fmt.Sprintf("%s: %s", v.Rule, v.Message)
+	for _, event := range v.Events {
+		text += "\n\t" + event.String()
+	}
+	return text
+}
+
+type checker struct {
+	Options
+	outages    []*Event
+	summary    Summary
+	violations []Violation
+}
+
+// Check returns the figures of a history and its violations. The cluster must have more than three nodes.
+func Check(events []*Event, options Options) (Summary, []Violation) {
+	c := &checker{Options: options}
+	eventsByDatabase := map[string][]*Event{}
+	for _, event := range events {
+		if event.Kind == Outage {
+			c.outages = append(c.outages, event)
+		} else {
+			eventsByDatabase[event.Database] = append(eventsByDatabase[event.Database], event)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(eventsByDatabase)) {
+		databaseEvents := eventsByDatabase[name]
+		slices.SortStableFunc(databaseEvents, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
+		for _, event := range databaseEvents {
+			c.summary.addEvent(event)
+			c.checkResult(event)
+		}
+		owners := c.listOwners(databaseEvents)
+		c.checkTakeovers(databaseEvents, owners)
+		if log := c.buildLog(name, databaseEvents, owners); log != nil {
+			c.checkTransactions(databaseEvents, log)
+			c.checkReads(databaseEvents, log)
+			c.checkFences(databaseEvents, log, owners)
+		}
+	}
+	c.checkTraffic()
+	return c.summary, c.violations
+}
+
+func (c *checker) addViolation(rule Rule, message string, events ...*Event) {
+	c.violations = append(c.violations, Violation{rule, message, events})
+}
+
+// isBefore reports whether first ended before second started, on any two clocks.
+func (c *checker) isBefore(first, second *Event) bool {
+	return first.End+c.ClockTolerance < second.Start
+}
+
+func (c *checker) checkTraffic() {
+	summary := &c.summary
+	for _, count := range []struct {
+		name            string
+		actual, minimum int
+	}{
+		{"commits", summary.CommitCount, c.MinCommitCount},
+		{"takeovers", summary.TakeoverCount, c.MinTakeoverCount},
+		{"WAL commits", summary.WALCommitCount, 1},
+		{"rollback journal commits", summary.CommitCount - summary.WALCommitCount, 1},
+		{"multi-stripe commits", summary.MultiStripeCommitCount, 1},
+	} {
+		if count.actual < count.minimum {
+			c.addViolation(Traffic, fmt.Sprintf("the history has %d %s, expected at least %d", count.actual, count.name, count.minimum))
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+// Summary holds the figures of a history.
+type Summary struct {
+	// These count acknowledged commits.
+	CommitCount, WALCommitCount, MultiStripeCommitCount int
+	// These count the commits that failed or whose process was killed.
+	AppliedUnacknowledgedCount, AbsentUnacknowledgedCount int
+	// TakeoverCount counts the successful opens whose predecessor had not closed the database.
+	OpenCount, TakeoverCount, ReadCount int
+	KillCount, PauseCount               int
+	BusyCount, IOErrorCount             int
+	MaxKillToOpenTime, MaxOperationTime time.Duration
+}
+
+func (s *Summary) addEvent(event *Event) {
+	switch {
+	case event.Kind == Kill:
+		s.KillCount++
+	case event.Kind == Pause:
+		s.PauseCount++
+		return
+	case event.Code == sqlclient.CodeBusy:
+		s.BusyCount++
+	case event.Code == sqlclient.CodeIOError:
+		s.IOErrorCount++
+	case event.isSuccessfulRead():
+		s.ReadCount++
+	case event.Code == CodeOK && event.Kind == Open:
+		s.OpenCount++
+	case event.Code == CodeOK && event.Kind == Commit:
+		s.CommitCount++
+		if event.IsWAL {
+			s.WALCommitCount++
+		}
+		if event.IsMultiStripe {
+			s.MultiStripeCommitCount++
+		}
+	}
+	s.MaxOperationTime = max(s.MaxOperationTime, event.End-event.Start-event.PausedTime)
+}
+
+// String returns one line of NAME=VALUE pairs.
+func (s Summary) String() string {
+	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
+		"opens=%d takeovers=%d reads=%d kills=%d pauses=%d busy=%d ioerr=%d max_kill_to_open_s=%.1f max_operation_s=%.1f",
+		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
+		s.OpenCount, s.TakeoverCount, s.ReadCount, s.KillCount, s.PauseCount, s.BusyCount, s.IOErrorCount,
+		s.MaxKillToOpenTime.Seconds(), s.MaxOperationTime.Seconds())
+}

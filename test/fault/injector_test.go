@@ -1,0 +1,155 @@
+package fault
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/test/fault/history"
+	"github.com/pumice-fleetworks/picket/test/fault/recorder"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// injector injects one fault at a time, and ends it. The fault model allows one
+// bad disk at a time, so a fault that damages one waits for the repair.
+type injector struct {
+	t        *testing.T
+	cluster  *harness.Cluster
+	proxies  []*harness.Proxy
+	recorder *recorder.Recorder
+}
+
+var faults = []struct {
+	name   string
+	inject func(*injector)
+}{
+	{"kill one or two nodes", func(i *injector) { i.killServers(i.chooseNodes(1 + rand.IntN(2))) }},
+	{"pause one or two nodes", func(i *injector) { i.pauseServers(i.chooseNodes(1 + rand.IntN(2))) }},
+	{"pause all nodes but two", (*injector).pauseMajority},
+	{"kill every server", func(i *injector) { i.killServers(slices.Concat(i.cluster.ListNodes(), i.cluster.ListMonitors())) }},
+	{"wipe a node and a monitor", func(i *injector) { i.wipeServers(append(i.chooseNodes(1), i.chooseMonitor())) }},
+	{"roll back a node's disk", func(i *injector) { i.rollBackDisk(i.chooseNodes(1)[0]) }},
+	{"damage a node's files", (*injector).damageNode},
+	{"roll back and damage a monitor's disk", (*injector).damageMonitor},
+	{"kill every monitor and a node", func(i *injector) { i.killServers(append(i.cluster.ListMonitors(), i.chooseNodes(1)...)) }},
+	{"pause monitors", func(i *injector) { i.pauseServers(chooseElements(i.cluster.ListMonitors(), 1+rand.IntN(2))) }},
+	{"cut off writers from some nodes", func(i *injector) { i.holdLinks(1 + rand.IntN(len(i.proxies)-1)) }},
+	{"cut off writers from all nodes", func(i *injector) { i.holdLinks(len(i.proxies)) }},
+}
+
+func (i *injector) chooseNodes(count int) []*harness.Server {
+	return chooseElements(i.cluster.ListNodes(), count)
+}
+
+func (i *injector) chooseMonitor() *harness.Server {
+	return chooseElements(i.cluster.ListMonitors(), 1)[0]
+}
+
+// sustainFault lets the writers run for a time that may be shorter or longer than the lease and the monitors' timeouts.
+func sustainFault() { time.Sleep(*lease/4 + rand.N(*lease*7/2)) }
+
+func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
+	for _, server := range servers {
+		action(server)
+	}
+}
+
+func (i *injector) killServers(servers []*harness.Server) {
+	applyToServers(servers, (*harness.Server).Kill)
+	sustainFault()
+	i.cluster.Start()
+}
+
+func (i *injector) pauseServers(servers []*harness.Server) {
+	applyToServers(servers, (*harness.Server).Pause)
+	sustainFault()
+	applyToServers(servers, (*harness.Server).Resume)
+}
+
+func (i *injector) pauseMajority() {
+	nodes := i.chooseNodes(*nodeCount - 2)
+	applyToServers(nodes, (*harness.Server).Pause)
+	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
+	sustainFault()
+	i.recorder.AddEvent(outage)
+	applyToServers(nodes, (*harness.Server).Resume)
+}
+
+// restartAndRepair starts the servers that are not running, and waits until all data has three copies.
+func (i *injector) restartAndRepair() {
+	i.cluster.Start()
+	waitUntilHealthy(i.t, i.cluster)
+}
+
+func (i *injector) wipeServers(servers []*harness.Server) {
+	applyToServers(servers, (*harness.Server).Kill)
+	applyToServers(servers, (*harness.Server).Wipe)
+	i.restartAndRepair()
+}
+
+// copyDisk returns a function that replaces the data directory of server with its present content.
+func (i *injector) copyDisk(server *harness.Server) (restoreDisk func()) {
+	server.Pause()
+	runCommand(i.t, "cp", "--archive", "--sparse=always", server.GetPath(""), server.GetPath(".copy"))
+	server.Resume()
+	return func() {
+		server.Wipe()
+		requireSuccess(i.t, os.Rename(server.GetPath(".copy"), server.GetPath("")))
+	}
+}
+
+func (i *injector) rollBackDisk(node *harness.Server) {
+	restoreDisk := i.copyDisk(node)
+	sustainFault()
+	node.Kill()
+	restoreDisk()
+	i.restartAndRepair()
+}
+
+// damageNode ends by replacing the disk, because damage that nothing has read would still exist at the next fault.
+func (i *injector) damageNode() {
+	nodes := i.chooseNodes(1)
+	nodes[0].Kill()
+	damageRandomFiles(i.t, nodes[0].GetPath(""))
+	i.cluster.Start()
+	sustainFault()
+	i.wipeServers(nodes)
+}
+
+// damageMonitor starts a monitor on an old and sometimes damaged disk. It may exit, so the fault ends by replacing the disk.
+func (i *injector) damageMonitor() {
+	monitor := i.chooseMonitor()
+	restoreDisk := i.copyDisk(monitor)
+	i.killServers(i.chooseNodes(1)) // The restart changes the cluster map.
+	monitor.Kill()
+	restoreDisk()
+	if rand.IntN(2) == 0 {
+		damageRandomFiles(i.t, monitor.GetPath(""))
+	}
+	command := harness.NewCommand(i.t, harness.BuildPicket(i.t), "monitor", "--config", monitor.GetPath(".json"))
+	requireSuccess(i.t, command.Start())
+	sustainFault()
+	_ = command.Process.Kill() // The process may have exited.
+	_ = command.Wait()
+	monitor.Wipe()
+	i.cluster.Start()
+}
+
+// holdLinks holds the requests, the replies or both between the proxied writers and count nodes.
+// The bytes arrive afterwards, also those of writers that have been killed or fenced since.
+func (i *injector) holdLinks(count int) {
+	direction := rand.IntN(3)
+	for _, proxy := range chooseElements(i.proxies, count) {
+		if direction != 0 {
+			proxy.Requests.Hold()
+			defer proxy.Requests.Release()
+		}
+		if direction != 1 {
+			proxy.Replies.Hold()
+			defer proxy.Replies.Release()
+		}
+	}
+	sustainFault()
+}

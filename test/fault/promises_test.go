@@ -1,0 +1,93 @@
+package fault
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/test/fault/history"
+	"github.com/pumice-fleetworks/picket/test/fault/recorder"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+var (
+	duration        = flag.Duration("duration", 0, "repeat the round of all faults until this time has passed")
+	lease           = flag.Duration("lease", time.Second, "the cluster's lease duration")
+	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
+	nodeCount       = flag.Int("nodes", 5, "number of storage nodes, 5 or more")
+	outputDirectory = flag.String("output-directory", "", "keep the history and the logs in this directory")
+)
+
+// The least traffic per database in one round of all faults.
+const (
+	minCommitCount   = 250
+	minTakeoverCount = 3
+)
+
+const maxPrintedViolationCount = 10
+
+func TestPromisesUnderFaults(t *testing.T) {
+	cluster := startCluster(t, *nodeCount, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")
+	if *outputDirectory != "" {
+		t.Cleanup(func() { saveOutput(t, cluster) })
+	}
+	// The proxied writers can be cut off. Their small memory budget makes them read stripes and commit in chunks.
+	proxies, proxiedConfigPath := cluster.StartProxies()
+	setMemoryBudget(t, proxiedConfigPath, 4)
+	historyFile, writerLog := createFile(t, cluster, "history.jsonl"), createFile(t, cluster, "writers.log")
+	historyRecorder := recorder.New(historyFile, recorder.Options{
+		PythonPath: harness.RequirePython(t), ExtensionPath: harness.BuildExtension(t),
+		ConfigPaths:    []string{cluster.ClientConfigPath, proxiedConfigPath},
+		DatabasePrefix: "fault", DatabaseCount: *databaseCount, WritersPerDatabase: 2, Lease: *lease, ErrorOutput: writerLog,
+	})
+	ctx, stopWriters := context.WithCancel(t.Context())
+	recorderResult := make(chan error, 1)
+	go func() { recorderResult <- historyRecorder.Run(ctx) }()
+
+	injector := &injector{t: t, cluster: cluster, proxies: proxies, recorder: historyRecorder}
+	roundCount := injector.runRounds(*duration)
+	stopWriters()
+	requireSuccess(t, <-recorderResult)
+
+	events, err := history.LoadFiles(historyFile.Name())
+	requireSuccess(t, err)
+	summary, violations := history.Check(events, history.Options{
+		Lease:            *lease,
+		MinCommitCount:   minCommitCount * *databaseCount * roundCount,
+		MinTakeoverCount: minTakeoverCount * *databaseCount * roundCount,
+	})
+	for _, violation := range violations[:min(len(violations), maxPrintedViolationCount)] {
+		t.Error(violation)
+	}
+	t.Logf("faults=%d %v violations=%d", roundCount*len(faults), summary, len(violations))
+}
+
+// runRounds injects all faults in random order, at least once and until minDuration has passed.
+func (i *injector) runRounds(minDuration time.Duration) (roundCount int) {
+	for deadline := time.Now().Add(minDuration); roundCount == 0 || time.Now().Before(deadline); roundCount++ {
+		for _, index := range rand.Perm(len(faults)) {
+			time.Sleep(*lease)
+			i.t.Logf("%d %s", i.recorder.GetTime(), faults[index].name)
+			faults[index].inject(i)
+		}
+	}
+	return roundCount
+}
+
+func createFile(t *testing.T, cluster *harness.Cluster, name string) *os.File {
+	file, err := os.Create(filepath.Join(cluster.Directory, name))
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+func saveOutput(t *testing.T, cluster *harness.Cluster) {
+	requireSuccess(t, os.MkdirAll(*outputDirectory, 0o755))
+	logPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*.log")) // The pattern is well-formed.
+	runCommand(t, "cp", slices.Concat(logPaths, []string{filepath.Join(cluster.Directory, "history.jsonl"), *outputDirectory})...)
+}

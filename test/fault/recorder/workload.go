@@ -1,0 +1,83 @@
+package recorder
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/pumice-fleetworks/picket/test/fault/history"
+)
+
+const (
+	// rowCount rows with payloadExpression take about 2.5 MB.
+	rowCount = 1024
+	// payloadExpression is the payload of a row with the value %[1]s. Its size varies, so pages split, overflow and are freed.
+	payloadExpression = "printf('%%d%%.*c', %[1]s, 100 + (%[1]s) * 7919 %% 4200, char(65 + (%[1]s) %% 26))"
+	// A multi-stripe transaction changes every row whose ID is a multiple of a stride of at most maxStride.
+	maxStride = 64
+)
+
+var journalModes = []string{"WAL", "WAL", "WAL", "DELETE", "TRUNCATE", "PERSIST", "MEMORY"}
+
+// schemaStatements change nothing in a database that has the schema. The initial digest is 0.
+var schemaStatements = []string{
+	"BEGIN IMMEDIATE",
+	"CREATE TABLE IF NOT EXISTS head(transaction_id INTEGER NOT NULL)",
+	"CREATE TABLE IF NOT EXISTS cell(id INTEGER PRIMARY KEY, value INTEGER NOT NULL, payload TEXT NOT NULL)",
+	"CREATE INDEX IF NOT EXISTS cell_value ON cell(value)",
+	fmt.Sprintf(`WITH RECURSIVE series(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series WHERE id < %d)
+		INSERT INTO cell SELECT id, 0, %s FROM series WHERE NOT EXISTS (SELECT * FROM head)`, rowCount, fmt.Sprintf(payloadExpression, "0")),
+	"INSERT INTO head SELECT 0 WHERE NOT EXISTS (SELECT * FROM head)",
+	"COMMIT",
+}
+
+// readStatement returns the fields of a history.Event, from one snapshot of every page.
+var readStatement = fmt.Sprintf(`SELECT json_object(
+	'transaction', (SELECT transaction_id FROM head),
+	'digest', sum(id * value),
+	'damage', (SELECT ifnull(group_concat(integrity_check), '') FROM pragma_integrity_check WHERE integrity_check != 'ok')
+		|| iif(count(*) = %[1]d AND sum(payload = %[2]s) = %[1]d, '', 'missing or invalid rows')) FROM cell`,
+	rowCount, fmt.Sprintf(payloadExpression, "value"))
+
+// decodeOutput copies the fields of a JSON object from readStatement or PRAGMA picket_status to event.
+func decodeOutput(output string, event *history.Event) {
+	if err := json.Unmarshal([]byte(output), event); err != nil {
+		event.Damage = fmt.Sprintf("output %q: %v", output, err)
+	}
+}
+
+// generateSettings returns a connection's PRAGMA statements, the last of which returns the journal mode.
+func generateSettings() []string {
+	return []string{
+		"PRAGMA synchronous = " + chooseElement([]string{"OFF", "NORMAL", "FULL"}),
+		fmt.Sprintf("PRAGMA cache_size = %d", chooseElement([]int{10, 2000})),
+		"PRAGMA journal_mode = " + chooseElement(journalModes),
+	}
+}
+
+// generateTransaction completes event, and returns the statements that add a random increment to the value of some rows.
+func generateTransaction(event *history.Event) []string {
+	increment, firstID := 1+rand.Int64N(1000), 1+rand.Int64N(rowCount)
+	lastID, stride := min(rowCount, firstID+rand.Int64N(3)), int64(1)
+	if event.IsMultiStripe {
+		stride = 1 + rand.Int64N(1+rand.Int64N(maxStride))
+		firstID, lastID = stride, rowCount
+	}
+	for id := firstID; id <= lastID; id += stride {
+		event.Digest += id * increment
+	}
+	event.Transaction = generateID()
+	value := fmt.Sprintf("value + %d", increment)
+	return []string{
+		"BEGIN IMMEDIATE",
+		fmt.Sprintf("UPDATE cell SET value = %s, payload = %s WHERE id BETWEEN %d AND %d AND id %% %d = 0",
+			value, fmt.Sprintf(payloadExpression, value), firstID, lastID, stride),
+		fmt.Sprintf("UPDATE head SET transaction_id = %d", event.Transaction),
+		string(event.Kind),
+	}
+}
+
+// generateID returns a positive ID that is unique among all recorders.
+func generateID() int64 { return 1 + rand.Int64N(1<<63-1) }
+
+func chooseElement[T any](elements []T) T { return elements[rand.IntN(len(elements))] }
