@@ -36,12 +36,20 @@ fault-check-programs: build
 demo: build
 	go run ./demo $(BIN_DIRECTORY)/picket
 
+# The callbacks that SQLite calls have fixed signatures, hence the unused parameters.
+C_WARNINGS := -Wall -Wextra -Wno-unused-parameter -Werror
+
+# .ci/run installs the tools. The Node.js check needs `npm ci` in examples/node.
 lint:
-	golangci-lint run --allow-parallel-runners ./...
-	go vet ./...
+	set -e; for module in $(dir $(call list_files,'*go.mod')); do \
+		(cd $$module && golangci-lint run --allow-parallel-runners ./... && go vet ./...); done
+	CGO_CFLAGS="-O2 $(C_WARNINGS)" go build -buildmode=c-shared -o $(BIN_DIRECTORY)/lint/libpicket.so ./cmd/libpicket
+	$(CC) -fsyntax-only $(C_WARNINGS) $(call list_files,'examples/*.c' 'test/*.c')
+	clang-format --dry-run --Werror $(call list_files,'*.c' '*.h')
 	shellcheck $(call list_files,'*.sh' .ci/run)
 	flake8 --max-line-length 120 $(call list_files,'*.py')
 	mypy --strict $(call list_files,'*.py')
+	npm --prefix examples/node run check
 
 clean:
 	rm -rf $(BIN_DIRECTORY)
