@@ -52,6 +52,11 @@ A poller that only makes system calls never passes through the scheduler. The ru
 10 ms, takes its processor, and `sysmon` restarts its 20 us polling. With `runtime.Gosched` every 5 ms,
 `sysmon` fell from 5.5% and 10.4% to 1.0% and 1.5% of all samples (64 writers, load average 67).
 
+Yielding does not help when one wait exceeds 10 ms. After a wait above 8 ms the poller therefore releases
+its processor before the next. One writer at 50/s on tmpfs (load average 59, process start-up included):
+the servers went from 9,241 (8,687-9,435) to 4,403 (4,146-4,426) us. At 200/s the ranges overlap. A
+threshold of 2 ms was worse at 200/s and at 1,600/s.
+
 ## Client: a futex instead of a channel (kept)
 
 To resume a locked goroutine, Go wakes one thread, which hands its processor to the locked thread and
@@ -85,6 +90,17 @@ sleeps again. That was 37% of all samples. `Signal` waits on a futex instead. 64
 Wrong guess: that one reader would win here as it does on the server. It is cheaper at low load, but its
 ceiling is too close to the 53,200 commits/s that one process must sustain. Blocking that one reader in the
 kernel lowered a single writer's median from 451 (448-456) to 410 (408-424) us, so these pollers block too.
+
+The price is CPU at low rates. The first version (one parked poller, channels) against this one, at load
+average 60-74: 335 against 493 us with 4 writers at 400/s, and 248 against 503 us with 16 processes of 4
+writers. Starting with one poller and splitting it only when it saturates should get both; it is not built.
+
+## Against the reference
+
+On a quiet machine an earlier version (one parked client poller, futex) had a single-writer median of
+467-481 us, and 49,400-52,900 commits/s at 38-43 us of server CPU with 64 writers. The reference, which has
+three servers on the disk and no TLS, had 447 us, and 93,000-99,000 commits/s at 12-13 us. The final
+combination was only run on a saturated machine, where latency and throughput say nothing.
 
 ## Deferring writes until the previous reply (rejected)
 

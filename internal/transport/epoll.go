@@ -4,13 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const maxEventCount = 128
+const (
+	maxEventCount = 128
+	// The runtime takes the processor from a goroutine that has not yielded for
+	// 10 ms, and its monitor thread then polls every 20 us for a while.
+	yieldInterval = 5 * time.Millisecond
+	// A poller that has waited for longer than maxBusyWait expects another long wait.
+	maxBusyWait = 8 * time.Millisecond
+)
 
 // epoll is a level-triggered epoll instance with an eventfd that interrupts its wait.
 type epoll struct {
@@ -24,6 +33,9 @@ type epoll struct {
 	eventCount    int
 	// tryPoll is the callback for runtimePoller, allocated once.
 	tryPoll func(uintptr) bool
+
+	lastYieldTime    time.Time
+	lastWaitDuration time.Duration
 }
 
 func openEpoll(blocksThread bool) (*epoll, error) {
@@ -74,11 +86,30 @@ func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
 		err := e.runtimePoller.Read(e.tryPoll)
 		return e.events[:e.eventCount], err
 	}
-	eventCount, err := unix.EpollWait(e.descriptor, e.events[:], -1)
+	eventCount, err := e.blockThread()
 	if errors.Is(err, unix.EINTR) {
 		return nil, nil
 	}
 	return e.events[:max(eventCount, 0)], os.NewSyscallError("epoll_wait", err)
+}
+
+// blockThread keeps the processor during the wait only while events are frequent.
+func (e *epoll) blockThread() (eventCount int, err error) {
+	startTime := time.Now()
+	defer func() { e.lastWaitDuration = time.Since(startTime) }()
+	if e.lastWaitDuration > maxBusyWait {
+		const noTimeout = ^uintptr(0)
+		result, errno := runBlockingSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
+		if errno != 0 {
+			return 0, errno
+		}
+		return int(result), nil
+	}
+	if startTime.Sub(e.lastYieldTime) > yieldInterval {
+		runtime.Gosched()
+		e.lastYieldTime = startTime
+	}
+	return unix.EpollWait(e.descriptor, e.events[:], -1)
 }
 
 // pollEvents does not block, so it bypasses the Go scheduler.

@@ -2,10 +2,8 @@ package transport
 
 import (
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,9 +12,6 @@ const (
 	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
 	maxTransferSize = 256 << 10
 	scratchSize     = 64 << 10
-	// The runtime preempts a goroutine that has not yielded for 10 ms, and its
-	// monitor thread then polls every 20 us for a while.
-	yieldInterval = 5 * time.Millisecond
 )
 
 type pollerOptions struct {
@@ -65,12 +60,7 @@ func startPoller(options pollerOptions) (*poller, error) {
 
 func (p *poller) runLoop() {
 	defer close(p.done)
-	lastYieldTime := time.Now()
 	for {
-		if p.blocksThread && time.Since(lastYieldTime) > yieldInterval {
-			runtime.Gosched()
-			lastYieldTime = time.Now()
-		}
 		events, err := p.epoll.waitEvents()
 		if err != nil {
 			// Only a descriptor that the host application closed by mistake can cause this.
