@@ -2,9 +2,8 @@ BIN_DIRECTORY ?= bin
 # BUILD_FLAGS go to `go build`, and TEST_FLAGS to `go test`: make test TEST_FLAGS=-race
 BUILD_FLAGS ?=
 TEST_FLAGS ?=
-# A cluster test runs about ten processes, so the core count limits the concurrent tests and packages.
-TEST_PARALLELISM ?= $(shell echo $$(( $$(nproc) / 4 + 2 )))
-PACKAGE_PARALLELISM ?= $(shell echo $$(( $$(nproc) / 8 + 1 )))
+# Each test under test/ runs about ten processes, and all share one disk.
+CLUSTER_TEST_PARALLELISM ?= $(shell echo $$(( $$(nproc) / 8 + 2 )))
 
 list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
@@ -22,7 +21,8 @@ $(BIN_DIRECTORY)/libpicket.so:
 
 # -count=1 because the test cache does not see the sources of the programs that the tests build.
 test: build
-	go test -count=1 -timeout 30m -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) $(TEST_FLAGS) ./...
+	go test -count=1 $(TEST_FLAGS) $$(go list ./... | grep -v /picket/test/)
+	go test -count=1 -timeout 30m -p 1 -parallel $(CLUSTER_TEST_PARALLELISM) $(TEST_FLAGS) ./test/...
 
 # A longer run: make fault-check FAULT_FLAGS='-duration 1h -databases 32'
 fault-check:

@@ -11,8 +11,9 @@ func TestGigabyteDatabaseIsReopenedWithoutLocalState(t *testing.T) {
 	t.Parallel()
 	// Each row fills one page, so the database has more than 1 GiB.
 	const rowCount = 1 << 18
-	cluster := harness.StartCluster(t)
-	writer := cluster.StartClient(harness.Driver, "large")
+	cluster := harness.StartClusterWithProgram(t, harness.BuildProgramWithoutRace(t, "./cmd/picket"))
+	options := harness.ClientOptions{Interface: harness.Driver, Database: "large", ProgramPath: harness.BuildProgramWithoutRace(t, harness.ClientPackage)}
+	writer := cluster.StartClientWithOptions(options)
 	writer.MustExecute("CREATE TABLE item(id INTEGER PRIMARY KEY, filler TEXT)")
 	filler := formatFiller("0", pageFillerCount)
 	insertRows := func(firstID, count int) {
@@ -26,7 +27,7 @@ func TestGigabyteDatabaseIsReopenedWithoutLocalState(t *testing.T) {
 	insertRows(rowCount-lastRowCount, lastRowCount)
 	writer.Kill()
 
-	reader := cluster.StartClient(harness.Driver, "large")
+	reader := cluster.StartClientWithOptions(options)
 	reader.ExpectOutput("SELECT page_count * page_size > 1 << 30 FROM pragma_page_count, pragma_page_size", "1")
 	reader.ExpectOutput(fmt.Sprintf("SELECT count(*), sum(filler = %s) FROM item", filler), fmt.Sprintf("%d|%[1]d", rowCount))
 	reader.ExpectOutput("PRAGMA integrity_check", "ok")
@@ -42,7 +43,10 @@ func TestLongRunGrowsNeitherDiskNorMemory(t *testing.T) {
 	node := cluster.GetNode(0)
 	clientConfig := cluster.LoadClientConfig()
 	clientConfig.MemoryBudgetMiB = 16
-	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: "ledger", ConfigPath: cluster.SaveClientConfig(clientConfig)})
+	client := cluster.StartClientWithOptions(harness.ClientOptions{
+		Interface: harness.Driver, Database: "ledger",
+		ConfigPath: cluster.SaveClientConfig(clientConfig), ProgramPath: harness.BuildProgramWithoutRace(t, harness.ClientPackage),
+	})
 	l := createLedger(client, wideTable, chunkedTable)
 	const benchFlags = "--prefix constant --databases 16 --rows 100 --delete-fraction 1"
 	runBench(t, cluster, benchFlags+" --keep")

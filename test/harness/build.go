@@ -43,6 +43,12 @@ func BuildProgram(t testing.TB, packagePath string) string {
 	if IsRaceEnabled() {
 		return buildOnce(t, filepath.Join("race", filepath.Base(packagePath)), "-race", packagePath)
 	}
+	return BuildProgramWithoutRace(t, packagePath)
+}
+
+// BuildProgramWithoutRace is BuildProgram for a test that moves gigabytes or measures memory.
+func BuildProgramWithoutRace(t testing.TB, packagePath string) string {
+	t.Helper()
 	return buildOnce(t, filepath.Base(packagePath), packagePath)
 }
 

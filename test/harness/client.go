@@ -26,11 +26,11 @@ const (
 // ClientOptions configures a Client.
 type ClientOptions struct {
 	Interface Interface
-	// Database is a name with optional URI parameters, such as "orders?lock_timeout=5s".
+	// Database is a percent-encoded name with optional URI parameters, such as "orders?lock_timeout=5s".
 	Database string
 	// ConfigPath is the value of PICKET_CONFIG. The default is Cluster.ClientConfigPath.
 	ConfigPath string
-	// ProgramPath replaces the executable of Driver with a patched build of ClientPackage.
+	// ProgramPath replaces the executable of Driver with another build of ClientPackage.
 	ProgramPath string
 }
 

@@ -41,7 +41,7 @@ func StartCluster(t testing.TB, flags ...string) *Cluster {
 	return StartClusterWithProgram(t, BuildPicket(t), flags...)
 }
 
-// StartClusterWithProgram is StartCluster with a patched build of the picket command.
+// StartClusterWithProgram is StartCluster with another build of the picket command.
 func StartClusterWithProgram(t testing.TB, picketPath string, flags ...string) *Cluster {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "picket-test-") //nolint:usetesting // The watchdog removes it, also if the test binary is killed.

@@ -28,7 +28,7 @@ func TestNamesAreOpaque(t *testing.T) {
 	writer := openConnection(t, cluster, "file:a%3Fb")
 	writer.execute(createItems)
 	writer.close()
-	expectStored(cluster, "file:a%3Fb", countItems, "0")
+	expectStored(cluster, "a%3Fb", countItems, "0")
 }
 
 func TestDataSourceParameters(t *testing.T) {
