@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,8 +18,9 @@ type Clock func() time.Duration
 // machine is suspended.
 func ReadBootTime() time.Duration {
 	var value unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &value); err != nil {
-		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
+	// The call cannot block, so it bypasses the Go scheduler.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&value)), 0); errno != 0 {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", errno))
 	}
 	return time.Duration(value.Nano())
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed reports input that is not the encoding of the expected type.
@@ -30,17 +31,29 @@ type Codec struct {
 	err        error
 }
 
+// codecPool saves an allocation per message: a Codec escapes through the Value interface.
+var codecPool = sync.Pool{New: func() any { return new(Codec) }}
+
+func (c *Codec) release() {
+	*c = Codec{}
+	codecPool.Put(c)
+}
+
 // AppendValue appends the encoding of value to buffer. It does not modify value.
 func AppendValue(buffer []byte, value Value) []byte {
-	c := Codec{buffer: buffer}
-	value.CodeFields(&c)
+	c := codecPool.Get().(*Codec)
+	defer c.release()
+	c.buffer = buffer
+	value.CodeFields(c)
 	return c.buffer
 }
 
 // DecodeValue decodes all of data into value. Byte slices in value alias data.
 func DecodeValue(data []byte, value Value) error {
-	c := Codec{buffer: data, isDecoding: true}
-	value.CodeFields(&c)
+	c := codecPool.Get().(*Codec)
+	defer c.release()
+	c.buffer, c.isDecoding = data, true
+	value.CodeFields(c)
 	if len(c.buffer) > 0 {
 		c.Reject("%d trailing bytes", len(c.buffer))
 	}

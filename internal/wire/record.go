@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
@@ -46,9 +48,15 @@ func (r *Record) CodeFields(c *codec.Codec) {
 
 // ComputeChecksum returns the XXH3 of every field other than Checksum.
 func (r *Record) ComputeChecksum() uint64 {
-	header := *r
-	header.Checksum, header.Payload = 0, nil
-	return xxh3.HashSeed(r.Payload, xxh3.Hash(codec.AppendValue(make([]byte, 0, 64), &header)))
+	var header [5 * 8]byte
+	for index, field := range [...]uint64{xxh3.Hash(r.Payload), r.LSN, r.Size, r.PreviousChecksum, r.OriginEpoch} {
+		binary.LittleEndian.PutUint64(header[8*index:], field)
+	}
+	var seed uint64
+	if r.Exists {
+		seed = 1
+	}
+	return xxh3.HashSeed(header[:], seed)
 }
 
 // LogEntry is a record as one member accepted it.

@@ -90,7 +90,13 @@ func (l *Log) WaitDurable(sequence Sequence) error {
 }
 
 // StartFlush makes all appended entries durable in the background.
-func (l *Log) StartFlush() { sendSignal(l.flushSignal) }
+func (l *Log) StartFlush() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending.data) > 0 {
+		sendSignal(l.flushSignal)
+	}
+}
 
 // Flush writes the appended entries and notifies their waiters on the caller's
 // goroutine. If a flush is running it returns at once, and the entries are
@@ -119,11 +125,8 @@ func (l *Log) Flush() {
 		l.statistics.WrittenBytes += alignUp(uint64(len(current.data)), l.sectorSize)
 		l.statistics.FlushLatency += (latency - l.statistics.FlushLatency) / latencySampleCount
 	}
-	hasPendingEntries := len(l.pending.data) > 0
 	l.mutex.Unlock()
-	if hasPendingEntries {
-		l.StartFlush()
-	}
+	l.StartFlush()
 
 	notifyWaiters(current.waiters, err)
 	clear(current.waiters)
