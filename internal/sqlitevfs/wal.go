@@ -194,7 +194,11 @@ func (h *walHandle) read(data []byte, offset int64) error {
 	if !isFolded || h.isBackfilling {
 		return err
 	}
-	return h.readBase(data, baseOffset)
+	// A growing transaction can read the frame of a page that an earlier one truncated. Its content is unused.
+	if err := h.readBase(data, baseOffset); !isShortRead(err) {
+		return err
+	}
+	return nil
 }
 
 func (w *sharedWAL) readFrame(data []byte, offset int64) (baseOffset int64, isFolded bool, err error) {
