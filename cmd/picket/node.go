@@ -50,7 +50,9 @@ func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) er
 		return metrics.ListNodeSamples(report)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return metrics.Serve(ctx, settings.MetricsAddress, "node", collectMetrics) })
+	tasks.Go(func() error {
+		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "node", Source: collectMetrics, TLSConfig: tlsConfig})
+	})
 	tasks.Go(func() error { return node.Run(ctx, settings, logger) })
 	return tasks.Wait()
 }

@@ -129,6 +129,9 @@ func formatSummary(cluster *status.Cluster) string {
 		if node.AwaitedByCount > 0 {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
 		}
+		if node.IsDiskFull {
+			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))
+		}
 	}
 	if cluster.StaleShardCount > 0 {
 		addLine("Repair", "%d shard copies remain", cluster.StaleShardCount)

@@ -36,7 +36,7 @@ type Options struct {
 	// RackCount is the number of racks over which the nodes are spread, or 0.
 	RackCount int
 	Settings  deployment.Settings
-	// IsDetached lets the servers outlive the terminal.
+	// IsDetached lets the servers outlive this process and its terminal.
 	IsDetached bool
 	// ReadyTimeout bounds the wait for the servers.
 	ReadyTimeout time.Duration

@@ -82,6 +82,9 @@ func (s *server) start(executable string, isDetached bool) error {
 	command := exec.Command(executable, string(s.role), "--config", s.getPath(".json"))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: isDetached}
+	if !isDetached {
+		command.SysProcAttr.Pdeathsig = syscall.SIGTERM
+	}
 	if err := errors.Join(command.Start(), log.Close()); err != nil {
 		return fmt.Errorf("start %s: %w", s.getName(), err)
 	}

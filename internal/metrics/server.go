@@ -3,6 +3,7 @@ package metrics
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -28,13 +29,22 @@ type Sample struct {
 // Source returns the current samples, and an error if the process is not healthy.
 type Source func(ctx context.Context) ([]Sample, error)
 
-// Serve answers /metrics, /health and /debug/pprof/ on address until ctx ends.
-// It returns at once if address is empty.
-func Serve(ctx context.Context, address, subsystem string, source Source) error {
-	if address == "" {
+// Options configures Serve.
+type Options struct {
+	Address string
+	// Subsystem is the part of each metric's name after "picket_".
+	Subsystem string
+	Source    Source
+	// TLSConfig is the one with which the process serves the cluster. The expiry of its certificate is a metric.
+	TLSConfig *tls.Config
+}
+
+// Serve answers /metrics, /health and /debug/pprof/ until ctx ends. It returns at once if Address is empty.
+func Serve(ctx context.Context, options Options) error {
+	if options.Address == "" {
 		return nil
 	}
-	server := &http.Server{Addr: address, Handler: newHandler(subsystem, source), ReadHeaderTimeout: requestTimeout}
+	server := &http.Server{Addr: options.Address, Handler: newHandler(options), ReadHeaderTimeout: requestTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve metrics_address: %w", err)
@@ -42,8 +52,8 @@ func Serve(ctx context.Context, address, subsystem string, source Source) error 
 	return nil
 }
 
-func newHandler(subsystem string, source Source) http.Handler {
-	collector := &collector{subsystem: subsystem, source: source}
+func newHandler(options Options) http.Handler {
+	collector := &collector{options}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	router := http.NewServeMux()
@@ -62,14 +72,13 @@ func newHandler(subsystem string, source Source) http.Handler {
 }
 
 type collector struct {
-	subsystem string
-	source    Source
+	options Options
 }
 
 func (c *collector) readSamples() ([]Sample, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	return c.source(ctx)
+	return c.options.Source(ctx)
 }
 
 // Describe implements prometheus.Collector. It is empty because the names are known only at run time.
@@ -78,8 +87,12 @@ func (*collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	samples, err := c.readSamples()
-	for _, sample := range append(samples, Sample{Name: "healthy", Value: convertBool(err == nil)}) {
-		description := prometheus.NewDesc(prometheus.BuildFQName("picket", c.subsystem, sample.Name), "", nil, sample.Labels)
+	samples = append(samples, Sample{Name: "healthy", Value: convertBool(err == nil)})
+	if certificate, err := c.options.TLSConfig.GetCertificate(nil); err == nil {
+		samples = append(samples, Sample{Name: "certificate_expiry_timestamp_seconds", Value: float64(certificate.Leaf.NotAfter.Unix())})
+	}
+	for _, sample := range samples {
+		description := prometheus.NewDesc(prometheus.BuildFQName("picket", c.options.Subsystem, sample.Name), "", nil, sample.Labels)
 		metric, err := prometheus.NewConstMetric(description, prometheus.UntypedValue, sample.Value)
 		if err != nil {
 			metric = prometheus.NewInvalidMetric(description, err)

@@ -11,12 +11,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-const (
-	// minFreeSpaceDivisor gives the fraction of its disk that a node must have free to receive groups.
-	minFreeSpaceDivisor = 50
-	// restoreVersionGap puts a restored map above the versions that unreachable nodes may hold.
-	restoreVersionGap = 1 << 20
-)
+// restoreVersionGap puts a restored map above the versions that unreachable nodes may hold.
+const restoreVersionGap = 1 << 20
 
 // command is a request whose reply waits for the next map version.
 type command struct {
@@ -56,7 +52,7 @@ func (c *change) IsOverdue(node placement.NodeID) bool { return c.failures.overd
 // HasFreeSpace implements placement.Observer.
 func (c *change) HasFreeSpace(node placement.NodeID) bool {
 	report, hasReport := c.reports[node]
-	return hasReport && report.DiskAvailable >= report.DiskCapacity/minFreeSpaceDivisor
+	return hasReport && !report.IsDiskFull()
 }
 
 // buildMap sets the outcome of each command, and returns base if nothing changes.

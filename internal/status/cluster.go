@@ -108,6 +108,7 @@ type Node struct {
 	FlushLatency    time.Duration     `json:"flush_latency_nanoseconds"`
 	DiskCapacity    uint64            `json:"disk_capacity"`
 	DiskAvailable   uint64            `json:"disk_available"`
+	IsDiskFull      bool              `json:"is_disk_full"`
 	Counters        map[string]uint64 `json:"counters,omitempty"`
 }
 

@@ -54,7 +54,7 @@ func describeNode(row *placement.Node, report Report) Node {
 	node := Node{ID: row.ID, Address: row.Address, Rack: row.Rack, IsReachable: report.NodeReport != nil}
 	if node.IsReachable {
 		node.Uptime, node.FlushLatency = report.Uptime, report.FlushLatency
-		node.DiskCapacity, node.DiskAvailable = report.DiskCapacity, report.DiskAvailable
+		node.DiskCapacity, node.DiskAvailable, node.IsDiskFull = report.DiskCapacity, report.DiskAvailable, report.IsDiskFull()
 		node.Counters = make(map[string]uint64, len(report.Counters))
 		for _, counter := range report.Counters {
 			node.Counters[counter.Name] = counter.Value

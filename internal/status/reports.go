@@ -6,11 +6,17 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// minFreeSpaceDivisor gives the fraction of a disk below which its free space counts as none.
+const minFreeSpaceDivisor = 50
+
 // Report is a node's report with its groups indexed. It is immutable.
 type Report struct {
 	*wire.NodeReport
 	groups map[placement.GroupIndex]*wire.GroupReport
 }
+
+// IsDiskFull reports whether the node has too little free space to receive groups.
+func (r Report) IsDiskFull() bool { return r.DiskAvailable < r.DiskCapacity/minFreeSpaceDivisor }
 
 // Reports holds the latest report of each node that answers.
 type Reports map[placement.NodeID]Report

@@ -60,7 +60,9 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
-	tasks.Go(func() error { return metrics.Serve(ctx, settings.MetricsAddress, "monitor", d.collectMetrics) })
+	tasks.Go(func() error {
+		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "monitor", Source: d.collectMetrics, TLSConfig: tlsConfig})
+	})
 	tasks.Go(func() error {
 		defer server.Close()
 		return d.runMember(ctx, network)

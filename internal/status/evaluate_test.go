@@ -1,0 +1,84 @@
+package status
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// scenario is a cluster with one group, whose members are the first nodes in order.
+type scenario struct {
+	m       *placement.Map
+	group   *placement.Group
+	reports map[placement.NodeID]*wire.NodeReport
+}
+
+func newScenario(nodeCount int) *scenario {
+	s := &scenario{m: &placement.Map{Version: 9, Groups: make([]placement.Group, 1)}, reports: map[placement.NodeID]*wire.NodeReport{}}
+	s.group = &s.m.Groups[0]
+	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
+		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: "host:1", IsUp: true, IsInitialized: true, BootID: 1})
+		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond}
+		if id <= placement.MaxMemberCount {
+			s.group.Members = append(s.group.Members, placement.Member{Node: id, Joined: 1})
+		}
+	}
+	return s
+}
+
+func TestEvaluate(t *testing.T) {
+	staleShards := []wire.GroupReport{{MergedGeneration: 1, StaleShardCount: 4}}
+	for _, testCase := range []struct {
+		name      string
+		nodeCount int
+		change    func(*scenario)
+		// expectedState is that of node 3.
+		expectedState  NodeState
+		expectedHealth Health
+		expectedGroups GroupSummary
+	}{
+		{"nothing is wrong", 5, func(*scenario) {}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
+		{"slow disk", 5, func(s *scenario) { s.reports[3].FlushLatency = time.Second }, NodeSlow, Healthy, GroupSummary{Healthy: 1}},
+		{"one node is down", 5, func(s *scenario) { delete(s.reports, 3) }, NodeDown, Degraded, GroupSummary{Degraded: 1}},
+		{"one of three is down", 3, func(s *scenario) { delete(s.reports, 3) }, NodeDown, Degraded, GroupSummary{Degraded: 1, TwoCopy: 1}},
+		{"two replicas are down", 5, func(s *scenario) {
+			delete(s.reports, 2)
+			delete(s.reports, 3)
+		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1}},
+		{"unregistered process", 5, func(s *scenario) { s.reports[3].BootID = 2 }, NodeCatchingUp, Degraded, GroupSummary{Degraded: 1}},
+		{"stale shards", 5, func(s *scenario) { s.reports[3].Groups = staleShards }, NodeCatchingUp, Degraded, GroupSummary{Degraded: 1}},
+		{"waiting for a disk", 3, func(s *scenario) {
+			delete(s.reports, 2)
+			s.reports[3].Groups = []wire.GroupReport{{AwaitedNodes: []placement.NodeID{2}}}
+		}, NodeCatchingUp, Unavailable, GroupSummary{Unavailable: 1, Waiting: 1}},
+		{"newcomer that has not seen the map", 6, func(s *scenario) {
+			s.group.Members[2].Joined, s.group.ChangeGeneration, s.group.Leaving, s.reports[3].MapVersion = 9, 9, 6, 8
+		}, NodeCatchingUp, Rebalancing, GroupSummary{Rebalancing: 1, Changing: 1}},
+		{"successor of a dead replica has not started", 6, func(s *scenario) {
+			s.group.Leaving = 6
+			delete(s.reports, 6)
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"drain has begun", 6, func(s *scenario) { s.m.Nodes[2].State = placement.NodeDraining }, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
+		{"drained and stopped", 6, func(s *scenario) {
+			s.m.Nodes[2].State, s.group.Members[2].Node = placement.NodeDraining, 6
+			delete(s.reports, 3)
+		}, NodeDrained, Healthy, GroupSummary{Healthy: 1}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			s := newScenario(testCase.nodeCount)
+			testCase.change(s)
+			reports := Reports{}
+			for _, report := range s.reports {
+				reports.AddReport(report)
+			}
+			actual := Evaluate(s.m, reports)
+			testCase.expectedGroups.Total = 1
+			if actual.Health != testCase.expectedHealth || actual.Groups != testCase.expectedGroups || actual.GetNode(3).State != testCase.expectedState {
+				t.Errorf("got %s, %+v and node %s; expected %s, %+v and node %s", actual.Health, actual.Groups, actual.GetNode(3).State,
+					testCase.expectedHealth, testCase.expectedGroups, testCase.expectedState)
+			}
+		})
+	}
+}

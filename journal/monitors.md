@@ -1,0 +1,56 @@
+# The monitors
+
+## Storage of the map
+
+A whole map is 715 KB at 1,000 nodes, and a restart of one node changes 160 rows. One etcd key per row needs
+transactions of up to 32,000 operations, where etcd's default limit is 128. One key for the whole map writes
+715 KB per version. The store therefore keeps a log: a whole map, then one update per version, replaced by a new
+whole map when the updates outweigh it. That transaction also triggers etcd's compaction.
+
+Read in the source of etcd 3.7.4:
+
+| Finding | Consequence |
+|---|---|
+| `MaxRequestBytes` (1.5 MiB by default) also applies to in-process clients | Raised to the wire limit, and the group count is capped to fit |
+| The peer listener matches a certificate's DNS names against the remote address | Certificates name roles, so `SkipClientSANVerify` with `AllowedHostnames` admits monitors only. A test tries each role |
+| A new member asks each peer for its members and waits 1 s for one that is also starting | First starts are staggered by 150 ms. `cluster up` took 1.5 s |
+| A member that returns with an empty disk under its old ID has forgotten its votes | A blank monitor forms a cluster only with a blank majority. Otherwise the leader removes its predecessor and adds it anew |
+
+## Wrong guess: heartbeats are cheap, so the monitor scales
+
+A heartbeat without a map change takes 0.4 to 0.5 µs in the handler at both 10 and 1,000 nodes, and updates
+were cached per version. `BenchmarkRestart` then ran a real monitor against 1,000 light nodes on their own TLS
+connections, all in one process on a loaded machine. It measures the time from a restart until every node holds
+the map that registers it.
+
+| Nodes that restart | Cached updates only | Encoded once, and limited to 256 MiB/s |
+|---|---|---|
+| 1 | 0.7 s | 0.8 s |
+| 40 | 1.3 s | 1.5 s |
+| 1,000 | 88 s, 16,700 failed heartbeats | 4.3 s, none failed |
+
+The cache held the rows, but each reply encoded them again on the connection's poller. When every node restarts,
+each version changes most rows, so heartbeats queued behind the encoding, timed out and were repeated. Now a
+node that exceeds the rate gets an empty update and asks again. The two changes were not measured separately.
+One run with the fix, at a load average of 120, was stopped after 70 s without a figure for 1,000 nodes; nine
+restarts in a later run took 4 to 5 s each.
+
+## Failure detection
+
+Silence counts only while this leader has been listening: a new term or a stalled process starts it again. While
+half of the nodes are silent the promote and lost timers stay at zero. Freezing only the reaction would not
+do: after a long power cut, the last node to boot would be declared lost the moment the others were back.
+
+## Two faults found later
+
+- **Monitors with empty disks resumed from the first map.** Running nodes revealed this by reporting a higher
+  version, but restarted nodes had no map, and would have looked for data where it no longer was. Nodes now keep
+  a copy on disk. They never act on it; it gives their reported version a floor and feeds `restore-map`.
+- **That guard could stop a healthy cluster.** The simulation found it in 1% of seeds: a deposed leader's save
+  lands after its successor has loaded the map, a node reports that version, and the successor refuses every
+  heartbeat. The leader now checks the store before it concludes that the map is lost.
+
+## Local clusters
+
+Random ports on 127.0.0.1 can be taken by another test's cluster while a node is down. Each server instead gets
+a random address in 127.0.0.0/8, and a port below the ephemeral range.

@@ -1,0 +1,51 @@
+# Placement and member changes
+
+## Problem
+
+Each group needs five members over the racks, with three replicas in different racks and even load. The merge
+protocol allows one member change per group at a time, and a replica move copies 260 GB at the customer's
+size, so every unnecessary move is expensive.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Hash placement (CRUSH, rendezvous) | Not built. With 96 replicas per node the standard deviation alone is about 10%, and one new node can change several members of a group at once |
+| Compute a target table, then converge to it | Not built. The target is stale after the next failure, and is a second piece of replicated state |
+| Local search on the table itself | Chosen. `Plan` is a pure function of the map and the heartbeats, so a new leader continues where the old one stopped |
+
+A move is made if it lowers (rack penalty, replica variance, member variance) lexicographically, which
+guarantees termination. Differences up to 1/16 of the mean are tolerated, so that a lost node's replicas are
+copied about once and not moved again for balance. Ties between equally loaded nodes are broken by a hash of
+node and load; round robin would repeat the same few groups, and a node would repair from a handful of peers.
+
+Measured with `go test ./internal/placement -v -run Large -bench .`, on a shared 32-core machine:
+
+| Nodes, racks, groups | Lost rack: replicas lost | Replicas copied | Map versions | Largest deviation: replicas, members |
+|---|---|---|---|---|
+| 120, 10, 3,840 | 1,152 | 1,203 | 12 | 2.2%, 1.8% |
+| 1,000, 25, 32,000 | 3,840 | 3,880 | 8 | 3.0%, 1.4% |
+
+At 1,000 nodes a plan of a cluster at rest takes 25 ms, the first map 0.5 s, and a whole map is 715 KB. The
+property test replays random failures, stalls, drains and additions, checks each step against the merge rules,
+and then requires convergence; 3,000 histories passed.
+
+## Decisions that differ from the first design
+
+- **A demoted replica becomes `Leaving` even if it is down.** The first design did this only for a live one.
+  Without the marker nothing records that the successor is still copying, since heartbeats omit groups that
+  have no known work, and a second promotion could start on top of the first.
+- **With two replicas down, only one is replaced at once.** The third may have missed a checkpoint that only
+  those two hold. The second keeps its role until the lost timeout. Replacing neither was the first idea; it
+  leaves one copy for minutes.
+- **A lost node stays a member if there is no spare.** Shrinking needs every remaining member to merge from all
+  the others, so it is left to an operator's `drain`.
+- **The override is per disk, not per group.** `node abandon` lowers `SourceCount` only by the disks that the
+  operator names, and only as far as the best-connected waiting member needs. With one survivor and two empty
+  disks, lowering it to the survivor's count of zero would let the empty members vote without reading anything.
+
+## Known limit
+
+During a swap the newcomer's disk is empty and the old member no longer answers merges. If another member is
+lost for good and a third restarts in that window, the group waits for an operator. Starting the lost node on
+an empty disk resolves it without loss.
