@@ -32,8 +32,8 @@ the map that registers it.
 The cache held the rows, but each reply encoded them again on the connection's poller. When every node restarts,
 each version changes most rows, so heartbeats queued behind the encoding, timed out and were repeated. Now a
 node that exceeds the rate gets an empty update and asks again. The two changes were not measured separately.
-One run with the fix, at a load average of 120, was stopped after 70 s without a figure for 1,000 nodes; nine
-restarts in a later run took 4 to 5 s each.
+One run with the fix, at a load average of 120, was stopped after 70 s without a figure for 1,000 nodes; a last
+run, beside a race-detector test suite, took 0.7, 2.0 and 6.7 s, with 780 failed heartbeats per full restart.
 
 ## Failure detection
 

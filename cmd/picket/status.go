@@ -166,7 +166,11 @@ func formatNodes(cluster *status.Cluster) string {
 	for _, node := range cluster.Nodes {
 		measurements := "-\t-\t-"
 		if node.IsReachable {
-			measurements = fmt.Sprintf("%d\t%v\t%s", node.StaleShardCount, node.FlushLatency.Round(time.Microsecond), humanize.IBytes(node.DiskAvailable))
+			flushLatency := "idle"
+			if node.FlushLatency > 0 {
+				flushLatency = node.FlushLatency.Round(time.Microsecond).String()
+			}
+			measurements = fmt.Sprintf("%d\t%s\t%s", node.StaleShardCount, flushLatency, humanize.IBytes(node.DiskAvailable))
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\n", getNodeName(node.ID), node.ID, node.Address, cmp.Or(node.Rack, "-"),
 			node.State, node.MemberCount, node.ReplicaCount, measurements))

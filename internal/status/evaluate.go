@@ -133,7 +133,7 @@ func (c *Cluster) addAwaitedNodes(awaitedNodes []placement.NodeID) {
 func computeSlowLatency(nodes []Node) time.Duration {
 	var latencies []time.Duration
 	for _, node := range nodes {
-		if node.IsReachable {
+		if node.FlushLatency > 0 {
 			latencies = append(latencies, node.FlushLatency)
 		}
 	}

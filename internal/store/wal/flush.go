@@ -11,6 +11,8 @@ const (
 	minBufferSize = 16 << 10
 	// latencySampleCount is the inverse of the weight of one flush in Statistics.FlushLatency.
 	latencySampleCount = 8
+	// latencyLifetime is the time without a flush after which Statistics.FlushLatency is unknown.
+	latencyLifetime = 10 * time.Second
 )
 
 // Waiter learns the outcome of a flush. Its methods must not block.
@@ -124,6 +126,7 @@ func (l *Log) Flush() {
 		l.statistics.FlushCount++
 		l.statistics.WrittenBytes += alignUp(uint64(len(current.data)), l.sectorSize)
 		l.statistics.FlushLatency += (latency - l.statistics.FlushLatency) / latencySampleCount
+		l.flushTime = startTime.Add(latency)
 	}
 	l.mutex.Unlock()
 	l.StartFlush()

@@ -67,7 +67,7 @@ type Statistics struct {
 	CopiedBytes  uint64
 	FlushCount   uint64
 	RefusalCount uint64
-	// FlushLatency is a moving average.
+	// FlushLatency is a moving average, or 0 if the log is idle.
 	FlushLatency time.Duration
 }
 
@@ -121,6 +121,7 @@ type Log struct {
 	// evacuationEnd is a position up to which compaction runs whatever it gains.
 	evacuationEnd uint64
 	statistics    Statistics
+	flushTime     time.Time
 }
 
 // IsDamaged reports whether Open found that durable entries may be lost. Later
@@ -134,6 +135,9 @@ func (l *Log) GetStatistics() Statistics {
 	defer l.mutex.Unlock()
 	statistics := l.statistics
 	statistics.UsedBytes = l.end - l.start
+	if l.flushing == nil && time.Since(l.flushTime) > latencyLifetime {
+		statistics.FlushLatency = 0
+	}
 	return statistics
 }
 
