@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -44,8 +45,8 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.Version {
 			return nil
 		}
-		if err != nil {
-			sleepFor(ctx, inFlightDelay)
+		if err != nil && clock.Sleep(ctx, inFlightDelay) != nil {
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -106,7 +107,9 @@ func (r *Repairer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		shardCount := r.runRound(ctx)
 		interval := max(r.options.Interval, time.Duration(shardCount)*intervalPerShard)
-		sleepFor(ctx, interval/urgentRoundDivisor)
+		if clock.Sleep(ctx, interval/urgentRoundDivisor) != nil {
+			return
+		}
 		select {
 		case <-ctx.Done():
 		case <-r.roundSignal:
@@ -139,14 +142,6 @@ func (r *Repairer) GetCounters() []wire.Counter {
 
 func newLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), wire.MaxPayloadSize)
-}
-
-// sleepFor returns early if ctx ends.
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 func sendSignal(signal chan struct{}) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -40,8 +41,9 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 			r.dropHandedOverShards(clusterMap, survey, own)
 		}
 	}
-	if slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 }) {
-		sleepFor(ctx, r.options.SettleDelay)
+	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
+	if hasDifferences && clock.Sleep(ctx, r.options.SettleDelay) != nil {
+		return shardCount
 	}
 	var tasks []task
 	progress := make(map[placement.GroupIndex]groupProgress, len(held))

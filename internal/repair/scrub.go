@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 )
@@ -33,7 +34,7 @@ type scrubber struct {
 // runScrubber verifies every block again and again. The store reports what it finds to the rounds.
 func (r *Repairer) runScrubber(ctx context.Context) {
 	s, random := &scrubber{Repairer: r, limiter: newLimiter(r.options.ScrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
-	for sleepFor(ctx, r.options.ScrubPause); ctx.Err() == nil; {
+	for pause := r.options.ScrubPause; clock.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		// A pass takes weeks on a large disk. In a fixed order, restarts would starve the last groups.
 		groups := r.store.ListGroups()
@@ -45,7 +46,7 @@ func (r *Repairer) runScrubber(ctx context.Context) {
 				}
 			}
 		}
-		sleepFor(ctx, max(r.options.ScrubPause, min(scrubPauseFactor*time.Since(start), maxScrubPause)))
+		pause = max(r.options.ScrubPause, min(scrubPauseFactor*time.Since(start), maxScrubPause))
 	}
 }
 

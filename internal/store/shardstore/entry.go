@@ -3,7 +3,6 @@ package shardstore
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
@@ -112,7 +111,8 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 		shard.headerLocation = &location
 	default:
 		added.serial, added.location = next.Serial, location
-		shard.runs, shard.lastWriteTime = append(shard.runs, added), time.Now()
+		shard.runs = append(shard.runs, added)
+		s.runCount.Add(1)
 		s.pendingSize.Add(added.getMemorySize())
 	}
 	if len(shard.runs) > 0 {

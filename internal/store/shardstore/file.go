@@ -135,10 +135,10 @@ func (f *shardFile) readOrClear(data []byte, offset int64) {
 	clear(data[size:])
 }
 
-// writeBlocks splits data into aligned writes of at most maxWriteSize. Linux caches
+// writePieces splits data into aligned writes of at most maxWriteSize. Linux caches
 // one large write as one large folio, and each later write of a block then costs
 // CPU time in proportion to the folio; see journal/shard-storage.md.
-func (f *shardFile) writeBlocks(data []byte, offset int64) error {
+func (f *shardFile) writePieces(data []byte, offset int64) error {
 	const maxWriteSize = 16 << 10
 	for len(data) > 0 {
 		size, err := f.WriteAt(data[:min(int64(len(data)), maxWriteSize-offset%maxWriteSize)], offset)

@@ -6,10 +6,6 @@ import (
 	"fmt"
 )
 
-// foldFlushSize bounds the dirty bytes of one fold, and so the burst of writes
-// that a flush of the commit log can queue behind.
-const foldFlushSize = 2 << 20
-
 // foldShard moves the shard's runs into its file, trims the file, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
 func (s *Store) foldShard(ctx context.Context, shard *shard) error {
@@ -21,7 +17,7 @@ func (s *Store) foldShard(ctx context.Context, shard *shard) error {
 	if folded.IsDropped {
 		return nil
 	}
-	err := s.writeRuns(ctx, shard, &folded, runs, extent)
+	err := s.writeRuns(shard, &folded, runs, extent, &pacer{ctx: ctx, store: s, shard: shard})
 	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
 	if err == nil && extent < folded.FileExtent {
 		err = s.truncateFile(&folded, extent)
@@ -49,8 +45,8 @@ func (s *Store) foldShard(ctx context.Context, shard *shard) error {
 
 // writeRuns durably writes the blocks of runs below end into the shard's file,
 // and records the file's new state in state. The caller holds fileLock. Repeating
-// an interrupted call is safe, because deltas hold final bytes.
-func (s *Store) writeRuns(ctx context.Context, shard *shard, state *header, runs []*run, end slot) error {
+// an interrupted call is safe, because deltas hold final bytes. pace may be nil.
+func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pace *pacer) error {
 	deltas := newOverlay(runs, span{0, end})
 	if len(deltas) == 0 {
 		return nil
@@ -66,7 +62,7 @@ func (s *Store) writeRuns(ctx context.Context, shard *shard, state *header, runs
 	defer file.closeFile()
 	buffer := s.borrowWindow(shard, file, state.Begun, deltas)
 	defer s.returnWindow(buffer)
-	if err := s.writeWindows(ctx, buffer, end); err != nil {
+	if err := s.writeWindows(buffer, end, pace); err != nil {
 		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.
 		err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent))
 		return fmt.Errorf("write the file of %v: %w", shard.key, err)
@@ -81,23 +77,21 @@ func (s *Store) writeRuns(ctx context.Context, shard *shard, state *header, runs
 }
 
 // writeWindows writes every overlaid block below end, and then a new generation.
-func (s *Store) writeWindows(ctx context.Context, w *window, end slot) error {
-	dirtySize := 0
-	for next := w.overlay.getNextSlot(); next < end; next = w.overlay.getNextSlot() {
-		if dirtySize >= foldFlushSize {
-			if err := errors.Join(ctx.Err(), s.checkFlush(w.file.Sync())); err != nil {
-				return err
-			}
-			dirtySize = 0
-		}
-		w.loadTable(getWindowSpan(next, end), func(block *windowBlock) bool { return block.isOverlaid })
-		s.loadContent(w, w.getBuffer())
-		writtenSize, err := w.storeContent(w.buffer)
-		if err != nil {
+func (s *Store) writeWindows(w *window, end slot, pace *pacer) error {
+	write := func(data []byte, offset int64) error {
+		if err := pace.admitWrite(w.file, len(data)); err != nil {
 			return err
 		}
-		dirtySize += writtenSize
-		s.counters.fileWrittenBytes.Add(uint64(writtenSize))
+		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
+		return w.file.writePieces(data, offset)
+	}
+	for next := w.overlay.getNextSlot(); next < end; next = w.overlay.getNextSlot() {
+		w.loadTable(getWindowSpan(next, end), func(block *windowBlock) bool { return block.isOverlaid })
+		w.addPadding()
+		s.loadContent(w, w.getBuffer())
+		if err := w.storeContent(write); err != nil {
+			return err
+		}
 	}
 	w.file.generation++
 	w.shard.mutex.Lock() // A reader must not see half of the header.
@@ -107,6 +101,9 @@ func (s *Store) writeWindows(ctx context.Context, w *window, end slot) error {
 		return err
 	}
 	s.counters.fileWrittenBytes.Add(blockSize)
+	if pace != nil {
+		return pace.flushBurst(w.file)
+	}
 	return s.checkFlush(w.file.Sync())
 }
 

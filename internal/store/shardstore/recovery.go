@@ -95,7 +95,7 @@ func (s *Store) reconcileShards() error {
 
 // resetIfInvalid resets the shard if its file is still invalid.
 func (s *Store) resetIfInvalid(shard *shard) error {
-	shard.fileLock.acquire()
+	shard.lockFile()
 	defer shard.fileLock.release()
 	shard.writeLock.acquire()
 	defer shard.writeLock.release()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 	foldRetryDelay  = time.Second
 	// maxRunCount bounds the binary searches of one read.
 	maxRunCount = 512
-	// idleTimeout is the time without writes after which a shard returns its memory.
+	// idleTimeout is the time without writes after which the store returns its memory.
 	idleTimeout = 5 * time.Minute
 	// minTrimmedSlotCount keeps a database that often shrinks a little from folding each time.
 	minTrimmedSlotCount = 256
@@ -22,40 +24,61 @@ const (
 
 // runFolder folds shards as they become due. It has no timer while nothing is unfolded.
 func (s *Store) runFolder(ctx context.Context) {
-	defer close(s.folderDone)
-	for ctx.Err() == nil {
-		signal := s.foldSignal
+	for err := s.foldDueShards(ctx); s.waitAfterFailure(ctx, err, s.foldSignal); {
 		var timeout <-chan time.Time
-		if err := s.foldDueShards(ctx); err != nil && ctx.Err() == nil {
-			s.options.Logger.Warn("fold failed", "error", err)
-			signal, timeout = nil, time.After(foldRetryDelay)
-		} else if s.pendingSize.Load() > 0 {
+		if s.pendingSize.Load() > 0 {
 			timeout = time.After(idleTimeout)
 		}
+		runCount := s.runCount.Load()
 		select {
 		case <-ctx.Done():
-		case <-signal:
+		case <-s.foldSignal:
+			err = s.foldDueShards(ctx)
 		case <-timeout:
+			err = s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
+				return candidate.pendingSize > 0 && s.runCount.Load() == runCount
+			})
 		}
 	}
+}
+
+// runTrimmer returns the space of shards that have shrunk, without queueing behind slow folds.
+func (s *Store) runTrimmer(ctx context.Context) {
+	for s.waitAfterFailure(ctx, s.foldSelectedShards(ctx, func(c *foldCandidate) bool { return c.needsTrim }), s.trimSignal) {
+		select {
+		case <-ctx.Done():
+		case <-s.trimSignal:
+		}
+	}
+}
+
+// waitAfterFailure delays and then requests a retry if err is not nil. It returns false once ctx has ended.
+func (s *Store) waitAfterFailure(ctx context.Context, err error, retrySignal chan struct{}) bool {
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("fold failed", "error", err)
+		sendSignal(retrySignal)
+		return clock.Sleep(ctx, foldRetryDelay) == nil
+	}
+	return ctx.Err() == nil
 }
 
 type foldCandidate struct {
 	shard         *shard
 	oldestSegment uint64
 	pendingSize   int64
-	isDue         bool
+	runCount      int
+	needsTrim     bool
 }
 
-// foldDueShards folds the shards that are due by themselves, and then the oldest
-// others until memory is a little below its budget. That spreads the folds evenly over time.
+// foldDueShards folds the shards with too many runs, and the oldest others until
+// memory is a little below its budget.
 func (s *Store) foldDueShards(ctx context.Context) error {
 	var excessSize int64
 	if s.isOverBudget() {
 		excessSize = s.pendingSize.Load() - s.options.MemoryBudget*31/32
 	}
 	return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
-		if !candidate.isDue && (excessSize <= 0 || candidate.pendingSize == 0) {
+		if candidate.runCount < maxRunCount && (excessSize <= 0 || candidate.runCount == 0) {
 			return false
 		}
 		excessSize -= candidate.pendingSize
@@ -68,12 +91,12 @@ func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
 	return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment })
 }
 
-// foldSelectedShards offers every shard to isSelected, oldest first.
-func (s *Store) foldSelectedShards(ctx context.Context, isSelected func(*foldCandidate) bool) error {
+// foldSelectedShards offers every shard to predicate, oldest first.
+func (s *Store) foldSelectedShards(ctx context.Context, predicate func(*foldCandidate) bool) error {
 	var workers errgroup.Group
 	workers.SetLimit(foldConcurrency)
 	for _, candidate := range s.listFoldCandidates() {
-		if ctx.Err() == nil && isSelected(&candidate) {
+		if ctx.Err() == nil && predicate(&candidate) {
 			workers.Go(func() error { return s.foldShard(ctx, candidate.shard) })
 		}
 	}
@@ -81,12 +104,13 @@ func (s *Store) foldSelectedShards(ctx context.Context, isSelected func(*foldCan
 }
 
 func (s *Store) listFoldCandidates() []foldCandidate {
-	shards, now := s.collectShards(s.ListGroups()), time.Now()
+	shards := s.collectShards(s.ListGroups())
 	candidates := make([]foldCandidate, len(shards))
 	for index, shard := range shards {
 		shard.mutex.RLock()
-		isIdle := len(shard.runs) > 0 && now.Sub(shard.lastWriteTime) >= idleTimeout
-		candidates[index] = foldCandidate{shard: shard, oldestSegment: shard.oldestSegment, isDue: isIdle || shard.isFoldUrgent()}
+		candidates[index] = foldCandidate{
+			shard: shard, oldestSegment: shard.oldestSegment, runCount: len(shard.runs), needsTrim: shard.needsTrim(),
+		}
 		for _, r := range shard.runs {
 			candidates[index].pendingSize += r.getMemorySize()
 		}
@@ -98,9 +122,8 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 
 func (s *Store) isOverBudget() bool { return s.pendingSize.Load() > s.options.MemoryBudget }
 
-// isFoldUrgent reports whether reads are getting slow or a fold would return
-// space. The caller holds mutex or writeLock.
-func (h *shard) isFoldUrgent() bool {
+// needsTrim reports whether a fold would return much space. The caller holds mutex or writeLock.
+func (h *shard) needsTrim() bool {
 	storedEnd := max(h.header.FileExtent, getRunsEnd(h.runs))
-	return len(h.runs) >= maxRunCount || storedEnd >= h.extent+minTrimmedSlotCount || h.extent == 0 && storedEnd > 0
+	return storedEnd >= h.extent+minTrimmedSlotCount || h.extent == 0 && storedEnd > 0
 }

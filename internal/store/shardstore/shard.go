@@ -44,6 +44,8 @@ type shard struct {
 
 	// fileLock is held to modify the file.
 	fileLock ioLock
+	// fileWaiterCount, while positive, suspends the pauses of the fold that holds fileLock.
+	fileWaiterCount atomic.Int32
 	// writeLock is held from the validation of a change until it is durable and published.
 	writeLock ioLock
 	stream    stream
@@ -60,7 +62,6 @@ type shard struct {
 	extent slot
 	// oldestSegment is the first log segment with a live entry of the shard.
 	oldestSegment uint64
-	lastWriteTime time.Time
 
 	refusedTarget atomic.Uint64
 	// damage is sorted and has at most one span per window. Store.mutex guards it.
@@ -92,6 +93,13 @@ func (h *shard) getHeader() header {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return h.header
+}
+
+// lockFile acquires fileLock without waiting for the pauses of a fold.
+func (h *shard) lockFile() {
+	h.fileWaiterCount.Add(1)
+	h.fileLock.acquire()
+	h.fileWaiterCount.Add(-1)
 }
 
 // countSlots returns the number of the shard's blocks with an index below

@@ -63,11 +63,15 @@ type Store struct {
 	windows       sync.Pool
 	counters      counters
 
-	pendingSize  atomic.Int64
+	pendingSize atomic.Int64
+	// runCount counts the runs that were ever added.
+	runCount     atomic.Uint64
+	pauseLock    ioLock
 	foldSignal   chan struct{}
+	trimSignal   chan struct{}
 	repairSignal chan struct{}
-	stopFolder   context.CancelFunc
-	folderDone   chan struct{}
+	stopFolders  context.CancelFunc
+	folders      sync.WaitGroup
 
 	// mutex guards the following fields. No other lock is acquired under it.
 	mutex  sync.Mutex
@@ -96,7 +100,8 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		fileDirectory: directory + "/files",
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
-		folderDone:    make(chan struct{}),
+		trimSignal:    make(chan struct{}, 1),
+		pauseLock:     make(ioLock, 1),
 		groups:        make(map[placement.GroupIndex]map[Key]*shard),
 		memoryFreed:   make(chan struct{}),
 	}
@@ -105,9 +110,10 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
 	}
 	var ctx context.Context
-	ctx, s.stopFolder = context.WithCancel(context.Background())
+	ctx, s.stopFolders = context.WithCancel(context.Background())
 	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
-	go s.runFolder(ctx)
+	s.folders.Go(func() { s.runFolder(ctx) })
+	s.folders.Go(func() { s.runTrimmer(ctx) })
 	return s, nil
 }
 
@@ -129,8 +135,8 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 
 // Close stops the store. Unfolded deltas stay in the log.
 func (s *Store) Close() error {
-	s.stopFolder()
-	<-s.folderDone
+	s.stopFolders()
+	s.folders.Wait()
 	return s.log.Close()
 }
 

@@ -127,7 +127,7 @@ func (s *Store) DropShard(key Key, maxVersion uint64) error {
 	if shard == nil {
 		return nil
 	}
-	shard.fileLock.acquire()
+	shard.lockFile()
 	defer shard.fileLock.release()
 	shard.writeLock.acquire()
 	defer shard.writeLock.release()

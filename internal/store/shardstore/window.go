@@ -7,8 +7,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/delta"
 )
 
-// maxReadGap is the number of unneeded blocks that cost less to read than a second system call.
-const maxReadGap = 3
+// maxGap is the number of unneeded blocks that cost less to read or write than a second request.
+const maxGap = 4
 
 // span is the slots in [first, end).
 type span struct {
@@ -48,6 +48,8 @@ type windowBlock struct {
 	isWhole bool
 	// isSelected is set by the user of the window to request the block's content.
 	isSelected bool
+	// isPadding requests the block's bytes in the file, unverified, to join two writes.
+	isPadding bool
 	// isLost says that the block is selected and fails its checksum.
 	isLost bool
 }
@@ -71,8 +73,8 @@ func (w *window) getBuffer() []byte {
 	return w.buffer
 }
 
-// loadTable moves the window forward to blocks, and selects those for which isSelected is true.
-func (w *window) loadTable(blocks span, isSelected func(*windowBlock) bool) {
+// loadTable moves the window forward to blocks, and selects those that satisfy predicate.
+func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
 	w.span = blocks
 	w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
 	clear(w.blocks[:w.getSize()])
@@ -90,7 +92,7 @@ func (w *window) loadTable(blocks span, isSelected func(*windowBlock) bool) {
 				block.tableEntry = stored
 			}
 		}
-		block.isSelected = isSelected(block)
+		block.isSelected = predicate(block)
 	}
 }
 
@@ -99,7 +101,8 @@ func selectAll(*windowBlock) bool { return true }
 // loadContent puts the selected blocks into content, which starts at the
 // window's first slot. It reports the lost ones for repair.
 func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
-	for first, end := range w.findRanges(maxReadGap, func(block *windowBlock) bool { return block.isSelected && !block.isWhole }) {
+	needsRead := func(block *windowBlock) bool { return block.isSelected && !block.isWhole || block.isPadding }
+	for first, end := range w.findRanges(needsRead) {
 		w.file.readOrClear(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
 	}
 	for _, change := range w.deltas {
@@ -119,25 +122,36 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	return lostCount
 }
 
-// storeContent writes the selected blocks and their table entries. A lost block
-// keeps the checksum that it ought to have, and so stays lost.
-func (w *window) storeContent(content []byte) (writtenSize int, err error) {
-	for first, end := range w.findRanges(0, func(block *windowBlock) bool { return block.isSelected }) {
-		if err := w.file.writeBlocks(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
-			return 0, err
-		}
+// addPadding marks the blocks between nearby selected ones.
+func (w *window) addPadding() {
+	for first, end := range w.findRanges(isSelected) {
 		for index := first; index < end; index++ {
-			w.blocks[index].encodeEntry(w.table[index*tableEntrySize:])
+			w.blocks[index].isPadding = !w.blocks[index].isSelected
 		}
-		writtenSize += (end - first) * blockSize
 	}
-	_, err = w.file.WriteAt(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
-	return writtenSize + blockSize, err
 }
+
+// storeContent writes the selected blocks with their padding, and then the table.
+// A lost block keeps the checksum that it ought to have, and so stays lost.
+func (w *window) storeContent(write func(data []byte, offset int64) error) error {
+	for first, end := range w.findRanges(isSelected) {
+		if err := write(w.buffer[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
+			return err
+		}
+	}
+	for index, block := range w.blocks[:w.getSize()] {
+		if block.isSelected {
+			block.encodeEntry(w.table[index*tableEntrySize:])
+		}
+	}
+	return write(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+}
+
+func isSelected(block *windowBlock) bool { return block.isSelected }
 
 // findRanges yields the bounds in w.blocks of each range of blocks that satisfy
 // predicate. Ranges that are at most maxGap blocks apart are merged.
-func (w *window) findRanges(maxGap int, predicate func(*windowBlock) bool) iter.Seq2[int, int] {
+func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, int] {
 	return func(yield func(first, end int) bool) {
 		first, end := 0, 0
 		for index := range w.getSize() {

@@ -1,7 +1,6 @@
 package shardstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -123,7 +122,7 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
 	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
 		defer shard.fileLock.release()
-		err := s.writeRuns(context.Background(), shard, &next, []*run{bulk}, bulk.getEnd())
+		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), nil)
 		if errors.Is(err, errInvalidFile) {
 			return errors.Join(fmt.Errorf("%w: %w", wire.StatusShardBehind, err), s.resetShard(shard, err))
 		} else if err != nil {
@@ -162,8 +161,11 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 	}
 	err := s.commitHeader(shard, next, added, appendEntry)
 	// The first run starts the folder's idle timer.
-	if s.isOverBudget() || shard.isFoldUrgent() || !hadRuns && added != nil {
+	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
 		sendSignal(s.foldSignal)
+	}
+	if shard.needsTrim() {
+		sendSignal(s.trimSignal)
 	}
 	return err
 }
