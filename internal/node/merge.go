@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,9 +15,8 @@ import (
 
 const (
 	// mergeConcurrency is the number of databases that a node merges at a time.
-	mergeConcurrency = 4
-	// reconciliationInterval is the time between two calls of reconcileGroup for one group.
-	reconciliationInterval = time.Minute
+	mergeConcurrency              = 4
+	defaultReconciliationInterval = time.Minute
 	// mergeRequestTimeout bounds one request, after which the merge starts again with the sources that answer.
 	mergeRequestTimeout = 3 * time.Second
 )
@@ -95,7 +95,7 @@ func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLock
 	return collector, others
 }
 
-// runReconciliation visits each group once in reconciliationInterval.
+// runReconciliation visits each group once in Options.ReconciliationInterval.
 func (n *Node) runReconciliation() {
 	for {
 		var indexes []placement.GroupIndex
@@ -104,7 +104,7 @@ func (n *Node) runReconciliation() {
 				indexes = append(indexes, row.Index)
 			}
 		}
-		pause := reconciliationInterval / time.Duration(len(indexes)+1)
+		pause := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval) / time.Duration(len(indexes)+1)
 		if clock.Sleep(n.ctx, pause) != nil {
 			return
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	Seed uint64
 	// SegmentSize is the size of a log file in bytes. 0 selects the default.
 	SegmentSize int64
+	// ReconciliationInterval is the time between two repairs of a group's ownerless logs. 0 selects the default.
+	ReconciliationInterval time.Duration
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
 	ShardOptions  shardstore.Options
 	RepairOptions repair.Options

@@ -120,6 +120,7 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 		return nil, err
 	}
 	s.record.Epoch = s.volume.GetStatus().Epoch
+	c.cluster.observer.addOpen(model.name, s.record.Epoch)
 	c.mutex.Lock()
 	c.sessions = append(c.sessions, s)
 	c.mutex.Unlock()

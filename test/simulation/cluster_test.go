@@ -24,6 +24,7 @@ import (
 const (
 	// maxNodeCount bounds the nodes of a cluster, including those that are added later.
 	maxNodeCount = 8
+	auditorName  = "auditor"
 	// maxMessageAge bounds the time that a message stays in the network.
 	maxMessageAge = 2 * transport.CallTimeout
 	// recoveryTimeout bounds each step of the recovery once faults have stopped.
@@ -32,14 +33,15 @@ const (
 
 // settings are the parameters of a cluster.
 type settings struct {
-	NodeCount, RackCount int
-	Layout               placement.Layout
-	Lease                time.Duration
-	Timeouts             monitor.Timeouts
-	SegmentSize          int64
-	SectorSize           int
-	DiskLatency          time.Duration
-	NetworkDelay         time.Duration
+	NodeCount, RackCount   int
+	Layout                 placement.Layout
+	Lease                  time.Duration
+	Timeouts               monitor.Timeouts
+	SegmentSize            int64
+	SectorSize             int
+	DiskLatency            time.Duration
+	NetworkDelay           time.Duration
+	ReconciliationInterval time.Duration
 	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.
@@ -57,7 +59,7 @@ type cluster struct {
 	spillDirectory string
 	network        *simnet.Network
 	observer       *observer
-	// auditor has a node's role, so that it may read what repair does.
+	// No network fault affects auditor.
 	admin, auditor *simnet.Process
 	monitors       *monitorSet
 	// nodes is indexed by ID-1. Those beyond settings.NodeCount are stopped until they are added.
@@ -96,10 +98,16 @@ func (c *cluster) start(random generator) {
 	c.logger.Info("start", "settings", fmt.Sprintf("%+v", c.settings))
 	c.network.SetConditions(simnet.Conditions{MaxDelay: c.NetworkDelay})
 	c.network.AddFilter(printMessage)
+	c.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if message.Client == auditorName {
+			return simnet.Expedite
+		}
+		return simnet.Deliver
+	})
 	c.observer = newObserver(c)
 	c.network.AddFilter(c.observer.observeMessage)
 	c.admin = c.network.StartProcess("admin", transport.Peer{Role: transport.RoleAdmin})
-	c.auditor = c.network.StartProcess("auditor", transport.Peer{Role: transport.RoleNode, Node: maxNodeCount + 1})
+	c.auditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleAdmin})
 
 	var rows []placement.Node
 	for index := range maxNodeCount {

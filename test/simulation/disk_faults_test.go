@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"slices"
@@ -115,20 +116,41 @@ func (in *injector) rollBackDisk() func() {
 func (in *injector) corruptDisk() func() {
 	host := in.claimBadDisk()
 	in.corruptHosts = append(in.corruptHosts, host)
-	isOffline := in.random.drawBool(0.5)
+	isOffline, payload := in.random.drawBool(0.5), in.observer.getLastPayload(host.name)
 	if isOffline {
 		host.cutPower()
 	}
 	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
 		host.damageTime = time.Now().Add(time.Hour)
 		fileSystem.SetFaultHook(nil)
-		for range 1 + in.random.drawSkewed(8, 3) {
+		if in.random.drawBool(0.5) {
+			in.corruptPayload(fileSystem, payload)
+		}
+		for range in.random.drawSkewed(24, 4) {
 			if paths := fileSystem.ListFiles(); len(paths) > 0 {
 				in.checkSuccess("corrupt a file", in.corruptFile(fileSystem, drawElement(in.random, paths...), isOffline))
 			}
 		}
 	})
 	return host.startProcess
+}
+
+// corruptPayload flips a bit in the stored copies of payload, which a random offset would rarely hit.
+func (in *injector) corruptPayload(fileSystem *memdisk.FileSystem, payload []byte) {
+	const maxPatternSize = 32
+	pattern, content := payload[:min(len(payload), maxPatternSize)], make([]byte, in.SegmentSize)
+	for _, path := range fileSystem.ListFiles() {
+		file, err := fileSystem.OpenFile(path, 0)
+		if err != nil {
+			continue // The running node has removed it.
+		}
+		size, _ := file.ReadAt(content, 0) // A shorter file returns io.EOF.
+		in.checkSuccess("close "+path, file.Close())
+		if offset := bytes.Index(content[:size], pattern); offset > 0 {
+			in.logger.Info("flipping a bit of a payload in "+path, "offset", offset)
+			in.checkSuccess("corrupt a payload", ignoreRemovedFile(fileSystem.FlipBit(path, int64(offset))))
+		}
+	}
 }
 
 // corruptFile flips a bit. If isOffline, it may also truncate or delete the file.
@@ -170,6 +192,24 @@ func (in *injector) slowDisk() func() {
 	return func() {
 		host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(in.DiskLatency) })
 	}
+}
+
+// varyDiskLatency makes the flushes of a node's files finish out of order.
+func (in *injector) varyDiskLatency() func() {
+	host, delays := in.drawNode(), make([]time.Duration, 16)
+	for index := range delays {
+		delays[index] = in.random.drawDuration(time.Second, 12)
+	}
+	var flushCount atomic.Int64
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
+		fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Kind == memdisk.OperationSync || operation.Kind == memdisk.OperationSyncDirectory {
+				time.Sleep(delays[flushCount.Add(1)%int64(len(delays))])
+			}
+			return nil
+		})
+	})
+	return func() { host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(nil) }) }
 }
 
 // fillDisks leaves little or no free space on one node or on all.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -50,6 +52,7 @@ func listFaults() []fault {
 		{"disk rollback", (*injector).rollBackDisk},
 		{"disk corruption", (*injector).corruptDisk},
 		{"slow disk", (*injector).slowDisk},
+		{"erratic disk", (*injector).varyDiskLatency},
 		{"full disk", (*injector).fillDisks},
 		{"disk operation failure", (*injector).failAtDiskOperation},
 	}
@@ -91,6 +94,7 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	faults := listFaults()
 	random.Shuffle(len(faults), reflect.Swapper(faults))
 	faults = faults[:3+random.IntN(len(faults)-2)]
+	in.startLastingFaults()
 	maxInterval := drawElement(random, time.Second, 2*time.Second, 4*time.Second)
 	for clock.Sleep(ctx, random.drawDuration(maxInterval, 1)) == nil {
 		if in.involvedHosts = nil; random.drawBool(0.7) {
@@ -112,6 +116,31 @@ func (in *injector) scheduleEnd(name string, delay time.Duration, end func()) {
 		in.logger.Info("END OF " + name)
 		end()
 	})
+}
+
+// startLastingFaults removes redundancy that would hide the bugs of the log protocol:
+// checkpoints, which trim the log, and the habit of every client to use the same members.
+func (in *injector) startLastingFaults() {
+	blocksTrim, blocksBatches, limitsClients := in.random.drawBool(0.3), in.random.drawBool(0.1), in.random.drawBool(0.5)
+	seed := in.random.Uint64()
+	in.logger.Info("lasting faults", "blocks_trim", blocksTrim, "blocks_batches", blocksBatches, "limits_clients", limitsClients)
+	in.scheduleEnd("lasting faults", time.Hour, in.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		// Each client loses a random quarter of its links for a few seconds at a time.
+		isLimited := limitsClients && xxh3.HashStringSeed(message.Client+message.Server, seed+uint64(time.Now().Unix()/4))%4 == 0
+		switch message.Request.(type) {
+		case *wire.SetCheckpoint:
+			isLimited = isLimited || blocksTrim
+		case *wire.WriteShard:
+			isLimited = blocksBatches
+		case *wire.Append, *wire.WriteChunk, *wire.Acquire, *wire.ListLocks:
+		default:
+			isLimited = false
+		}
+		if isLimited && message.Reply == nil {
+			return simnet.Reset
+		}
+		return simnet.Deliver
+	}))
 }
 
 // waitForMessage returns in the middle of an exchange of a random type, where a

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -109,7 +110,8 @@ func TestRuleTrimFollowsOwnCheckpoint(t *testing.T) {
 }
 
 func (s *scenario) readLog(letter rune) *wire.LogPage {
-	request := &wire.ReadLog{Route: wire.Route{Name: s.model.name}, FirstLSN: 1, LastLSN: math.MaxUint64}
+	route := wire.Route{Name: s.model.name, Generation: s.monitors.getMap().Groups[0].Generation, Joined: placement.InitialVersion}
+	request := &wire.ReadLog{Route: route, FirstLSN: 1, LastLSN: math.MaxUint64}
 	page, err := callNode[*wire.LogPage](s.cluster, s.getMember(letter).id, request)
 	s.requireSuccess("read the log", err)
 	return page

@@ -27,6 +27,8 @@ type database struct {
 	// contents holds the bytes of every state that an open may still see.
 	contents  map[history.State][]byte
 	lastState history.State
+	// lastCommit is the acknowledged commit with the highest LSN.
+	lastCommit committedRecord
 }
 
 func (c *cluster) addDatabase(name string) *database {
@@ -49,6 +51,20 @@ func (d *database) addState(content []byte) history.State {
 	binary.LittleEndian.PutUint64(content, uint64(d.lastState))
 	d.contents[d.lastState] = content
 	return d.lastState
+}
+
+func (d *database) addCommit(record committedRecord) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if record.lsn > d.lastCommit.lsn {
+		d.lastCommit = record
+	}
+}
+
+func (d *database) getLastCommit() committedRecord {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lastCommit
 }
 
 func (d *database) removeState(state history.State) {

@@ -33,8 +33,14 @@ type recordKey struct {
 
 // acknowledgement is a node's successful reply to an Append.
 type acknowledgement struct {
-	generation, joined, checksum uint64
-	handledAt                    time.Time
+	generation, joined uint64
+	handledAt          time.Time
+}
+
+// chunkWrite is a request to store a chunk.
+type chunkWrite struct {
+	id   wire.ChunkID
+	time time.Time
 }
 
 type entryKey struct {
@@ -42,7 +48,7 @@ type entryKey struct {
 	lsn, epoch uint64
 }
 
-// observer checks the successful replies of the nodes, whether or not they arrive.
+// observer checks the messages as they are sent, whether or not they arrive.
 type observer struct {
 	cluster *cluster
 
@@ -51,22 +57,47 @@ type observer struct {
 	entryChecksums map[entryKey]uint64
 	// acknowledgements is indexed by node name at the second level.
 	acknowledgements map[recordKey]map[string]acknowledgement
+	chunkWrites      map[recordKey][]chunkWrite
+	// opens holds each database's successful open with the highest epoch.
+	opens          map[string]fence
+	releasedTokens map[uint64]bool
+	// lastPayloads holds the latest record or chunk that each node has accepted.
+	lastPayloads map[string][]byte
 }
 
 func newObserver(c *cluster) *observer {
 	return &observer{
 		cluster: c, fences: map[fenceKey]fence{}, entryChecksums: map[entryKey]uint64{},
-		acknowledgements: map[recordKey]map[string]acknowledgement{},
+		acknowledgements: map[recordKey]map[string]acknowledgement{}, chunkWrites: map[recordKey][]chunkWrite{},
+		opens: map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
 }
 
 // observeMessage is a simnet.Filter.
 func (o *observer) observeMessage(message *simnet.Message) simnet.Action {
-	if message.Reply == nil || message.Reply.Status != wire.StatusOK {
-		return simnet.Deliver
-	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if message.Reply == nil {
+		o.observeRequest(message)
+	} else if message.Reply.Status == wire.StatusOK {
+		o.observeSuccess(message)
+	}
+	return simnet.Deliver
+}
+
+func (o *observer) observeRequest(message *simnet.Message) {
+	switch request := message.Request.(type) {
+	case *wire.Release:
+		o.releasedTokens[request.Token] = true
+	case *wire.SetCheckpoint:
+		o.releasedTokens[request.Token] = o.releasedTokens[request.Token] || request.ReleasesLease
+	case *wire.WriteChunk:
+		key := recordKey{message.Client, request.Name, request.ID.LSN}
+		o.chunkWrites[key] = append(o.chunkWrites[key], chunkWrite{request.ID, time.Now()})
+	}
+}
+
+func (o *observer) observeSuccess(message *simnet.Message) {
 	switch request := message.Request.(type) {
 	case *wire.Acquire:
 		o.raiseFence(message, &request.Route, lockShard, request.Epoch)
@@ -76,13 +107,14 @@ func (o *observer) observeMessage(message *simnet.Message) simnet.Action {
 		o.checkFence(message, &request.Claim, int(request.Shard))
 	case *wire.WriteChunk:
 		o.checkFence(message, &request.Claim, lockShard)
+		o.lastPayloads[message.Server] = request.Payload
 	case *wire.SetCheckpoint:
 		o.checkFence(message, &request.Claim, lockShard)
 	case *wire.Append:
 		o.checkFence(message, &request.Claim, lockShard)
 		o.addAcknowledgement(message, request)
+		o.lastPayloads[message.Server] = request.Record.Payload
 	}
-	return simnet.Deliver
 }
 
 func getFenceKey(message *simnet.Message, route *wire.Route, shard int) fenceKey {
@@ -100,6 +132,12 @@ func (o *observer) checkFence(message *simnet.Message, claim *wire.Claim, shard 
 		o.cluster.reportFailure("%s accepted %T of %s under epoch %d after it granted epoch %d (P2)",
 			message.Server, message.Request, claim.Name, claim.Epoch, raised.epoch)
 	}
+	// A node that missed the fence has only the deadline, which a release does not shorten.
+	if opened := o.opens[claim.Name]; claim.Epoch < opened.epoch && message.HandledAt.After(opened.time) &&
+		!o.cluster.HasClockFaults && !o.releasedTokens[claim.Token] {
+		o.cluster.reportFailure("%s accepted %T of %s under epoch %d after the open of epoch %d (P2)",
+			message.Server, message.Request, claim.Name, claim.Epoch, opened.epoch)
+	}
 }
 
 func (o *observer) addAcknowledgement(message *simnet.Message, request *wire.Append) {
@@ -114,7 +152,33 @@ func (o *observer) addAcknowledgement(message *simnet.Message, request *wire.App
 	if o.acknowledgements[key] == nil {
 		o.acknowledgements[key] = map[string]acknowledgement{}
 	}
-	o.acknowledgements[key][message.Server] = acknowledgement{request.Generation, request.Joined, record.Checksum, message.HandledAt}
+	o.acknowledgements[key][message.Server] = acknowledgement{request.Generation, request.Joined, message.HandledAt}
+}
+
+func (o *observer) addOpen(name string, epoch uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if epoch > o.opens[name].epoch {
+		o.opens[name] = fence{epoch, time.Now()}
+	}
+}
+
+// listChunks returns the chunks of the commit that began at start. Earlier ones belong to rejected commits.
+func (o *observer) listChunks(key recordKey, start time.Time) (chunks []wire.ChunkID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, write := range o.chunkWrites[key] {
+		if !write.time.Before(start) {
+			chunks = append(chunks, write.id)
+		}
+	}
+	return chunks
+}
+
+func (o *observer) getLastPayload(node string) []byte {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastPayloads[node]
 }
 
 func (o *observer) getAcknowledgements(key recordKey) map[string]acknowledgement {

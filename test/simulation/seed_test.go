@@ -38,14 +38,15 @@ func drawSettings(random generator) settings {
 			StripeBlockCount: drawElement[uint32](random, 1, 2, 4, 16),
 			ShardCount:       drawElement[uint8](random, 1, 2, 3, 4),
 		},
-		Lease:           drawElement(random, 2*time.Second, 2*time.Second, 4*time.Second, 10*time.Second),
-		Timeouts:        monitor.Timeouts{Down: downTimeout, Promote: 2 * downTimeout, Lost: drawElement[time.Duration](random, 3, 8) * downTimeout},
-		SegmentSize:     drawElement[int64](random, 16<<10, 32<<10, 128<<10),
-		SectorSize:      drawElement(random, 512, 4096),
-		DiskLatency:     drawElement(random, 100*time.Microsecond, 500*time.Microsecond, 5*time.Millisecond),
-		NetworkDelay:    drawElement(random, 0, 300*time.Microsecond, 3*time.Millisecond),
-		DiskAuditPeriod: 32,
-		HasClockFaults:  random.drawBool(0.3),
+		Lease:                  drawElement(random, 2*time.Second, 2*time.Second, 4*time.Second, 10*time.Second),
+		Timeouts:               monitor.Timeouts{Down: downTimeout, Promote: 2 * downTimeout, Lost: drawElement[time.Duration](random, 3, 8) * downTimeout},
+		SegmentSize:            drawElement[int64](random, 16<<10, 32<<10, 128<<10),
+		SectorSize:             drawElement(random, 512, 4096),
+		DiskLatency:            drawElement(random, 100*time.Microsecond, 500*time.Microsecond, 5*time.Millisecond),
+		NetworkDelay:           drawElement(random, 0, 300*time.Microsecond, 3*time.Millisecond),
+		DiskAuditPeriod:        32,
+		ReconciliationInterval: drawElement(random, 5*time.Second, 30*time.Second),
+		HasClockFaults:         random.drawBool(0.3),
 	}
 }
 
@@ -63,12 +64,16 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 			return nil
 		}))
 		time.AfterFunc(faultPhaseTime, stopFaults)
+		c.processes.Go(func() { c.auditQuorums(ctx) })
 		injectFaults(ctx, w, random.forkGenerator())
 		c.logger.Info("FAULTS HAVE STOPPED")
 		c.addCount("commits before recovery", c.commitCount.Load())
 
 		c.requireSuccess("drain the network", clock.Sleep(c.ctx, maxMessageAge))
 		c.requireSuccess("recover", c.waitUntil(c.checkRedundancy))
+		for _, model := range c.databases {
+			c.requireSuccess("replicate the log of "+model.name, c.waitUntil(func() error { return c.checkLogCopies(model) }))
+		}
 		c.logger.Info("CLUSTER HAS RECOVERED")
 		close(w.isRecovered)
 		c.requireSuccess("finish the sessions", w.waitForWorkers())

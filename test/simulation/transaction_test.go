@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
@@ -68,7 +69,7 @@ func (t *transaction) commit(readConcurrently func(content []byte)) error {
 			readConcurrently(t.content)
 		}()
 	}
-	commit := history.Commit{Start: c.takeInstant(), State: state}
+	commit, start := history.Commit{Start: c.takeInstant(), State: state}, time.Now()
 	err := s.runOperation("commit", t.actual.Commit)
 	switch {
 	case err == nil:
@@ -80,7 +81,9 @@ func (t *transaction) commit(readConcurrently func(content []byte)) error {
 		lsn := s.volume.GetStatus().LSN
 		s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
 		c.addCount("commits", 1)
-		c.checkSuccess("commit of "+s.client.name, c.checkCopies(recordKey{s.client.name, s.model.name, lsn}))
+		key := recordKey{s.client.name, s.model.name, lsn}
+		c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
+		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key, start)})
 	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
 		commit.Outcome = history.Rejected
 		c.addCount("rejected commits", 1)

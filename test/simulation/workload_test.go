@@ -22,7 +22,9 @@ type workload struct {
 	isRecovered chan struct{}
 	maxSize     int
 	maxIdleTime time.Duration
-	workers     sync.WaitGroup
+	// maxOperationCount bounds the length of a session.
+	maxOperationCount int
+	workers           sync.WaitGroup
 
 	mutex      sync.Mutex
 	random     generator
@@ -34,6 +36,7 @@ func startWorkload(ctx context.Context, c *cluster, random generator) *workload 
 	w := &workload{
 		cluster: c, ctx: ctx, isRecovered: make(chan struct{}), random: random, clients: make([]*client, 2+random.IntN(3)),
 		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
+		maxOperationCount: drawElement(random, 20, 120, 120),
 	}
 	for index := range 1 + random.IntN(3) {
 		c.addDatabase(fmt.Sprintf("db-%d", index))
@@ -113,7 +116,7 @@ func (w *worker) runSessions() {
 
 func (w *worker) runSession(s *session) {
 	w.previousContent = s.content
-	for range w.random.drawSkewed(120, 3) {
+	for range w.random.drawSkewed(w.maxOperationCount, 3) {
 		if !w.sleepRandomly(w.maxIdleTime, 14) {
 			w.requireProgress(s)
 			return

@@ -56,6 +56,8 @@ const (
 	Reset
 	// Hold keeps the message until the filter is removed, even if its sender crashes.
 	Hold
+	// Expedite delivers the message after the minimum delay, whatever the later filters and the conditions.
+	Expedite
 )
 
 // Filter decides on each message when it is sent. It must not call the Network.
@@ -131,6 +133,8 @@ func (n *Network) transmitLocked(message *Message, encoding []byte, deliver, res
 		}
 	}
 	switch {
+	case action == Expedite:
+		time.AfterFunc(delayUnit, deliver)
 	case action == Drop || action == Hold || n.random.Float64() < n.conditions.LossRate:
 	case action == Reset || n.random.Float64() < n.conditions.ResetRate:
 		time.AfterFunc(connectionErrorDelay+n.drawDelayLocked(), reset)

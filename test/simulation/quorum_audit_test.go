@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	quorumAuditInterval = 400 * time.Millisecond
+	// quorumAuditTimeout skips the members that are paused or have a slow disk.
+	quorumAuditTimeout = 50 * time.Millisecond
+)
+
+// committedRecord is an acknowledged record and the chunks that it indexes.
+type committedRecord struct {
+	lsn    uint64
+	chunks []wire.ChunkID
+}
+
+// logSurvey is what the voters of one generation hold of a committedRecord.
+type logSurvey struct {
+	group *placement.Group
+	// holderCount and missingCount are those of the record or chunk with the fewest copies.
+	holderCount, missingCount int
+	// isCheckpointed says that the stripes hold the record.
+	isCheckpointed bool
+}
+
+func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
+	group := &c.monitors.getMap().Groups[c.Layout.GetLockGroup(name)]
+	collector := fanout.NewCollector(len(group.Members))
+	for _, member := range group.Members {
+		route := wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
+		request := &wire.ReadLog{Route: route, FirstLSN: record.lsn, LastLSN: record.lsn, OmitsPayloads: true}
+		c.auditor.Send(c.getNode(member.Node).getEndpoint(), transport.LaneBulk, request, collector.AddRequest(member.Node))
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, quorumAuditTimeout)
+	defer cancel()
+	collector.AwaitAll(ctx)
+
+	survey := logSurvey{group: group}
+	// missingCounts has an element for each chunk, and then one for the record.
+	missingCounts := make([]int, len(record.chunks)+1)
+	for _, response := range collector.Successes {
+		page := response.Reply.Body.(*wire.LogPage)
+		if page.Checkpoint.LSN >= record.lsn {
+			survey.isCheckpointed = true
+			continue
+		}
+		for index := range missingCounts {
+			if index == len(record.chunks) && len(page.Entries) == 0 || index < len(record.chunks) && !slices.Contains(page.Chunks, record.chunks[index]) {
+				missingCounts[index]++
+			}
+		}
+	}
+	survey.missingCount = slices.Max(missingCounts)
+	survey.holderCount = len(collector.Successes) - survey.missingCount
+	return survey
+}
+
+// auditQuorums checks until ctx ends that no majority of voters lacks the last
+// commit. An open on that majority would lose it, but opens rarely meet it.
+func (c *cluster) auditQuorums(ctx context.Context) {
+	for clock.Sleep(ctx, quorumAuditInterval) == nil {
+		for _, model := range c.databases {
+			if record := model.getLastCommit(); record.lsn > 0 {
+				if survey := c.surveyLog(model.name, record); survey.missingCount >= survey.group.CountMajority() {
+					c.reportFailure("%d voters of group %+v lack commit %+v of %s (P1)", survey.missingCount, *survey.group, record, model.name)
+				}
+			}
+		}
+	}
+}
+
+// checkLogCopies succeeds if the last commit is in the stripes or on three members.
+func (c *cluster) checkLogCopies(model *database) error {
+	record := model.getLastCommit()
+	if survey := c.surveyLog(model.name, record); !survey.isCheckpointed && survey.holderCount < placement.ReplicaCount {
+		return fmt.Errorf("commit %+v has %d copies in group %+v", record, survey.holderCount, *survey.group)
+	}
+	return nil
+}
