@@ -48,19 +48,24 @@ func ReadUnion(ctx context.Context, sources []Source) (*Union, error) {
 	if err := readers.Wait(); err != nil {
 		return nil, fmt.Errorf("read log headers: %w", err)
 	}
-	for _, header := range union.headers {
-		union.Entries = append(union.Entries, header.Entries...)
+	union.selectEntries()
+	return union, nil
+}
+
+func (u *Union) selectEntries() {
+	u.Checkpoint, u.Entries = wire.Checkpoint{}, nil
+	for _, header := range u.headers {
+		u.Entries = append(u.Entries, header.Entries...)
 	}
-	slices.SortStableFunc(union.Entries, func(left, right wire.LogEntry) int {
+	slices.SortStableFunc(u.Entries, func(left, right wire.LogEntry) int {
 		return cmp.Or(cmp.Compare(left.Record.LSN, right.Record.LSN), cmp.Compare(right.Epoch, left.Epoch))
 	})
-	union.Entries = slices.CompactFunc(union.Entries, func(left, right wire.LogEntry) bool {
+	u.Entries = slices.CompactFunc(u.Entries, func(left, right wire.LogEntry) bool {
 		return left.Record.LSN == right.Record.LSN
 	})
-	for _, header := range union.headers {
-		union.advanceCheckpoint(header.Checkpoint)
+	for _, header := range u.headers {
+		u.advanceCheckpoint(header.Checkpoint)
 	}
-	return union, nil
 }
 
 func readPages(ctx context.Context, source Source, request wire.ReadLog, visit func(*wire.LogPage)) error {
@@ -97,24 +102,41 @@ func (u *Union) advanceCheckpoint(checkpoint wire.Checkpoint) {
 // FetchPayloads completes every element of Entries from any source that holds
 // an intact copy. If a source has trimmed its log since ReadUnion, Checkpoint
 // advances and Entries shrinks.
-func (u *Union) FetchPayloads(ctx context.Context) error {
+//
+// A record that was never committed may have only a corrupt copy. Entries is
+// then that of the other sources, provided that there are intactCount of them.
+func (u *Union) FetchPayloads(ctx context.Context, intactCount int) error {
+	corruptIndexes, err := u.fetchMissing(ctx)
+	if len(corruptIndexes) == 0 || len(u.sources)-len(corruptIndexes) < intactCount {
+		return err
+	}
+	for _, index := range corruptIndexes {
+		u.headers[index].Entries = nil
+	}
+	u.selectEntries()
+	_, err = u.fetchMissing(ctx)
+	return err
+}
+
+// fetchMissing returns, with an error, the indexes of the sources that reported corruption.
+func (u *Union) fetchMissing(ctx context.Context) (corruptIndexes []int, err error) {
 	var causes []error
 	missing := u.listIncomplete()
 	for index, source := range u.sources {
 		for _, request := range planRequests(missing, u.headers[index].Entries) {
 			if err := readPages(ctx, source, request, u.copyPayloads); err != nil {
-				causes = append(causes, err)
+				if causes = append(causes, err); errors.Is(err, wire.StatusCorrupt) {
+					corruptIndexes = append(corruptIndexes, index)
+				}
 				break
 			}
 		}
-		if missing = u.listIncomplete(); len(missing) == 0 {
-			return nil
-		}
+		missing = u.listIncomplete()
 	}
 	if len(missing) == 0 {
-		return nil
+		return nil, nil
 	}
-	return errors.Join(append(causes, fmt.Errorf("no member returned the record at LSN %d", missing[0].LSN))...)
+	return corruptIndexes, errors.Join(append(causes, fmt.Errorf("no member returned the record at LSN %d", missing[0].LSN))...)
 }
 
 func (u *Union) listIncomplete() []wire.Position {

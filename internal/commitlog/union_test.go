@@ -64,7 +64,7 @@ func readUnion(t *testing.T, members ...*memberLog) *commitlog.Union {
 
 func requireRecords(t *testing.T, union *commitlog.Union, expected ...wire.Record) {
 	t.Helper()
-	if err := union.FetchPayloads(t.Context()); err != nil {
+	if err := union.FetchPayloads(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
 	if actual, err := union.VerifyChain(); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -86,7 +86,7 @@ func TestUnionReadsAroundCorruptMember(t *testing.T) {
 	chain := buildChain(wire.Position{}, "a", "b")
 	corrupt := &memberLog{entries: acceptRecords(1, chain...), isCorrupt: true}
 	requireRecords(t, readUnion(t, corrupt, &memberLog{entries: corrupt.entries}), chain...)
-	if err := readUnion(t, corrupt).FetchPayloads(t.Context()); !errors.Is(err, wire.StatusCorrupt) {
+	if err := readUnion(t, corrupt).FetchPayloads(t.Context(), 1); !errors.Is(err, wire.StatusCorrupt) {
 		t.Errorf("FetchPayloads without an intact copy returned %v, expected %v", err, wire.StatusCorrupt)
 	}
 }

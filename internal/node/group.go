@@ -77,9 +77,16 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 // checkSource returns nil if the node's disk has been complete for the group at
 // some time since the node joined it. Such a node answers merges before it votes.
 func (n *Node) checkSource(index placement.GroupIndex) error {
-	member, isMember := n.clusterMap.Load().Groups[index].FindMember(n.options.ID)
-	if !isMember || n.locks.GetMergedGeneration(index) < member.Joined {
-		return fmt.Errorf("%w: it has no copy of group %d", wire.StatusNotReady, index)
+	row := &n.clusterMap.Load().Groups[index]
+	member, isMember := row.FindMember(n.options.ID)
+	if !isMember {
+		member = row.Replaced
+	}
+	if member.Node != n.options.ID {
+		return fmt.Errorf("%w: it is not a member of group %d", wire.StatusNotReady, index)
+	}
+	if n.locks.GetMergedGeneration(index) < member.Joined {
+		return fmt.Errorf("%w: group %d", wire.StatusBlank, index)
 	}
 	return nil
 }

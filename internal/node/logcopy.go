@@ -21,15 +21,19 @@ type merge struct {
 	node       *Node
 	groupIndex placement.GroupIndex
 	sources    []transport.Endpoint
+	// intactCount is the number of logs, the local one included, that must remain without the corrupt ones.
+	intactCount int
 }
 
 // mergeDatabases merges each selected database of the members whose responses to request are firstPages.
-func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response, isSelected func(*wire.LockState) bool) error {
+func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response,
+	intactCount int, isSelected func(*wire.LockState) bool,
+) error {
 	states, err := commitlog.ListStates(n.ctx, n.options.Network, clusterMap, request, firstPages)
 	if err != nil {
 		return err
 	}
-	m := merge{node: n, groupIndex: request.Group}
+	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount}
 	for _, page := range firstPages {
 		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
@@ -67,7 +71,7 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	}
 	union, err := commitlog.ReadUnion(ctx, sources)
 	if err == nil {
-		err = union.FetchPayloads(ctx)
+		err = union.FetchPayloads(ctx, m.intactCount)
 	}
 	if err == nil {
 		err = m.storeUnion(database, union)

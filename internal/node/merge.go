@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,12 +26,12 @@ const (
 // acknowledged before row.Generation, and then makes the node a voter. A source
 // answers only once it has that generation, and so rejects the older ones.
 func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error {
-	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
-	firstPages, err := n.chooseSources(clusterMap, row, &request)
-	if err != nil {
-		return err
+	err := n.mergeSources(clusterMap, row, false)
+	if errors.Is(err, wire.StatusCorrupt) {
+		// The members that did not answer first may have an intact copy, or show that it was never committed.
+		err = n.mergeSources(clusterMap, row, true)
 	}
-	if err := n.mergeDatabases(clusterMap, request, firstPages, func(*wire.LockState) bool { return true }); err != nil {
+	if err != nil {
 		return err
 	}
 	sequence, err := n.setMergedGeneration(row.Index, row.Generation)
@@ -51,20 +52,38 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	return nil
 }
 
+func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) error {
+	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
+	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
+	if err != nil {
+		return err
+	}
+	// A corrupt source is the one bad disk, so the node's own counts unless it is blank.
+	intactCount := int(row.SourceCount)
+	if n.checkSource(row.Index) != nil {
+		intactCount++
+	}
+	return n.mergeDatabases(clusterMap, request, firstPages, intactCount, func(*wire.LockState) bool { return true })
+}
+
 // chooseSources returns the responses to request of enough other members.
-func (n *Node) chooseSources(clusterMap *placement.Map, row *placement.Group, request *wire.ListLocks) ([]fanout.Response, error) {
-	collector, others := n.listRemoteLocks(clusterMap, request)
-	self, _ := row.FindMember(n.options.ID)
-	isNewcomer := self.Joined == row.ChangeGeneration
+func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
+	row := &clusterMap.Groups[request.Group]
+	others := n.listOtherMembers(row)
+	// answerCount is the number of answers that make up for a source with an old disk.
+	answerCount := 0
+	if self, _ := row.FindMember(n.options.ID); self.Joined == row.ChangeGeneration {
+		answerCount = len(others)
+		if replaced := clusterMap.GetNode(row.Replaced.Node); replaced != nil && replaced.IsUp {
+			others, answerCount = append(others, replaced.ID), max(answerCount, placement.ReplicaCount)
+		}
+	}
+	collector := n.listRemoteLocks(clusterMap, request, others)
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	var sources []fanout.Response
-	for len(sources) < int(row.SourceCount) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
-		// A newcomer's empty disk is no failure, so it must also survive a source
-		// that restarted with an old disk: it reads only voters, or else every member.
-		sources = slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
-			return isNewcomer && len(collector.Successes) < len(others) && !response.Reply.Body.(*wire.LockList).IsVoter
-		})
+	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
+		sources = selectSources(collector, answerCount)
 	}
 	var awaited []placement.NodeID
 	var err error
@@ -81,18 +100,35 @@ func (n *Node) chooseSources(clusterMap *placement.Map, row *placement.Group, re
 	return sources, err
 }
 
-// listRemoteLocks sends request to the group's other members, and returns them.
-func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLocks) (collector *fanout.Collector, others []placement.NodeID) {
-	collector = fanout.NewCollector(placement.MaxMemberCount)
-	collector.Check = fanout.RequireBody[*wire.LockList]
-	for _, member := range clusterMap.Groups[request.Group].Members {
+// selectSources returns only the voters until answerCount nodes have answered.
+// A newcomer's empty disk is no failure, so it must also survive a source that
+// restarted with an old disk. A blank member answers too: it is the one bad disk.
+func selectSources(collector *fanout.Collector, answerCount int) []fanout.Response {
+	if collector.HasFailure(wire.StatusBlank) {
+		answerCount--
+	}
+	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
+		return len(collector.Successes) < answerCount && !response.Reply.Body.(*wire.LockList).IsVoter
+	})
+}
+
+func (n *Node) listOtherMembers(row *placement.Group) (others []placement.NodeID) {
+	for _, member := range row.Members {
 		if member.Node != n.options.ID {
 			others = append(others, member.Node)
-			endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
-			n.options.Network.Send(endpoint, transport.LaneControl, request, collector.AddRequest(member.Node))
 		}
 	}
-	return collector, others
+	return others
+}
+
+func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLocks, nodes []placement.NodeID) *fanout.Collector {
+	collector := fanout.NewCollector(len(nodes))
+	collector.Check = fanout.RequireBody[*wire.LockList]
+	for _, node := range nodes {
+		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(node))
+		n.options.Network.Send(endpoint, transport.LaneControl, request, collector.AddRequest(node))
+	}
+	return collector
 }
 
 // runReconciliation visits each group once in Options.ReconciliationInterval.
@@ -122,11 +158,11 @@ func (n *Node) runReconciliation() {
 // and trims a log whose last checkpoint this node has missed.
 func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request := wire.ListLocks{Group: index}
-	collector, _ := n.listRemoteLocks(clusterMap, &request)
+	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(&clusterMap.Groups[index]))
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
-	return n.mergeDatabases(clusterMap, request, collector.Successes, func(state *wire.LockState) bool {
+	return n.mergeDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
 		var checkpoint wire.Checkpoint
 		if database := n.locks.GetDatabase(state.Name); database != nil {
 			_, checkpoint, _ = database.GetState()

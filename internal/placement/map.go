@@ -170,5 +170,6 @@ func (m *Map) isValidGroup(group *Group) bool {
 			return false
 		}
 	}
-	return len(group.Members) >= ReplicaCount && len(group.Members) <= MaxMemberCount && int(group.Leaving) <= len(m.Nodes)
+	return len(group.Members) >= ReplicaCount && len(group.Members) <= MaxMemberCount &&
+		int(max(group.Leaving, group.Replaced.Node)) <= len(m.Nodes)
 }

@@ -137,6 +137,9 @@ func (s *Session) acquireEpoch(ctx context.Context, view *clusterView, epoch uin
 		return &wire.Acquire{Route: route, Epoch: epoch, Owner: s.owner}
 	})
 	collector.Check = fanout.RequireBody[*wire.LockState]
+	if s.awaitsAllGrants {
+		collector.AwaitAll(ctx)
+	}
 	err := collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())
 	return collector.Successes, err
 }

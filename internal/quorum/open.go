@@ -49,8 +49,10 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 	}
 	watcher := ownerWatcher{}
 	var recoveryDeadline time.Time
+	hasSeenCorruption := false
 	for delay := firstRetryDelay; ; delay = min(2*delay, leaseDuration/pollsPerLease) {
 		session := c.newSession(name)
+		session.awaitsAllGrants = hasSeenCorruption
 		grants, err := session.takeLease(ctx, options.Creates, watcher)
 		switch {
 		case err == nil:
@@ -63,6 +65,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			}
 			session.endSession()
 			session.releaseGrants(ctx)
+			hasSeenCorruption = hasSeenCorruption || errors.Is(err, wire.StatusCorrupt)
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
 				return nil, nil, err
 			}

@@ -110,10 +110,28 @@ func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byt
 			},
 		})
 	})
+	if errors.Is(err, wire.StatusNotFound) && id.LSN > s.checkpointLSN.Load() {
+		err = cmp.Or(s.checkNoForeignCheckpoint(ctx, id.LSN), err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read chunk %016x of LSN %d of %q: %w", id.Checksum, id.LSN, s.name, err)
 	}
 	return payload, nil
+}
+
+// checkNoForeignCheckpoint fails the session if another owner's checkpoint has freed the chunks
+// of lsn. That of an earlier owner can be on a minority that recovery missed, and spread by merges.
+func (s *Session) checkNoForeignCheckpoint(ctx context.Context, lsn uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, firstAttemptTimeout)
+	defer cancel()
+	probes := s.probeLock(s.client.view.Load())
+	probes.AwaitAll(ctx)
+	for _, state := range listStates(probes.Successes, probes.Failures) {
+		if state.Checkpoint.LSN >= lsn && lsn > s.checkpointLSN.Load() {
+			return s.recordFailure(fmt.Errorf("another owner's checkpoint at LSN %d has freed a chunk", state.Checkpoint.LSN))
+		}
+	}
+	return nil
 }
 
 // checkMajorityReachable fails if too many of nodes are known to be unreachable and still do not answer.

@@ -80,7 +80,7 @@ func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recov
 	if err != nil {
 		return nil, err
 	}
-	if err := union.FetchPayloads(ctx); err != nil {
+	if err := union.FetchPayloads(ctx, group.CountMajority()); err != nil {
 		return nil, err
 	}
 	records, err := union.VerifyChain()

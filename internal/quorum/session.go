@@ -25,10 +25,14 @@ type Session struct {
 	owner      wire.Owner
 	layout     placement.Layout
 	groupIndex placement.GroupIndex
+	// awaitsAllGrants lets recovery read more than the first majority, of which one member is corrupt.
+	awaitsAllGrants bool
 
 	epoch atomic.Uint64
 	// leaseDeadline is the end of the lease on the client's clock.
 	leaseDeadline atomic.Int64
+	// checkpointLSN is that of the latest checkpoint that the session has sent.
+	checkpointLSN atomic.Uint64
 	failure       atomic.Pointer[error]
 	isReacquiring atomic.Bool
 	needsRenewal  atomic.Bool
@@ -155,6 +159,7 @@ func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint)
 }
 
 func (s *Session) sendCheckpoint(ctx context.Context, view *clusterView, checkpoint wire.Checkpoint, releasesLease bool) error {
+	s.checkpointLSN.Store(checkpoint.LSN)
 	epoch := s.epoch.Load()
 	collector := s.client.sendToMembers(view, s.name, func(route wire.Route, peer *peer) wire.Message {
 		return &wire.SetCheckpoint{Guard: s.buildGuard(route, epoch, peer), Checkpoint: checkpoint, ReleasesLease: releasesLease}

@@ -33,6 +33,7 @@ const (
 	StatusCorrupt
 	StatusDiskFull
 	StatusNotLeader
+	StatusBlank
 )
 
 var statusDescriptions = [...]string{
@@ -54,6 +55,7 @@ var statusDescriptions = [...]string{
 	StatusCorrupt:         "stored data is corrupt or missing",
 	StatusDiskFull:        "disk is full",
 	StatusNotLeader:       "monitor is not the leader",
+	StatusBlank:           "member has no copy",
 }
 
 func (s Status) Error() string {

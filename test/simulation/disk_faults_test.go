@@ -136,19 +136,19 @@ func (in *injector) corruptDisk() func() {
 }
 
 // corruptPayload flips a bit in the stored copies of payload, which a random offset would rarely hit.
-func (in *injector) corruptPayload(fileSystem *memdisk.FileSystem, payload []byte) {
+func (c *cluster) corruptPayload(fileSystem *memdisk.FileSystem, payload []byte) {
 	const maxPatternSize = 32
-	pattern, content := payload[:min(len(payload), maxPatternSize)], make([]byte, in.SegmentSize)
+	pattern, content := payload[:min(len(payload), maxPatternSize)], make([]byte, c.SegmentSize)
 	for _, path := range fileSystem.ListFiles() {
 		file, err := fileSystem.OpenFile(path, 0)
 		if err != nil {
 			continue // The running node has removed it.
 		}
 		size, _ := file.ReadAt(content, 0) // A shorter file returns io.EOF.
-		in.checkSuccess("close "+path, file.Close())
+		c.checkSuccess("close "+path, file.Close())
 		if offset := bytes.Index(content[:size], pattern); offset > 0 {
-			in.logger.Info("flipping a bit of a payload in "+path, "offset", offset)
-			in.checkSuccess("corrupt a payload", ignoreRemovedFile(fileSystem.FlipBit(path, int64(offset))))
+			c.logger.Info("flipping a bit of a payload in "+path, "offset", offset)
+			c.checkSuccess("corrupt a payload", ignoreRemovedFile(fileSystem.FlipBit(path, int64(offset))))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -18,7 +19,7 @@ import (
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-// memberLetters names the five initial members of a scenario's only group. A, B and C are its replicas.
+// memberLetters names the members of a scenario's only group, and then the nodes that it may add. A, B and C are the replicas.
 const memberLetters = "ABCDE"
 
 // checkpointDelay is enough time for an idle owner to attempt a checkpoint.
@@ -33,10 +34,12 @@ type scenario struct {
 	clientCount int
 }
 
-func runScenario(t *testing.T, run func(*scenario)) {
+func runScenario(t *testing.T, run func(*scenario)) { runScenarioOn(t, len(memberLetters), run) }
+
+func runScenarioOn(t *testing.T, nodeCount int, run func(*scenario)) {
 	createSettings := func(generator) settings {
 		return settings{
-			NodeCount: len(memberLetters), RackCount: 1, Layout: placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 2},
+			NodeCount: nodeCount, RackCount: 1, Layout: placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 2},
 			Lease: 2 * time.Second, Timeouts: monitor.Timeouts{Promote: time.Hour, Lost: time.Hour},
 			SegmentSize: 64 << 10, DiskLatency: 200 * time.Microsecond, DiskAuditPeriod: 1,
 		}
@@ -47,7 +50,11 @@ func runScenario(t *testing.T, run func(*scenario)) {
 }
 
 func (s *scenario) getMember(letter rune) *nodeHost {
-	return s.getNode(s.monitors.initialMap.Groups[0].Members[strings.IndexRune(memberLetters, letter)].Node)
+	index := strings.IndexRune(memberLetters, letter)
+	if index >= s.NodeCount {
+		return s.nodes[index]
+	}
+	return s.getNode(s.monitors.initialMap.Groups[0].Members[index].Node)
 }
 
 // selector matches messages. A zero field matches everything.
@@ -160,6 +167,12 @@ func startOperation(operation func() error) (wait func() error) {
 	result := make(chan error, 1)
 	go func() { result <- operation() }()
 	return func() error { return <-result }
+}
+
+// restartOnDisk restarts a member on a copy of snapshot, or on an empty disk if that is nil.
+func (s *scenario) restartOnDisk(letter rune, snapshot *memdisk.FileSystem) {
+	s.getMember(letter).replaceDisk(snapshot)
+	s.getMember(letter).startProcess()
 }
 
 func (s *scenario) requireHealth() { s.requireSuccess("recover", s.waitUntil(s.checkHealth)) }

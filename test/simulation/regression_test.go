@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// A commit is on B and C only. While D replaces the draining C, B loses its copy.
+func TestRegressionNewcomerReadsReplacedMember(t *testing.T) {
+	for name, isWiped := range map[string]bool{"old disk": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioOn(t, placement.ReplicaCount, func(s *scenario) {
+				s.blockCheckpoints()
+				var snapshot *memdisk.FileSystem
+				if !isWiped {
+					snapshot, _ = s.getMember('B').snapshotDisk()
+				}
+				owner := s.openOn("BC")
+				owner.requireCommit(1, "on BC")
+				owner.client.kill()
+				unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
+				s.replaceMember('C', 'D')
+				s.restartOnDisk('B', snapshot)
+				time.Sleep(time.Second)
+				unblock()
+				s.requireHealth()
+				s.verifyOn("ABD", owner)
+			})
+		})
+	}
+}
+
+// replaceMember swaps two nodes of a three-member group. The drain must come when
+// the newcomer is in the map but not yet up, or else the group would grow first.
+func (s *scenario) replaceMember(drained, newcomer rune) {
+	removeFilter := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if heartbeat, isHeartbeat := message.Request.(*wire.Heartbeat); isHeartbeat &&
+			message.Client == s.getMember(newcomer).name && heartbeat.Report.IsInitialized {
+			return simnet.Reset
+		}
+		return simnet.Deliver
+	})
+	s.getMember(newcomer).startProcess()
+	time.Sleep(time.Second)
+	s.sendDrain(s.getMember(drained).id, false)
+	time.Sleep(time.Second)
+	removeFilter()
+	s.drainMember(drained)
+}
+
+// corruptLastPayload flips a bit in the last record or chunk that a member has accepted.
+func (s *scenario) corruptLastPayload(letter rune) {
+	host := s.getMember(letter)
+	payload := s.observer.getLastPayload(host.name)
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) { s.corruptPayload(fileSystem, payload) })
+}
+
+// The only copy of an uncommitted record is corrupt, and its member is always among the first to answer.
+func TestRegressionCorruptUncommittedRecord(t *testing.T) {
+	for name, restartedMembers := range map[string]string{"open": "", "merge": "B", "merges": "BCDE"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.blockCheckpoints()
+				owner := s.openOn("ABC")
+				owner.requireCommit(1, "acknowledged")
+				s.commitPartly(owner, "BC")
+				s.corruptLastPayload('A')
+				for _, letter := range "DE" {
+					s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(10 * time.Millisecond) })
+				}
+				for _, letter := range restartedMembers {
+					s.getMember(letter).killProcess()
+					s.getMember(letter).startProcess()
+				}
+				s.requireHealth()
+				s.verifyOn(memberLetters, owner)
+			})
+		})
+	}
+}
+
+// In a group of three, the merge has no other source to turn to.
+func TestRegressionCorruptRecordInSmallGroup(t *testing.T) {
+	runScenarioOn(t, placement.ReplicaCount, func(s *scenario) {
+		s.blockCheckpoints()
+		owner := s.openOn("ABC")
+		owner.requireCommit(1, "acknowledged")
+		s.commitPartly(owner, "BC")
+		s.corruptLastPayload('A')
+		s.getMember('B').killProcess()
+		s.getMember('B').startProcess()
+		s.requireHealth()
+		s.verifyOn("ABC", owner)
+	})
+}
+
+// Only B and C learn of a checkpoint and free its chunks. The next owner recovers
+// from ADE and needs them, and then A merges the checkpoint and frees them too.
+func TestRegressionChunksFreedUnderOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockMessages(selectTypes("ADE", &wire.SetCheckpoint{}))
+		first := s.openOn("ABC")
+		s.requireSuccess("commit", first.fillBlocks(0, chunkedBlockCount, 'c'))
+		time.Sleep(time.Second)
+		first.client.kill()
+
+		unblock := s.blockMessages(selectTypes("", &wire.ReadChunk{}))
+		contender := s.startLimitedClient(memberLetters)
+		unblockGrants := s.blockMessages(selectTypes("BC", &wire.Acquire{}))
+		second, err := contender.manager.Open(contender.ctx, s.model.name, quorum.OpenOptions{})
+		s.requireSuccess("open", err)
+		defer func() { _ = second.Close(s.ctx) }() // It fails if the session has.
+		unblockGrants()
+		s.getMember('A').killProcess()
+		s.getMember('A').startProcess()
+		s.requireHealth()
+		unblock()
+		if err := compareRange(second, 0, len(first.content), first.content); !errors.Is(err, quorum.ErrFailed) {
+			s.requireSuccess("read", err)
+		}
+	})
+}
