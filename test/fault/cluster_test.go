@@ -19,7 +19,7 @@ func startCluster(t *testing.T, nodeCount int, flags ...string) *harness.Cluster
 }
 
 // waitUntilHealthy waits until every member votes and every shard has three complete copies.
-func waitUntilHealthy(t *testing.T, cluster *harness.Cluster) {
+func waitUntilHealthy(t testing.TB, cluster *harness.Cluster) {
 	t.Helper()
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		var clusterStatus status.Cluster
@@ -58,7 +58,7 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

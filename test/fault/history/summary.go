@@ -24,6 +24,7 @@ func (s *Summary) addEvent(event *Event) {
 	switch {
 	case event.Kind == Kill:
 		s.KillCount++
+		return
 	case event.Kind == Pause:
 		s.PauseCount++
 		return

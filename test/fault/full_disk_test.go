@@ -1,0 +1,111 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+// diskMegabytes is about twice what a new node preallocates for its logs.
+const diskMegabytes = 200
+
+// mountSmallDisks moves each node to an empty tmpfs, one at a time.
+func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Server) {
+	t.Helper()
+	for _, node := range nodes {
+		node.Kill()
+		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", diskMegabytes)); err != nil {
+			t.Skipf("the test needs the permission to mount a tmpfs: %v", err)
+		}
+		t.Cleanup(func() { requireSuccess(t, syscall.Unmount(node.GetPath(""), syscall.MNT_DETACH)) })
+		cluster.Start()
+	}
+}
+
+// fillDisk takes all free space of node's disk, and returns the path of the file that holds it.
+func fillDisk(t *testing.T, node *harness.Server) string {
+	t.Helper()
+	path := filepath.Join(node.GetPath(""), "filler")
+	if err := os.WriteFile(path, make([]byte, diskMegabytes<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("writing %s returned error %v, expected ENOSPC", path, err)
+	}
+	return path
+}
+
+func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 5, "--monitors", "1")
+	node := cluster.GetNode(0)
+	mountSmallDisks(t, cluster, []*harness.Server{node})
+	data := createDataset(t, cluster, "orders", 1)
+	fillerPath := fillDisk(t, node)
+	writer := data.startClient()
+	for range diskMegabytes {
+		requireSuccess(t, data.appendRows(writer, rowsPerMegabyte))
+	}
+	writer.MustClose()
+	data.verifyRows()
+
+	processID := node.GetProcessID()
+	requireSuccess(t, os.Remove(fillerPath))
+	waitUntilHealthy(t, cluster)
+	data.verifyRows()
+	if node.GetProcessID() != processID {
+		t.Error("the node has restarted")
+	}
+}
+
+func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 5, "--monitors", "1", "--lease", "2s")
+	mountSmallDisks(t, cluster, cluster.ListNodes())
+	smallData, largeData := createDataset(t, cluster, "small", 100), createDataset(t, cluster, "large", 1)
+	writer := largeData.startClient()
+	var err error
+	for err == nil && largeData.rowCount < 5*diskMegabytes*rowsPerMegabyte {
+		err = largeData.appendRows(writer, rowsPerMegabyte)
+	}
+	if code := sqlclient.GetCode(err); code != sqlclient.CodeFull && code != sqlclient.CodeIOError {
+		t.Fatalf("the last commit, at %d rows, returned error %v, expected SQLITE_FULL or SQLITE_IOERR", largeData.rowCount, err)
+	}
+	t.Logf("after %d rows: %v", largeData.rowCount, err)
+	writer.Kill()
+	// Each open needs a fence and a barrier on the full disks.
+	largeData.verifyRows()
+	smallData.verifyRows()
+
+	deleteDatabase(t, cluster, largeData.name)
+	writer = smallData.startClient()
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		for smallData.rowCount < diskMegabytes/4*rowsPerMegabyte {
+			if err := smallData.appendRows(writer, rowsPerMegabyte); err != nil {
+				return errors.Join(err, writer.Close())
+			}
+		}
+		return writer.Close()
+	})
+	waitUntilHealthy(t, cluster)
+	smallData.verifyRows()
+}
+
+func deleteDatabase(t *testing.T, cluster *harness.Cluster, name string) {
+	t.Helper()
+	logger := slog.New(slog.DiscardHandler)
+	client, err := quorum.Connect(cluster.LoadClientConfig(), logger)
+	requireSuccess(t, err)
+	defer client.Close()
+	manager := volume.NewManager(client, volume.Options{Logger: logger})
+	defer manager.Close()
+	database, err := manager.Open(t.Context(), name, quorum.OpenOptions{})
+	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(database.Delete(t.Context()), database.Close(t.Context())))
+}
