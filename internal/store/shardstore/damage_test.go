@@ -141,6 +141,32 @@ func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
 	}
 }
 
+// The log loses a drop and the first runs of the next replica of the same shard.
+func TestRunsOfDroppedReplicaNeverReplaceLostRuns(t *testing.T) {
+	r, history := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
+	history.Commit(24)
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	requireSuccess(t, r.DropShard(testKey, history.GetLSN()))
+	history.Commit(24, 12)
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	commitToAll(t, history, 13, r)
+	loweredCount := 0
+	for offset := int64(0); offset < 128<<10; offset += disk.MinSectorSize {
+		fileSystem := r.fileSystem.Clone()
+		useFile(t, fileSystem, "shards/log/00000000.segment", func(file disk.File) error {
+			_, err := file.WriteAt(make([]byte, 16<<10), offset)
+			return err
+		})
+		damaged := openReplica(t, fileSystem, lateFoldOptions)
+		_, err := history.VerifyReplica(damaged.Store)
+		requireSuccess(t, err)
+		loweredCount += int(damaged.getCounter("shard_lowered_versions"))
+	}
+	if loweredCount == 0 {
+		t.Error("no gap in the log has lowered the version")
+	}
+}
+
 func TestLogOlderThanFileLosesNewerBlocks(t *testing.T) {
 	r, peer, history := createPair(t, 48)
 	commitToAll(t, history, 13, peer)

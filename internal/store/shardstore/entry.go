@@ -14,7 +14,8 @@ const entryFormatVersion = 1
 // header is the durable state of a replica.
 type header struct {
 	wire.ShardState
-	// Serial counts the runs. Those above FoldedSerial exist only in the log.
+	// Serial numbers the runs. Those above FoldedSerial exist only in the log. It starts at the
+	// end of the log, so the runs of a dropped replica cannot fill a gap in those of its successor.
 	Serial       uint64
 	FoldedSerial uint64
 	// FoldedVersion is the version that the file holds without those runs.

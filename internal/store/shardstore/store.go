@@ -197,7 +197,12 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 		s.groups[group] = make(map[Key]*shard)
 	}
 	if s.groups[group][key] == nil {
-		s.groups[group][key] = newShard(key, s.options.Layout)
+		shard := newShard(key, s.options.Layout)
+		if s.log != nil { // During the replay the header comes from an entry.
+			shard.header.Serial = uint64(s.log.GetEnd())
+			shard.header.FoldedSerial = shard.header.Serial
+		}
+		s.groups[group][key] = shard
 	}
 	return s.groups[group][key]
 }

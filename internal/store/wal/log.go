@@ -129,6 +129,13 @@ type Log struct {
 // the entries that it appended before are durable.
 func (l *Log) IsDamaged() bool { return l.wasDamaged }
 
+// GetEnd returns a Sequence that is at least that of every entry, and grows with each append.
+func (l *Log) GetEnd() Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Sequence(l.end)
+}
+
 // GetStatistics returns a snapshot of the statistics.
 func (l *Log) GetStatistics() Statistics {
 	l.mutex.Lock()
