@@ -15,15 +15,15 @@ import (
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// diskMegabytes is about twice what a new node preallocates for its logs.
+// diskMegabytes is about twice what a new node preallocates for its logs, and so more than a full disk still takes.
 const diskMegabytes = 200
 
 // mountSmallDisks moves each node to an empty tmpfs, one at a time.
-func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Server) {
+func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Server, megabytes int) {
 	t.Helper()
 	for _, node := range nodes {
 		node.Kill()
-		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", diskMegabytes)); err != nil {
+		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", megabytes)); err != nil {
 			t.Skipf("the test needs the permission to mount a tmpfs: %v", err)
 		}
 		t.Cleanup(func() { requireSuccess(t, syscall.Unmount(node.GetPath(""), syscall.MNT_DETACH)) })
@@ -35,7 +35,7 @@ func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Se
 func fillDisk(t *testing.T, node *harness.Server) string {
 	t.Helper()
 	path := filepath.Join(node.GetPath(""), "filler")
-	if err := os.WriteFile(path, make([]byte, diskMegabytes<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+	if err := os.WriteFile(path, make([]byte, 2*diskMegabytes<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("writing %s returned error %v, expected ENOSPC", path, err)
 	}
 	return path
@@ -45,7 +45,7 @@ func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, "--monitors", "1")
 	node := cluster.GetNode(0)
-	mountSmallDisks(t, cluster, []*harness.Server{node})
+	mountSmallDisks(t, cluster, []*harness.Server{node}, 2*diskMegabytes)
 	data := createDataset(t, cluster, "orders", 1)
 	fillerPath := fillDisk(t, node)
 	writer := data.startClient()
@@ -67,7 +67,7 @@ func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
 func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, "--monitors", "1", "--lease", "2s")
-	mountSmallDisks(t, cluster, cluster.ListNodes())
+	mountSmallDisks(t, cluster, cluster.ListNodes(), diskMegabytes)
 	smallData, largeData := createDataset(t, cluster, "small", 100), createDataset(t, cluster, "large", 1)
 	writer := largeData.startClient()
 	var err error

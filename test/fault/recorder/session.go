@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/test/fault/history"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 // openRetryDelay keeps a writer whose opens fail at once from filling the history.
@@ -75,6 +76,9 @@ func (s *session) openDatabase() bool {
 func (s *session) readDatabase(kind history.Kind) bool {
 	return s.executeOperation(kind, func(output string, event *history.Event) {
 		decodeOutput(output, event)
+		if readErrorPattern.MatchString(event.Damage) {
+			event.Code, event.Message, event.Damage = sqlclient.CodeIOError, event.Damage, ""
+		}
 		s.head = event.Transaction
 	}, readStatement)
 }
@@ -94,7 +98,8 @@ func (s *session) runOperations(ctx context.Context, duration time.Duration) boo
 			continue
 		}
 		// A connection that still reads after an error must have the right state, and goes on.
-		if !s.readDatabase(history.Read) {
+		// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
+		if !s.executeOperation(history.Configure, nil, "SAVEPOINT cleanup", "ROLLBACK") || !s.readDatabase(history.Read) {
 			return false
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 )
@@ -38,6 +39,10 @@ var readStatement = fmt.Sprintf(`SELECT json_object(
 	'damage', (SELECT ifnull(group_concat(integrity_check), '') FROM pragma_integrity_check WHERE integrity_check != 'ok')
 		|| iif(count(*) = %[1]d AND sum(payload = %[2]s) = %[1]d, '', 'missing or invalid rows')) FROM cell`,
 	rowCount, fmt.Sprintf(payloadExpression, "value"))
+
+// readErrorPattern matches the output of an integrity_check whose first finding is SQLITE_IOERR_READ.
+// SQLite reports that error as a row, and its other findings then follow from the unread pages.
+var readErrorPattern = regexp.MustCompile(`^\*\*\* in database main \*\*\*\n[^\n]*(unable to get the page\. error code=266|failed to get page)`)
 
 // decodeOutput copies the fields of a JSON object from readStatement or PRAGMA picket_status to event.
 func decodeOutput(output string, event *history.Event) {

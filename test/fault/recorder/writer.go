@@ -60,7 +60,7 @@ func (w *writer) executeOperation(event *history.Event, handleOutput func(string
 		event.Code = history.CodeKilled
 	}
 	w.recorder.AddEvent(event)
-	return err == nil
+	return event.Code == history.CodeOK
 }
 
 func (w *writer) killProcess(session int64) {
