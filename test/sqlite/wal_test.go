@@ -51,11 +51,11 @@ func TestWALReadersKeepSnapshots(t *testing.T) {
 	expectStored(cluster, "orders", sumItems, expected)
 }
 
-// To create a root page, auto_vacuum reads a new last page, which still has a frame from before the truncation.
+// To create a root page, auto_vacuum moves an unwritten page away and reads its position, which has a frame from before the truncation.
 func TestWALReadOfTruncatedPage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	writer := openConnection(t, cluster, "orders?_auto_vacuum=FULL&_journal_mode=WAL&_cache_size=2")
+	writer := openConnection(t, cluster, "orders?_auto_vacuum=FULL&_journal_mode=WAL")
 	writer.execute(createItems, insertItems("item", 500, 1000), "DELETE FROM item",
 		"BEGIN", insertItems("item", 50, 1000), "CREATE INDEX by_value ON item(value)", "COMMIT")
 	writer.close()
