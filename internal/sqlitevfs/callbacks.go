@@ -252,10 +252,7 @@ func picketCloseWAL(handle C.uintptr_t) C.int {
 //export picketReadWAL
 func picketReadWAL(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64) C.int {
 	return callFile(handle, C.ABI_IOERR_READ, func(f *openFile) error {
-		if err := f.checkLease(); err != nil {
-			return err
-		}
-		return f.wal.read(getBytes(data, size), int64(offset))
+		return f.readWAL(getBytes(data, size), int64(offset))
 	})
 }
 

@@ -64,6 +64,16 @@ func (f *file) read(data []byte, offset int64) error {
 	}
 }
 
+// readWAL lets a checkpoint proceed without the lease, because that only moves local data.
+func (f *file) readWAL(data []byte, offset int64) error {
+	if !f.wal.isBackfilling {
+		if err := f.checkLease(); err != nil {
+			return err
+		}
+	}
+	return f.wal.read(data, offset)
+}
+
 func (f *file) getSize() int64 {
 	if f.transaction != nil {
 		return f.transaction.GetSize()

@@ -14,7 +14,7 @@ func BenchmarkCommit(b *testing.B) {
 			b.Run(journalMode+"/"+policy, func(b *testing.B) {
 				pool := openPool(b, cluster, b.Name()+"?_journal_mode="+journalMode)
 				pool.SetMaxIdleConns(idleCount)
-				_, err := pool.Exec(createItems)
+				_, err := pool.Exec(createItems + ";" + insertItems("item", 40_000, 1000)) // Covers every shard.
 				requireSuccess(b, err)
 				for b.Loop() {
 					_, err := pool.Exec("INSERT INTO item(value) VALUES (hex(randomblob(50)))")

@@ -38,6 +38,26 @@ func TestCommitSurvivesKillInEveryMode(t *testing.T) {
 	})
 }
 
+func TestPanicFailsOnlyItsDatabase(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, harness.Patch{
+		Path: "internal/volume/transaction.go", Function: "Commit", Statement: `if t.GetSize() > 1<<20 { panic("injected") }`,
+	})
+	for _, journalMode := range journalModes {
+		client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath})
+		client.MustExecute("PRAGMA journal_mode="+journalMode, createItems, insertItems("item", 1, 1))
+		for _, statement := range []string{insertItems("item", 2000, 1000), countItems} {
+			if _, err := client.Execute(statement); sqlclient.GetCode(err) != sqlclient.CodeIOError {
+				t.Fatalf("%s returned %v, expected an I/O error", statement, err)
+			}
+		}
+		expectSubstring(t, client.MustExecute("PRAGMA picket_last_error"), "panic: injected")
+		client.MustClose()
+		client.ExpectOutput(countItems, "1")
+	}
+}
+
 func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
