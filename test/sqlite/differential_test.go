@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -117,16 +118,16 @@ func (c *comparison) executeSubject(request string) string {
 }
 
 func (c *comparison) compare(connectionIndex int, statement string) string {
+	if strings.HasPrefix(statement, "PRAGMA journal_mode=") {
+		// On Picket only a read tells a connection that another one has switched to WAL mode.
+		c.compare(connectionIndex, "PRAGMA page_count")
+	}
 	request := fmt.Sprint(connectionIndex, " ", statement)
 	actual, expected := c.executeSubject(request), c.reference.execute(request)
 	c.history = append(c.history, fmt.Sprintf("%s -> %q", strings.Join(strings.Fields(request), " "), expected))
 	if actual != expected {
 		c.t.Fatalf("statement %d returned %q, expected the last result of:\n%s",
 			len(c.history), actual, strings.Join(c.history[max(0, len(c.history)-historySize):], "\n"))
-	}
-	if actual == "wal" {
-		// The next read opens the WAL. If a lock prevented that, only a local file would still report the mode.
-		c.compare(connectionIndex, "PRAGMA page_count")
 	}
 	return actual
 }
@@ -138,10 +139,26 @@ func (c *comparison) compareRandomStatements() {
 			connectionIndex = c.generator.IntN(connectionCount)
 		}
 		c.compare(connectionIndex, c.generator.generateStatement())
-		if c.generator.IntN(100) == 0 { // Changing the journal mode needs the other connections to be closed.
-			c.closeConnections()
-			c.compare(connectionIndex, "PRAGMA journal_mode="+c.generator.choose("WAL", "DELETE"))
+		if c.generator.IntN(100) == 0 {
+			c.changeModes(connectionIndex)
 		}
+	}
+}
+
+// changeModes first closes the other connections. A connection that fails to
+// enter exclusive mode keeps locks that depend on the SQLite version.
+func (c *comparison) changeModes(connectionIndex int) {
+	c.closeConnections()
+	statements := []string{"PRAGMA journal_mode=" + c.generator.choose("WAL", "DELETE")}
+	if c.generator.IntN(3) == 0 {
+		// The order decides whether the WAL index is shared or private.
+		statements = slices.Insert(statements, c.generator.IntN(2), "PRAGMA locking_mode=EXCLUSIVE")
+	}
+	if c.generator.IntN(4) > 0 || len(statements) > 1 {
+		statements = append(statements, insertItems("plain", 1, 1))
+	}
+	for _, statement := range statements {
+		c.compare(connectionIndex, statement)
 	}
 }
 
