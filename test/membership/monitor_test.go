@@ -2,9 +2,12 @@ package membership_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -25,6 +28,27 @@ func TestEveryMonitorIsReplaced(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	cluster.Start()
 	workload.finish()
+}
+
+func TestMonitorMovesToANewAddress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3")
+	cluster.Stop()
+	cluster.GetMonitor(1).Wipe()
+	oldHost, _, err := net.SplitHostPort(cluster.LoadClientConfig().Monitors[1])
+	requireNoError(t, err)
+	newHost := fmt.Sprintf("127.0.%d.%d", 1+rand.N(255), 1+rand.N(254))
+	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "*.json"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), oldHost+":", newHost+":")), 0o644))
+	}
+	cluster.Start()
+	// The quorum now needs the new member, and must not count its predecessor.
+	cluster.GetMonitor(0).Kill()
+	cluster.MustRunPicket("node", "drain", "node-0", "--cancel")
 }
 
 func TestClientsWorkWithEveryMonitorDown(t *testing.T) {

@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,23 @@ func TestStandbysRestoreThreeCopiesWithoutASpareNode(t *testing.T) {
 		return current.Nodes[2].ReplicaCount == 0 && current.Nodes[2].LeavingCount == 0
 	})
 	expectFailure(t, cluster, 2, "DEGRADED", "status")
+	workload.finish()
+	cluster.MustRunPicket("node", "drain", "node-2")
+	waitForStatus(t, cluster, isHealthy)
+	workload.verifyDatabases()
+}
+
+func TestAddedNodeEndsTwoCopyMode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--down-timeout", "2s", "--lost-timeout", "3s")
+	workload := startWorkload(t, cluster)
+	cluster.GetNode(0).Kill()
+	expectFailure(t, cluster, 2, "16 groups commit on two copies", "status")
+	// Without its configuration, `cluster up` does not restart the node.
+	requireNoError(t, os.Remove(cluster.GetNode(0).GetPath(".json")))
+	waitForStatus(t, cluster, func(current *status.Cluster) bool { return current.Nodes[0].State == status.NodeLost })
+	cluster.Start("--nodes", "4")
+	waitForStatus(t, cluster, isHealthy)
 	workload.finish()
 }
 
