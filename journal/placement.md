@@ -44,8 +44,8 @@ and then requires convergence; 3,000 histories passed.
   operator names, and only as far as the best-connected waiting member needs. With one survivor and two empty
   disks, lowering it to the survivor's count of zero would let the empty members vote without reading anything.
 
-## Known limit
+## A fault that the simulation found
 
-During a swap the newcomer's disk is empty and the old member no longer answers merges. If another member is
-lost for good and a third restarts in that window, the group waits for an operator. Starting the lost node on
-an empty disk resolves it without loss.
+During a swap the newcomer's disk is empty, and the old member did not answer merges. One more bad disk in that
+window left the group waiting, although the old member still had the data. `Group.Replaced` now keeps it as a
+source, and a draining node is not reported as drained while it is one.

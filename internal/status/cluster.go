@@ -97,7 +97,7 @@ type Node struct {
 	IsReachable  bool             `json:"is_reachable"`
 	MemberCount  int              `json:"member_count"`
 	ReplicaCount int              `json:"replica_count"`
-	// LeavingCount counts the groups whose shards the node keeps until a successor has copied them.
+	// LeavingCount counts the groups whose data the node keeps until a successor has copied it.
 	LeavingCount int `json:"leaving_count"`
 	// UnmergedCount counts the groups in which the node is a member and does not vote.
 	UnmergedCount int `json:"unmerged_count"`

@@ -99,6 +99,9 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 			completeCopyCount++
 		}
 	}
+	if replaced := group.Replaced.Node; replaced != 0 && replaced != group.Leaving {
+		c.Nodes[replaced-1].LeavingCount++
+	}
 	c.addAwaitedNodes(awaitedNodes)
 	if group.ChangeGeneration != 0 {
 		c.Groups.Changing++
