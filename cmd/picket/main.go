@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(flags),
 		newMonitorCommand(flags),
 		newStatusCommand(flags),
+		newDatabaseCommand(flags),
 		newBenchCommand(flags),
 		newVersionCommand(),
 	)

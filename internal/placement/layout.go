@@ -50,5 +50,13 @@ func (l Layout) GetShard(block uint64) ShardIndex {
 	return ShardIndex(l.GetStripe(block) % uint64(l.ShardCount))
 }
 
+// CountShards returns the number of shards that hold blocks of a database of size bytes.
+func (l Layout) CountShards(size uint64) int {
+	if size == 0 {
+		return 0
+	}
+	return int(min(l.GetStripe(CountBlocks(size)-1)+1, uint64(l.ShardCount)))
+}
+
 // CountBlocks returns the number of blocks that hold size bytes.
 func CountBlocks(size uint64) uint64 { return (size + BlockSize - 1) / BlockSize }

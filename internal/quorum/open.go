@@ -21,6 +21,8 @@ const pollsPerLease = 40
 type OpenOptions struct {
 	// Creates makes Open create a database that does not exist.
 	Creates bool
+	// DefersCreation, with Creates, leaves the creation to the session's first commit.
+	DefersCreation bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
 	// Open waits out a dead owner and gives up when it sees a live one renew.
 	LockTimeout *time.Duration
@@ -59,7 +61,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			if recoveryDeadline.IsZero() {
 				recoveryDeadline = time.Now().Add(operationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, grants, options.Creates)
+			recovery, err := session.recoverDatabase(ctx, grants, options)
 			if err == nil {
 				return session, recovery, nil
 			}

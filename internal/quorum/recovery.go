@@ -25,7 +25,7 @@ type Recovery struct {
 }
 
 // recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's Acquire.
-func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, creates bool) (*Recovery, error) {
+func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, options OpenOptions) (*Recovery, error) {
 	// Until the end of the log is known, a refused epoch ends the attempt.
 	s.isReacquiring.Store(true)
 	s.startRenewals()
@@ -38,14 +38,14 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	for shard := range s.countUsedShards(recovery) {
 		fences.Go(func() error { return s.fenceShard(fenceCtx, placement.ShardIndex(shard)) })
 	}
-	err = s.appendBarrier(recovery, creates)
+	err = s.appendBarrier(recovery, options.Creates && !options.DefersCreation)
 	if fenceErr := fences.Wait(); err == nil {
 		err = fenceErr
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !s.committed.Exists {
+	if !s.committed.Exists && !options.Creates {
 		if len(recovery.Records) == 1 {
 			// Without this trim, every failed open would lengthen the log. It is safe to skip.
 			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: s.committed, ShardVersions: recovery.Checkpoint.ShardVersions})
@@ -112,10 +112,7 @@ func (s *Session) countUsedShards(recovery *Recovery) int {
 	for _, record := range recovery.Records {
 		size = max(size, record.Size)
 	}
-	var count int
-	if size > 0 {
-		count = int(min(s.layout.GetStripe(placement.CountBlocks(size)-1)+1, uint64(s.layout.ShardCount)))
-	}
+	count := s.layout.CountShards(size)
 	for shard, version := range recovery.Checkpoint.ShardVersions {
 		if version > 0 {
 			count = max(count, shard+1)

@@ -62,10 +62,11 @@ func replaceFile(path string, content []byte, mode os.FileMode) error {
 	if err != nil {
 		return errors.Join(err, file.Cleanup())
 	}
-	return syncDirectory(directory)
+	return SyncDirectory(directory)
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

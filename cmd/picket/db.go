@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/sqlitefile"
+)
+
+// databaseFlags holds the flags that every `picket db` subcommand accepts.
+type databaseFlags struct {
+	*globalFlags
+	isJSON bool
+}
+
+func newDatabaseCommand(global *globalFlags) *cobra.Command {
+	command := newParentCommand("db", "List, import, export and delete databases")
+	flags := &databaseFlags{globalFlags: global}
+	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags))
+	return command
+}
+
+// bindCatalog returns a cobra RunE that is connected to the cluster for the duration of action.
+func (f *databaseFlags) bindCatalog(action func(*cobra.Command, *catalog.Catalog, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		configuration, err := config.LoadClient(f.configPath)
+		if err != nil {
+			return err
+		}
+		databases, err := catalog.Connect(configuration)
+		if err != nil {
+			return err
+		}
+		defer databases.Close()
+		if err := action(command, databases, arguments); err != nil {
+			return explainError(err)
+		}
+		return nil
+	}
+}
+
+// requireArguments is cobra.RangeArgs with the usage line in its error.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("argument count is %d; usage: %s", len(arguments), command.UseLine())
+		}
+		return nil
+	}
+}
+
+// explainError returns err as one printable line, with the remedy if there is one.
+func explainError(err error) error {
+	var remedy string
+	switch {
+	case errors.As(err, new(exitCode)):
+		return err
+	case errors.Is(err, catalog.ErrExists):
+		remedy = "; use --overwrite to replace it"
+	case errors.Is(err, quorum.ErrLocked):
+		remedy = "; close the database in that process first"
+	case errors.Is(err, sqlitefile.ErrModified):
+		remedy = "; stop the process that writes it"
+	case errors.Is(err, sqlitefile.ErrCorrupt):
+		remedy = "; use --skip-check to import it unchanged"
+	}
+	return errors.New(escapeText(strings.ReplaceAll(err.Error(), "\n", "; ")) + remedy)
+}
+
+// escapeText replaces the characters that a terminal could interpret with Go escape sequences.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if strconv.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+)
+
+func newExportCommand(flags *databaseFlags) *cobra.Command {
+	var overwrites bool
+	command := &cobra.Command{
+		Use:   "export NAME FILE",
+		Short: "Write a database to a plain SQLite file",
+		Long: `Write a database to FILE, which appears complete and verified or not at all.
+The export takes the lease, so a database that a live process has open is refused.`,
+		Example: "  picket db export orders orders.db",
+		Args:    requireArguments(2, 2),
+		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+			startTime := time.Now()
+			progress, stopProgress := startProgress("Exporting")
+			transfer, err := databases.ExportDatabase(command.Context(), arguments[0], arguments[1], overwrites, progress)
+			stopProgress()
+			if err != nil {
+				return err
+			}
+			if flags.isJSON {
+				return printJSON(command.OutOrStdout(), transfer)
+			}
+			command.Printf("Exported %q to %q: %s\n", transfer.Name, transfer.Path, formatThroughput(transfer.Size, time.Since(startTime)))
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&overwrites, "overwrite", false, "replace FILE if it exists")
+	return command
+}

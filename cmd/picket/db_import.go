@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+)
+
+type importFlags struct {
+	*databaseFlags
+	options       catalog.ImportOptions
+	pattern       string
+	skipsExisting bool
+}
+
+type importResult struct {
+	catalog.Transfer
+	// Status is "imported", "skipped" or "failed".
+	Status string `json:"status"`
+	Error  string `json:"error,omitempty"`
+}
+
+func newImportCommand(parent *databaseFlags) *cobra.Command {
+	flags := &importFlags{databaseFlags: parent}
+	command := &cobra.Command{
+		Use:   "import (FILE [NAME] | DIRECTORY [PREFIX])",
+		Short: "Copy SQLite files into the cluster",
+		Long: `Copy the last committed state of each file in one atomic commit, and verify it.
+Commits in a -wal file are included and a hot journal is rolled back. The source is
+never modified. $TMPDIR needs room for twice the files in flight.
+
+NAME defaults to the file's base name. A file below DIRECTORY is named PREFIX followed by
+its relative path. A file that fails does not stop the others, and sets exit status 1.`,
+		Example: `  picket db import orders.db orders
+  picket db import /srv/tenants tenants/ --pattern '*.db' --skip-existing`,
+		Args: requireArguments(1, 2),
+		RunE: parent.bindCatalog(flags.runImport),
+	}
+	command.Flags().BoolVar(&flags.options.Overwrites, "overwrite", false, "replace a database that exists")
+	command.Flags().BoolVar(&flags.skipsExisting, "skip-existing", false, "keep a database that exists, without an error")
+	command.Flags().BoolVar(&flags.options.SkipsIntegrityCheck, "skip-check", false, "do not run PRAGMA quick_check on the source")
+	command.Flags().StringVar(&flags.pattern, "pattern", "*", "import only the files of DIRECTORY whose base names match this `glob`")
+	command.Flags().IntVar(&flags.options.Parallelism, "parallel", 16, "number of files in flight")
+	command.MarkFlagsMutuallyExclusive("overwrite", "skip-existing")
+	return command
+}
+
+func (f *importFlags) planImport(arguments []string) ([]catalog.Transfer, error) {
+	if f.options.Parallelism < 1 {
+		return nil, fmt.Errorf("--parallel is %d, expected 1 or more", f.options.Parallelism)
+	}
+	path, name := arguments[0], strings.Join(arguments[1:], "")
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.IsDir() {
+		return catalog.PlanDirectoryImport(path, name, f.pattern)
+	}
+	if len(arguments) == 1 {
+		name = filepath.Base(path)
+	}
+	return []catalog.Transfer{{Path: path, Name: name, Size: info.Size()}}, nil
+}
+
+func (f *importFlags) runImport(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+	transfers, err := f.planImport(arguments)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	progress, stopProgress := startProgress("Importing")
+	errs := databases.ImportFiles(command.Context(), transfers, f.options, progress)
+	stopProgress()
+
+	results := make([]importResult, len(transfers))
+	var importedSize int64
+	var skippedCount, failedCount int
+	for index, transfer := range transfers {
+		results[index] = importResult{Transfer: transfer, Status: "imported"}
+		switch err := errs[index]; {
+		case err == nil:
+			importedSize += transfer.Size
+		case f.skipsExisting && errors.Is(err, catalog.ErrExists):
+			results[index].Status = "skipped"
+			skippedCount++
+		default:
+			results[index].Status, results[index].Error = "failed", explainError(err).Error()
+			failedCount++
+			command.PrintErrf("picket: import %q: %s\n", transfer.Path, results[index].Error)
+		}
+	}
+	switch throughput := formatThroughput(importedSize, time.Since(startTime)); {
+	case f.isJSON:
+		err = printJSON(command.OutOrStdout(), results)
+	case len(transfers) > 1 || skippedCount > 0:
+		command.Printf("Imported %d, skipped %d, failed %d: %s\n", len(transfers)-skippedCount-failedCount, skippedCount, failedCount, throughput)
+	case failedCount == 0:
+		command.Printf("Imported %q as %q: %s\n", transfers[0].Path, transfers[0].Name, throughput)
+	}
+	if err == nil && failedCount > 0 {
+		return exitCode(1)
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+func newListCommand(flags *databaseFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list [PREFIX]",
+		Short: "List the databases, or those whose names start with PREFIX",
+		Example: `  picket db list
+  picket db list tenants/ --json | jq -r '.[] | select(.lease.state == "held") | .name'`,
+		Args: requireArguments(0, 1),
+		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+			summaries, err := databases.ListDatabases(command.Context(), strings.Join(arguments, ""))
+			if err != nil {
+				return err
+			}
+			if flags.isJSON {
+				return printJSON(command.OutOrStdout(), summaries)
+			}
+			rows := []string{"NAME\tSIZE\tEPOCH\tOWNER"}
+			for _, summary := range summaries {
+				owner := "-"
+				if summary.Lease.State == catalog.LeaseHeld {
+					owner = formatOwner(summary.Lease)
+				}
+				rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", escapeText(summary.Name), humanize.IBytes(summary.Size), summary.Epoch, owner))
+			}
+			return printTable(command.OutOrStdout(), rows)
+		}),
+	}
+}
+
+func newInfoCommand(flags *databaseFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "info NAME",
+		Short:   "Show the size, owner, lease, epoch and placement of a database",
+		Example: "  picket db info orders",
+		Args:    requireArguments(1, 1),
+		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+			details, err := databases.DescribeDatabase(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			if flags.isJSON {
+				return printJSON(command.OutOrStdout(), details)
+			}
+			return printTable(command.OutOrStdout(), formatDetails(details))
+		}),
+	}
+}
+
+func formatDetails(details *catalog.Details) []string {
+	owner, lease := "none; the last was "+formatOwner(details.Lease), string(details.Lease.State)
+	if details.Lease.State == catalog.LeaseHeld {
+		owner, lease = formatOwner(details.Lease), fmt.Sprintf("held, %.1f s remaining", details.Lease.RemainingSeconds)
+	}
+	rows := []string{
+		"Name:\t" + escapeText(details.Name),
+		fmt.Sprintf("Size:\t%s (%d bytes)", humanize.IBytes(details.Size), details.Size),
+		"Owner:\t" + owner,
+		"Lease:\t" + lease,
+		fmt.Sprintf("Epoch:\t%d", details.Epoch),
+		fmt.Sprintf("LSN:\t%d (checkpoint at %d)", details.LSN, details.CheckpointLSN),
+		"Lock and log:\t" + formatPlacement(details.Lock),
+	}
+	for index, shard := range details.Shards {
+		rows = append(rows, fmt.Sprintf("Shard %d:\t%s", index, formatPlacement(shard)))
+	}
+	return rows
+}
+
+func formatOwner(lease catalog.Lease) string {
+	return fmt.Sprintf("pid %d on %s", lease.ProcessID, escapeText(lease.Host))
+}
+
+func formatPlacement(location catalog.Placement) string {
+	text := fmt.Sprintf("group %d on %s", location.Group, joinNodeNames(location.Replicas))
+	if len(location.Standbys) > 0 {
+		text += "; standbys " + joinNodeNames(location.Standbys)
+	}
+	return text
+}
+
+func joinNodeNames(ids []placement.NodeID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = getNodeName(id)
+	}
+	return strings.Join(names, ", ")
+}
+
+// printTable aligns the tab-separated cells of rows.
+func printTable(output io.Writer, rows []string) error {
+	buffer := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
+	_, err := io.WriteString(table, strings.Join(rows, "\n")+"\n")
+	return errors.Join(err, table.Flush(), buffer.Flush())
+}

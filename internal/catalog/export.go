@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/security"
+	"github.com/pumice-fleetworks/picket/internal/sqlitefile"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+)
+
+const (
+	// exportPassCount covers downloading and reading back.
+	exportPassCount = 2
+	// exportFileMode is SQLite's own default. The umask applies.
+	exportFileMode = 0o644
+)
+
+// ExportDatabase writes a database to a SQLite file, which appears at path complete and durable or not at all.
+func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
+	transfer = Transfer{Path: path, Name: name}
+	if err := checkDestination(path, overwrites); err != nil {
+		return transfer, err
+	}
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(exportFileMode), renameio.WithExistingPermissions())
+	if err != nil {
+		return transfer, fmt.Errorf("create a file in directory %q: %w", directory, err)
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	var hash uint64
+	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
+		transfer.Size = database.GetSize()
+		progress.totalCount.Add(exportPassCount * transfer.Size)
+		if hash, err = copyContent(ctx, file, database, transfer.Size, progress); err != nil {
+			return err
+		}
+		return database.CheckLease()
+	})
+	if err != nil {
+		return transfer, err
+	}
+	if err := errors.Join(file.Sync(), verifyContent(ctx, file, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
+		return transfer, err
+	}
+	if overwrites {
+		err = file.CloseAtomicallyReplace()
+	} else {
+		err = os.Link(file.Name(), path) // Unlike a rename, it fails if path exists.
+	}
+	if err != nil {
+		return transfer, err
+	}
+	return transfer, security.SyncDirectory(directory)
+}
+
+func checkDestination(path string, overwrites bool) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%q has mode %v, expected the path of a regular file", path, info.Mode())
+	case !overwrites:
+		return fmt.Errorf("%w: file %q", ErrExists, path)
+	}
+	for _, auxiliaryPath := range sqlitefile.ListAuxiliaryPaths(path) {
+		if info, err := os.Stat(auxiliaryPath); err == nil && info.Size() > 0 {
+			return fmt.Errorf("%q exists, and SQLite would apply it to the export; close the database that uses it, or remove it", auxiliaryPath)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/sqlitefile"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// importPassCount covers reading, uploading and reading back.
+	importPassCount = 3
+	// maxSnapshotCount bounds the attempts on a file that is being modified.
+	maxSnapshotCount   = 5
+	uploadPollInterval = 100 * time.Millisecond
+)
+
+// Transfer pairs a local file with a database.
+type Transfer struct {
+	Path string `json:"path"`
+	Name string `json:"name"`
+	Size int64  `json:"size_bytes"`
+}
+
+// ImportOptions configure ImportFiles.
+type ImportOptions struct {
+	// Overwrites allows the replacement of a database that is not empty.
+	Overwrites bool
+	// SkipsIntegrityCheck omits PRAGMA quick_check of the source.
+	SkipsIntegrityCheck bool
+	// Parallelism is the number of files in flight, at least 1.
+	Parallelism int
+}
+
+// ImportFiles imports each file in one commit. It returns one error or nil for
+// each transfer, and sets the Size of those that succeed.
+func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options ImportOptions, progress *Progress) []error {
+	for _, transfer := range transfers {
+		progress.totalCount.Add(importPassCount * transfer.Size)
+	}
+	errs := make([]error, len(transfers))
+	var workers errgroup.Group
+	workers.SetLimit(options.Parallelism)
+	// A cluster that cannot be reached would cost each file a timeout.
+	_, clusterErr := c.client.FetchMap(ctx)
+	for index := range transfers {
+		if errs[index] = errors.Join(clusterErr, context.Cause(ctx)); errs[index] != nil {
+			continue
+		}
+		workers.Go(func() error {
+			errs[index] = c.importFile(ctx, &transfers[index], options, progress)
+			return nil
+		})
+	}
+	_ = workers.Wait() // The workers report through errs.
+	return errs
+}
+
+func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options ImportOptions, progress *Progress) error {
+	if err := wire.ValidateName(transfer.Name); err != nil {
+		return err
+	}
+	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
+		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
+	}
+	// An empty file causes no commit that could create the database.
+	openOptions := quorum.OpenOptions{Creates: true, DefersCreation: transfer.Size > 0}
+	return c.runWithVolume(ctx, transfer.Name, openOptions, func(database *volume.Volume) error {
+		if size := database.GetSize(); size > 0 && !options.Overwrites {
+			return fmt.Errorf("%w: database %q has %d bytes", ErrExists, transfer.Name, size)
+		}
+		transaction := database.Begin()
+		defer transaction.Rollback()
+		hash, err := uint64(0), sqlitefile.ErrModified
+		for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
+			hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
+		}
+		if err != nil {
+			return err
+		}
+		size := transaction.GetSize()
+		progress.totalCount.Add(importPassCount * (size - transfer.Size))
+		transfer.Size = size
+		if err := commitWithProgress(database, transaction, progress); err != nil {
+			return err
+		}
+		if err := verifyContent(ctx, database, size, hash, progress); err != nil {
+			return fmt.Errorf("the import is committed, but not verified: %w", err)
+		}
+		return nil
+	})
+}
+
+// findDatabaseOf returns the existing database whose journal, WAL or WAL index is at path.
+func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
+	if mainPath, isAuxiliary = sqlitefile.FindMainPath(path); !isAuxiliary {
+		return "", false
+	}
+	info, err := os.Stat(mainPath)
+	return mainPath, err == nil && info.Mode().IsRegular()
+}
+
+// writeSnapshot replaces the content of transaction with that of the database at path, and returns its hash.
+func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hash uint64, err error) {
+	if err := transaction.Truncate(0); err != nil {
+		return 0, err
+	}
+	snapshot, err := sqlitefile.OpenSnapshot(ctx, path)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	if snapshot.Size() > volume.MaxTransactionSize {
+		return 0, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	if !options.SkipsIntegrityCheck {
+		readers.Go(func() error { return snapshot.CheckIntegrity(ctx) })
+	}
+	readers.Go(func() (err error) {
+		hash, err = copyContent(ctx, io.NewOffsetWriter(transaction, 0), snapshot, snapshot.Size(), progress)
+		return err
+	})
+	err = readers.Wait()
+	// A modification explains any other error.
+	if modificationErr := snapshot.CheckUnmodified(); modificationErr != nil {
+		return 0, modificationErr
+	}
+	return hash, err
+}
+
+func commitWithProgress(database *volume.Volume, transaction *volume.Transaction, progress *Progress) error {
+	size, reportedSize := transaction.GetSize(), int64(0)
+	reportUpload := func(uploadedSize int64) {
+		progress.completedCount.Add(uploadedSize - reportedSize)
+		reportedSize = uploadedSize
+	}
+	result := make(chan error)
+	go func() { result <- transaction.Commit() }()
+	for {
+		select {
+		case err := <-result:
+			reportUpload(size)
+			return err
+		case <-time.After(uploadPollInterval):
+			reportUpload(min(size, int64(database.GetStatus().ChunkBytes)))
+		}
+	}
+}
