@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
+	"strings"
+	"unicode"
 )
 
 // EnvironmentVariable holds the default path of the client configuration.
@@ -46,7 +49,8 @@ func (c *Client) Validate() error {
 
 func validateAddresses(fieldName string, addresses ...string) error {
 	for _, address := range addresses {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		host, port, splitErr := net.SplitHostPort(address)
+		if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) {
 			return fmt.Errorf("%s has the value %q, expected HOST:PORT", fieldName, address)
 		}
 	}

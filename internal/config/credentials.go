@@ -2,8 +2,10 @@ package config
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"sync"
@@ -51,6 +53,20 @@ func (c Credentials) LoadPeer() (transport.Peer, error) {
 		return transport.Peer{}, err
 	}
 	return transport.ParsePeer(certificate.Leaf)
+}
+
+// LoadClusterID returns a hash of the first certificate in the authority file,
+// so that neither line endings nor further authorities change it.
+func (c Credentials) LoadClusterID() (string, error) {
+	authorityPEM, err := os.ReadFile(c.AuthorityFile)
+	if err != nil {
+		return "", fmt.Errorf("load authority_file: %w", err)
+	}
+	block, _ := pem.Decode(authorityPEM)
+	if block == nil {
+		return "", fmt.Errorf("authority_file %s contains no PEM certificate", c.AuthorityFile)
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(pem.EncodeToMemory(block))), nil
 }
 
 // LoadTLS returns a mutual TLS 1.3 configuration for both clients and servers.

@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func decodeFile(path string, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("decode JSON: %w", err)
+		return fmt.Errorf("decode JSON: %w", explainDecodingError(content, err))
 	}
 	endOffset := decoder.InputOffset()
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
@@ -64,6 +65,21 @@ func decodeFile(path string, value any) error {
 		return validator.Validate()
 	}
 	return nil
+}
+
+// explainDecodingError adds the line of content at which err occurred.
+func explainDecodingError(content []byte, err error) error {
+	getLineNumber := func(offset int64) int { return 1 + bytes.Count(content[:max(offset-1, 0)], []byte("\n")) }
+	if syntaxError, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
+		return fmt.Errorf("line %d: %w (expected plain UTF-8 JSON, without comments, trailing commas or a byte order mark)", getLineNumber(syntaxError.Offset), err)
+	}
+	if typeError, isType := errors.AsType[*json.UnmarshalTypeError](err); isType {
+		return fmt.Errorf("line %d: %s is a JSON %s, expected type %s", getLineNumber(typeError.Offset), cmp.Or(typeError.Field, "the file"), typeError.Value, typeError.Type.Kind())
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the file is empty or truncated: it ends after %d bytes", len(content))
+	}
+	return err
 }
 
 // Save replaces the file at path with the JSON encoding of value. Paths are written as they are.

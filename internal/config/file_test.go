@@ -31,11 +31,15 @@ func TestLoadClientNamesTheCauseOfAnError(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "client.json")
 	t.Setenv(EnvironmentVariable, path)
 	for content, expected := range map[string]string{
-		``:                   "decode JSON",
-		`{"nodez": []}`:      `unknown field "nodez"`,
-		`{} {}`:              "unexpected data after",
-		`{}`:                 "nodes and monitors are both empty",
-		`{"nodes": ["h:1"]}`: "authority_file",
+		``:                                  "empty or truncated",
+		"{\n\"nodes\": [],\n}":              "line 3: invalid character '}'",
+		"{\n\"memory_budget_mib\": \"64\"}": "line 2: memory_budget_mib is a JSON string, expected type int",
+		`{"nodes": [" h:1"]}`:               `" h:1", expected HOST:PORT`,
+		`{"nodes": ["h:70000"]}`:            `"h:70000", expected HOST:PORT`,
+		`{"nodez": []}`:                     `unknown field "nodez"`,
+		`{} {}`:                             "unexpected data after",
+		`{}`:                                "nodes and monitors are both empty",
+		`{"nodes": ["h:1"]}`:                "authority_file",
 		`{"nodes": ["host"], ` + credentialFields + `}`:                         `"host", expected HOST:PORT`,
 		`{"nodes": ["h:1"], "memory_budget_mib": -1, ` + credentialFields + `}`: "memory_budget_mib is -1",
 	} {

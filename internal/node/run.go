@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +23,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	if err != nil {
 		return err
 	}
-	authority, err := os.ReadFile(configuration.AuthorityFile)
+	clusterID, err := configuration.LoadClusterID()
 	if err != nil {
 		return err
 	}
@@ -41,7 +38,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	failures := make(chan error, 1)
 	var server atomic.Pointer[transport.Server]
 	options := Options{
-		ID: configuration.ID, ClusterID: fmt.Sprintf("%.8x", sha256.Sum256(authority)), Address: configuration.Address, Rack: configuration.Rack,
+		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError: func(err error) {
