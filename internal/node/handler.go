@@ -75,6 +75,7 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
 	case *wire.ListShards:
+		n.repairer.NoteListRequest(peer.Node, request.Groups)
 		return &wire.ShardList{Shards: n.shards.ListShards(request.Groups)}, nil
 	case *wire.ReportCorruption:
 		n.shards.ReportCorruption(request.Name, request.Block)

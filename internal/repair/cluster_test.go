@@ -49,7 +49,7 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 		var err error
 		node.store, err = shardstore.Open(node.fileSystem, "shards", shardstore.Options{Layout: testLayout, SegmentSize: 256 << 10})
 		c.requireSuccess(err)
-		options.NodeID, options.Store, options.Network, options.GetMap = id, node.store, c, c.clusterMap.Load
+		options.NodeID, options.Store, options.Network, options.GetMap = id, node.store, testNetwork{c, id}, c.clusterMap.Load
 		node.Repairer, c.nodes[id] = repair.New(options), node
 	}
 	c.setGroup([]placement.NodeID{1, 2, 3}, 0)
@@ -88,8 +88,14 @@ func (c *testCluster) setGroup(members []placement.NodeID, leaving placement.Nod
 	return next.Version
 }
 
+// testNetwork delivers the requests of one node at once.
+type testNetwork struct {
+	*testCluster
+	sender placement.NodeID
+}
+
 // Send implements transport.Network.
-func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.Lane, request wire.Message, completion transport.Completion) {
+func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.Lane, request wire.Message, completion transport.Completion) {
 	node := c.nodes[placement.NodeID(endpoint.Address[0]-'0')]
 	if node.isUnreachable.Load() {
 		completion.Complete(nil, errors.New("node is unreachable"))
@@ -98,6 +104,7 @@ func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.Lane, reques
 	var reply wire.Reply
 	switch request := request.(type) {
 	case *wire.ListShards:
+		node.NoteListRequest(c.sender, request.Groups)
 		reply = wire.NewReply(&wire.ShardList{Shards: node.store.ListShards(request.Groups)}, nil)
 		if node.hasLongLists.Load() && len(request.Groups) > 1 {
 			reply = wire.NewReply(nil, errors.New("message is too large"))

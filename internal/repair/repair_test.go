@@ -117,6 +117,20 @@ func TestFormerHolderKeepsShardUntilThreeReplicasHaveIt(t *testing.T) {
 	})
 }
 
+func TestLastCopyOnFormerHolderIsRecovered(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.setGroup([]placement.NodeID{1, 2, 4}, 0)
+		c.commitTo(100, 0, 3)
+		time.Sleep(20 * time.Second)
+		for _, id := range []placement.NodeID{1, 2, 4} {
+			c.requireSuccess(c.VerifyCurrent(c.nodes[id].store))
+		}
+		if groups := c.nodes[3].store.ListGroups(); len(groups) > 0 {
+			t.Errorf("the former holder still has shards in groups %v", groups)
+		}
+	})
+}
+
 func TestScrubberRepairsEachReplicaFromTheOthers(t *testing.T) {
 	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
 		c.commitTo(300, 0, 1, 2, 3)

@@ -71,6 +71,8 @@ type Repairer struct {
 
 	mutex    sync.Mutex
 	progress map[placement.GroupIndex]groupProgress
+	// formerHolders are the nodes outside a group that the next round lists.
+	formerHolders map[placement.GroupIndex][]placement.NodeID
 	// unpatchable holds the damaged shards for which the last patch had an answer from every peer.
 	unpatchable map[shardstore.Key]bool
 }
@@ -84,14 +86,15 @@ func New(options Options) *Repairer {
 	options.ScrubRate = cmp.Or(options.ScrubRate, 8<<20)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{
-		options:     options,
-		store:       options.Store,
-		limiter:     newLimiter(options.RepairRate),
-		roundSignal: make(chan struct{}, 1),
-		random:      rand.New(rand.NewPCG(options.Seed, 0)),
-		shortQueue:  newTaskQueue(),
-		copyQueue:   newTaskQueue(),
-		unpatchable: make(map[shardstore.Key]bool),
+		options:       options,
+		store:         options.Store,
+		limiter:       newLimiter(options.RepairRate),
+		roundSignal:   make(chan struct{}, 1),
+		random:        rand.New(rand.NewPCG(options.Seed, 0)),
+		shortQueue:    newTaskQueue(),
+		copyQueue:     newTaskQueue(),
+		formerHolders: make(map[placement.GroupIndex][]placement.NodeID),
+		unpatchable:   make(map[shardstore.Key]bool),
 	}
 }
 

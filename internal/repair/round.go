@@ -137,7 +137,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 	if survey.coversCheckpoints(clusterMap, r.options.NodeID) {
 		progress.goal, progress.goalGeneration = stale, survey.group.Generation
 		checkGoal()
-	} else if progress.shardGeneration < survey.group.Generation && len(survey.listings) == len(listPeers(survey.group, r.options.NodeID)) {
+	} else if progress.shardGeneration < survey.group.Generation && len(survey.listings) == len(survey.peers) {
 		sendSignal(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
 	progress.staleShardCount = uint32(len(stale))

@@ -29,6 +29,7 @@ type listing struct {
 // groupSurvey is what the peers of a group have answered, in node order.
 type groupSurvey struct {
 	group    *placement.Group
+	peers    []placement.NodeID
 	listings []listing
 }
 
@@ -42,14 +43,13 @@ func (s *groupSurvey) findListing(node placement.NodeID) *listing {
 }
 
 // listPeers returns the other nodes that can have shards of group. A standby may be a former replica.
-func listPeers(group *placement.Group, self placement.NodeID) []placement.NodeID {
-	peers := group.ListShardHolders()
+func listPeers(group *placement.Group, formerHolders []placement.NodeID, self placement.NodeID) []placement.NodeID {
+	peers := append(group.ListShardHolders(), formerHolders...)
 	for _, standby := range group.Members[placement.ReplicaCount:] {
-		if standby.Node != group.Leaving {
-			peers = append(peers, standby.Node)
-		}
+		peers = append(peers, standby.Node)
 	}
-	return slices.DeleteFunc(peers, func(node placement.NodeID) bool { return node == self })
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(node placement.NodeID) bool { return node == self })
 }
 
 func isHolder(group *placement.Group, node placement.NodeID) bool {
@@ -61,13 +61,13 @@ func isHolder(group *placement.Group, node placement.NodeID) bool {
 func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) []*groupSurvey {
 	var surveys []*groupSurvey
 	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
-	storedGroups := r.store.ListGroups()
+	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
-			survey := &groupSurvey{group: group}
+			survey := &groupSurvey{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
 			surveys = append(surveys, survey)
-			for _, peer := range listPeers(group, r.options.NodeID) {
+			for _, peer := range survey.peers {
 				surveysByPeer[peer] = append(surveysByPeer[peer], survey)
 			}
 		}
@@ -88,6 +88,9 @@ func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) 
 				survey.listings = append(survey.listings, *answer)
 			}
 		}
+	}
+	for _, survey := range surveys {
+		r.keepFormerHolders(survey, formerHolders[survey.group.Index])
 	}
 	return surveys
 }
