@@ -21,6 +21,7 @@ type header struct {
 	// FoldedVersion is the version that the file holds without those runs.
 	FoldedVersion uint64
 	// FileGeneration is the minimum generation of the file; a lower one reveals a stale copy.
+	// It starts like Serial, above that of a dropped replica's file.
 	FileGeneration uint64
 	// FileExtent is the end of the slots in the file. If it is 0, there is no file.
 	FileExtent slot

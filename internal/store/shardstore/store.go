@@ -199,8 +199,8 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 	if s.groups[group][key] == nil {
 		shard := newShard(key, s.options.Layout)
 		if s.log != nil { // During the replay the header comes from an entry.
-			shard.header.Serial = uint64(s.log.GetEnd())
-			shard.header.FoldedSerial = shard.header.Serial
+			end := uint64(s.log.GetEnd())
+			shard.header.Serial, shard.header.FoldedSerial, shard.header.FileGeneration = end, end, end
 		}
 		s.groups[group][key] = shard
 	}

@@ -85,3 +85,14 @@ func TestDropShardIsDurable(t *testing.T) {
 	r.restartOn(r.fileSystem.Crash())
 	requireSuccess(t, history.VerifyCurrent(r.Store))
 }
+
+func TestFileOfDroppedReplicaIsStale(t *testing.T) {
+	r, peer, history := createPair(t, 48)
+	requireSuccess(t, r.DropShard(testKey, 1))
+	history.Commit(48, 12)
+	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	path, _, _ := r.GetBlockLocation(testKey, 12)
+	copyFile(t, peer.fileSystem, r.fileSystem, path)
+	_, err := history.VerifyReplica(r.Store)
+	requireError(t, err, wire.StatusCorrupt)
+}

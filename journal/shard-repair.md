@@ -1,0 +1,47 @@
+# Shard repair
+
+## Problem
+
+A replica can miss checkpoints, lose blocks or start empty, also for a database that nobody has open. Checkpoints continue
+meanwhile, so no source has a fixed snapshot.
+
+## Decisions
+
+- **Pull changed blocks, not missed batches.** Keeping batches for an absent replica needs unbounded space. A stamp per
+  block costs 8 bytes in 4,096 and serves a replica of any age, an empty one included. The price is a scan of the source's
+  tables (0.4% of the shard) for each pass.
+- **No snapshot on the source.** A transfer ends at the version of its first page, with `Begun` at the highest one seen.
+  That is the same state as a half-applied batch, which readers already handle. Passes repeat until the owner's next batch fits.
+- **A lost block travels as a delta without ranges**, carrying the checksum that it ought to have. The receiver's copy
+  either matches or becomes lost too, and is patched from another peer. Failing the transfer would let one block that is bad
+  everywhere keep a replica behind for ever.
+- **Differences get 200 ms to settle**, and an owner's unfinished batch has priority for 2 s. In the test of checkpoints that
+  arrive 70 ms late, repair pulls nothing.
+- **Full copies and short repairs have separate workers**, so that a rebuild cannot delay a catch-up.
+
+Wrong guess: the members of a group and its leaving node are all the sources. The simulation put a batch's majority on the
+leaving node and one replica, ended the move, and wiped that replica. The last copy was on a node that nobody asked. A node
+that still has shards of a group keeps listing its replicas, and they now list it in return.
+
+## Measurements
+
+On a VM shared with other work (load average 17 to 60).
+
+| | |
+|---|---|
+| `-bench Transfer`: two stores on one disk, four shards at once, no network or throttle | 366 MB/s; 267 MB/s at the higher load |
+| A wiped node of five, 859 MiB, default throttle of 128 MiB/s | 66 MiB in each half-second sample, complete in 7 s |
+
+By arithmetic, a 25 TB node that returns empty needs 52 hours at the default throttle, and 19 hours at 366 MB/s. When a lost node's
+groups move to 30 different nodes, each pulls its share, in 1.7 hours.
+
+Commit p99 during a rebuild is **not measured**. The one attempt ran at load 140, where p99 varied from 14 ms to 3.5 s
+with or without repair. No commit failed, and every database was verified.
+
+## Idle cost
+
+A whole idle node with 160 groups used 1.0% of a core, and 2.0% while the scrubber ran at 12 MiB/s, with no disk writes.
+More than half of the profile was thread wake-ups. Each peer now gets one list request per round instead of one per 32 groups,
+and the scrubber reads 8 MiB/s in bursts of 3 MiB: 1.3% for the whole node during a pass, at load 130. After a pass it pauses for ten times
+as long, up to a day. A pass over 25 TB takes 35 days at that rate. Rounds with 8,000 shards are not measured; their
+interval grows by 0.5 ms per shard.
