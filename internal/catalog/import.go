@@ -72,32 +72,39 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
-	// An empty file causes no commit that could create the database.
-	openOptions := quorum.OpenOptions{Creates: true, DefersCreation: transfer.Size > 0}
-	return c.runWithVolume(ctx, transfer.Name, openOptions, func(database *volume.Volume) error {
-		if size := database.GetSize(); size > 0 && !options.Overwrites {
-			return fmt.Errorf("%w: database %q has %d bytes", ErrExists, transfer.Name, size)
-		}
-		transaction := database.Begin()
-		defer transaction.Rollback()
-		hash, err := uint64(0), sqlitefile.ErrModified
-		for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
-			hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
-		}
-		if err != nil {
-			return err
-		}
-		size := transaction.GetSize()
-		progress.totalCount.Add(importPassCount * (size - transfer.Size))
-		transfer.Size = size
-		if err := commitWithProgress(database, transaction, progress); err != nil {
-			return err
-		}
-		if err := verifyContent(ctx, database, size, hash, progress); err != nil {
-			return fmt.Errorf("the import is committed, but not verified: %w", err)
-		}
-		return nil
+	err := c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
+		return replaceContent(ctx, database, transfer, options, progress)
 	})
+	if err == nil && transfer.Size == 0 {
+		// An empty file causes no commit that would create the database.
+		return c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true}, func(*volume.Volume) error { return nil })
+	}
+	return err
+}
+
+func replaceContent(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) error {
+	if size := database.GetSize(); size > 0 && !options.Overwrites {
+		return fmt.Errorf("%w: database %q has %d bytes", ErrExists, transfer.Name, size)
+	}
+	transaction := database.Begin()
+	defer transaction.Rollback()
+	hash, err := uint64(0), sqlitefile.ErrModified
+	for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
+		hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
+	}
+	if err != nil {
+		return err
+	}
+	size := transaction.GetSize()
+	progress.totalCount.Add(importPassCount * (size - transfer.Size))
+	transfer.Size = size
+	if err := commitWithProgress(database, transaction, progress); err != nil {
+		return err
+	}
+	if err := verifyContent(ctx, database, size, hash, progress); err != nil {
+		return fmt.Errorf("the import is committed, but not verified: %w", err)
+	}
+	return nil
 }
 
 // findDatabaseOf returns the existing database whose journal, WAL or WAL index is at path.

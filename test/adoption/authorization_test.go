@@ -1,0 +1,104 @@
+package adoption
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func expectDenied(t *testing.T, network transport.Network, endpoint transport.Endpoint, requests ...wire.Message) {
+	t.Helper()
+	for _, request := range requests {
+		if _, err := transport.Call(t.Context(), network, endpoint, transport.LaneControl, request); !errors.Is(err, wire.StatusDenied) {
+			t.Errorf("%s answered %T with error %v, expected %q", endpoint.Address, request, err, wire.StatusDenied)
+		}
+	}
+}
+
+func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	network := cluster.ConnectNetwork(cluster.ClientConfigPath)
+	clusterMap := cluster.GetNode(0).FetchMap()
+	node := clusterMap.GetNode(1)
+	expectDenied(t, network, transport.GetNodeEndpoint(node), &wire.ListShards{Groups: []placement.GroupIndex{0}}, &wire.ReadChanges{Name: "orders"})
+	expectDenied(t, network, transport.Endpoint{Address: cluster.LoadClientConfig().Monitors[0], ServerName: transport.AnyMonitorName},
+		&wire.Heartbeat{Report: wire.NodeReport{Node: node.ID}, Address: node.Address}, &wire.DrainNode{Node: node.ID},
+		&wire.AbandonDisks{Nodes: []placement.NodeID{node.ID}}, &wire.RestoreMap{Update: clusterMap.CreateUpdate(0)}, &wire.JoinMonitors{})
+
+	// A server that presents the client's certificate at the node's address is not accepted as the node.
+	cluster.GetNode(0).Kill()
+	tlsConfig, err := cluster.LoadClientConfig().LoadTLS()
+	requireNoError(t, err)
+	listener, err := net.Listen("tcp", node.Address)
+	requireNoError(t, err)
+	server := transport.NewServer(tlsConfig, nil, slog.New(slog.DiscardHandler))
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
+	_, err = transport.Call(t.Context(), cluster.ConnectNetwork(cluster.AdminConfigPath), transport.GetNodeEndpoint(node), transport.LaneControl, &wire.GetMap{})
+	if !errors.Is(err, transport.ErrUntrusted) {
+		t.Errorf("the call returned error %v, expected %q", err, transport.ErrUntrusted)
+	}
+}
+
+func TestNodesEnforceTheNamePrefix(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.MustRunPicket("cluster", "add-client", "--dir", cluster.Directory, "shop", "--prefix", "shop/")
+	configPath := filepath.Join(cluster.Directory, "shop.json")
+	startLimitedClient := func(name string) *harness.Client {
+		return cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name, ConfigPath: configPath})
+	}
+	const foreignName = "shopping"
+	owner := cluster.StartClient(harness.Driver, foreignName)
+	owner.MustExecute(createTable, insertRows(1, 10))
+	startLimitedClient("shop/orders").MustExecute(createTable, insertRows(1, 10))
+	_, err := startLimitedClient(foreignName).Execute(selectRows)
+	expectError(t, err, `only names that start with "shop/"`)
+	expectPicketError(t, cluster, `only names that start with "shop/"`, "db", "delete", foreignName, "--config", configPath)
+	summaries := queryPicket[[]catalog.Summary](t, cluster, "list", "--config", configPath)
+	if len(summaries) != 1 || summaries[0].Name != "shop/orders" {
+		t.Errorf("the list is %+v, expected only shop/orders", summaries)
+	}
+
+	// The requests carry the owner's real epoch and token, so only the certificate is wrong.
+	network := cluster.ConnectNetwork(configPath)
+	clusterMap := cluster.GetNode(0).FetchMap()
+	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(foreignName)]
+	route := wire.Route{Name: foreignName, Generation: group.Generation, Joined: placement.InitialVersion}
+	lock := describeDatabase(t, cluster, foreignName).Lock
+	claim := wire.Claim{Route: route, Epoch: lock.Epoch, Token: lock.Owner.Token}
+	guard := wire.Guard{Claim: claim}
+	for _, node := range clusterMap.Nodes {
+		endpoint := transport.GetNodeEndpoint(&node)
+		expectDenied(t, network, endpoint,
+			&wire.Probe{Route: route}, &wire.Acquire{Route: route, Epoch: lock.Epoch + 1}, &wire.Release{Claim: claim},
+			&wire.Append{Guard: guard}, &wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
+			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
+			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
+		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.LaneControl, &wire.Renew{Claims: []wire.Claim{claim}})
+		requireNoError(t, err)
+		expectEqual(t, "status of the renewal", result.Statuses[0], wire.StatusDenied)
+	}
+	owner.MustExecute(insertRows(11, 11))
+	owner.ExpectOutput(selectRows, formatRows(11))
+}
+
+func describeDatabase(t *testing.T, cluster *harness.Cluster, name string) wire.LockState {
+	t.Helper()
+	client, err := quorum.Connect(cluster.LoadClientConfig(), slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	defer client.Close()
+	state, err := client.DescribeDatabase(t.Context(), name)
+	requireNoError(t, err)
+	return state
+}

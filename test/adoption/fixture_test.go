@@ -1,0 +1,160 @@
+package adoption
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+var fixtureRelease = flag.String("fixture", "", "write the data directory of this `release` to testdata")
+
+// A fixture holds the servers' data directories, the authority's certificate, and
+// manifestName. It has no key and no configuration: the test creates those.
+const manifestName = "manifest.json"
+
+type fixtureManifest struct {
+	ClusterFlags []string `json:"cluster_flags"`
+	// RowCounts maps each database to the argument of formatRows that gives its content.
+	RowCounts map[string]int `json:"row_counts"`
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	t.Helper()
+	harness.RequireTool(t, "xz")
+	runCommand(t, harness.NewCommand(t, "tar", append([]string{"--xz", "--sparse", "--numeric-owner"}, arguments...)...))
+}
+
+func listServers(cluster *harness.Cluster) []*harness.Server {
+	return slices.Concat(cluster.ListNodes(), cluster.ListMonitors())
+}
+
+func TestDataOfEveryReleaseOpens(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.tar.xz")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata has no fixture (error %v)", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			cluster, manifest := startFixture(t, path)
+			expectEqual(t, "database count", len(queryPicket[[]catalog.Summary](t, cluster, "list")), len(manifest.RowCounts))
+			for name, rowCount := range manifest.RowCounts {
+				client := cluster.StartClient(harness.Driver, name)
+				client.ExpectOutput("PRAGMA integrity_check", "ok")
+				expectEqual(t, "content of "+name, client.MustExecute(selectRows), formatRows(rowCount))
+				client.MustExecute(insertRows(rowCount+1, rowCount+1))
+				client.MustClose()
+			}
+			// A server that discards what it cannot decode could still serve the rows from other copies.
+			for _, server := range listServers(cluster) {
+				if log := readFile(t, server.GetPath(".log")); strings.Contains(log, "level=ERROR") {
+					t.Errorf("%s logged an error:\n%s", server.Name, log)
+				}
+			}
+		})
+	}
+}
+
+// startFixture replaces the data directories of a new cluster with those of the fixture at path.
+func startFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManifest) {
+	t.Helper()
+	directory := t.TempDir()
+	runTar(t, "--extract", "--file", path, "--directory", directory)
+	manifest, err := config.Load[fixtureManifest](filepath.Join(directory, manifestName))
+	requireNoError(t, err)
+	cluster := harness.StartCluster(t, manifest.ClusterFlags...)
+	cluster.Stop()
+	for _, server := range listServers(cluster) {
+		server.Wipe()
+		requireNoError(t, os.Rename(filepath.Join(directory, server.Name), server.GetPath("")))
+	}
+	// The first certificate identifies the cluster, also after it has expired.
+	authorityPath := cluster.LoadClientConfig().AuthorityFile
+	writeFile(t, authorityPath, readFile(t, filepath.Join(directory, filepath.Base(authorityPath)))+readFile(t, authorityPath))
+	cluster.Start()
+	return cluster, manifest
+}
+
+func TestWriteFixture(t *testing.T) {
+	if *fixtureRelease == "" {
+		t.Skip("-fixture is not set")
+	}
+	manifest := fixtureManifest{
+		ClusterFlags: []string{"--nodes", "3", "--monitors", "1", "--groups", "4", "--shards", "2", "--stripe-size", "64KiB", "--lease", "2s"},
+		RowCounts:    map[string]int{"folded": 3000, "unfolded": 210, "wal": 220, "log": 230, "chunks": 1500},
+	}
+	cluster := harness.StartCluster(t, manifest.ClusterFlags...)
+	for _, name := range append(slices.Sorted(maps.Keys(manifest.RowCounts)), "deleted") {
+		client := cluster.StartClient(harness.Driver, name)
+		if name == "wal" {
+			client.ExpectOutput("PRAGMA journal_mode=WAL", "wal")
+		}
+		initialRowCount := 200
+		if name == "folded" {
+			initialRowCount = manifest.RowCounts[name]
+		}
+		client.MustExecute(createTable, insertRows(1, initialRowCount))
+		client.MustClose()
+		if name == "unfolded" || name == "wal" {
+			client.MustExecute(insertRows(initialRowCount+1, manifest.RowCounts[name]))
+			client.MustClose()
+		}
+	}
+	cluster.MustRunPicket("db", "delete", "deleted")
+	commitWithoutCheckpoint(t, cluster, "log", insertRows(201, 215), insertRows(216, manifest.RowCounts["log"]))
+	commitWithoutCheckpoint(t, cluster, "chunks", insertRows(201, manifest.RowCounts["chunks"]))
+	for _, node := range cluster.ListNodes() {
+		for _, counter := range []string{"shard_unfolded_bytes", "shard_file_written_bytes", "chunk_log_written_bytes"} {
+			if node.FetchCounter(counter) == 0 {
+				t.Fatalf("%s has %s 0, so the fixture would omit a format", node.Name, counter)
+			}
+		}
+	}
+
+	authorityPath := cluster.LoadClientConfig().AuthorityFile
+	arguments := []string{
+		"--create", "--owner=0", "--group=0", "--file", filepath.Join("testdata", *fixtureRelease+".tar.xz"),
+		"--directory", filepath.Dir(authorityPath), filepath.Base(authorityPath), "--directory", cluster.Directory, manifestName,
+	}
+	for _, server := range listServers(cluster) {
+		server.Kill()
+		arguments = append(arguments, server.Name)
+	}
+	requireNoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
+	// Most of a log segment is preallocated zeros.
+	runCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
+	runTar(t, arguments...)
+}
+
+// commitWithoutCheckpoint leaves commits that exist only in the commit log, and in chunks if they exceed 40 KiB.
+func commitWithoutCheckpoint(t *testing.T, cluster *harness.Cluster, name string, statements ...string) {
+	t.Helper()
+	proxies, configPath := cluster.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.Hold(func(request wire.Message) bool {
+			_, isShardWrite := request.(*wire.WriteShard)
+			return isShardWrite
+		})
+	}
+	clientConfig, err := config.LoadClient(configPath)
+	requireNoError(t, err)
+	clientConfig.MemoryBudgetMiB = 1
+	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name, ConfigPath: cluster.SaveClientConfig(clientConfig)})
+	client.MustExecute(statements...)
+	hasChunks := !strings.Contains(client.MustExecute("PRAGMA picket_status"), `"chunk_bytes":0`)
+	client.Kill()
+	state := describeDatabase(t, cluster, name)
+	expectEqual(t, fmt.Sprintf("presence of chunks in %q", name), hasChunks, name == "chunks")
+	expectEqual(t, fmt.Sprintf("presence of records above the checkpoint of %q", name), state.Last.LSN > state.Checkpoint.LSN, true)
+}
