@@ -9,7 +9,7 @@ list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 export CGO_ENABLED := 1
 
-.PHONY: build test fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+.PHONY: build dist dist-check test fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
 build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
@@ -36,6 +36,13 @@ fault-check-programs: build
 demo: build
 	go run ./demo $(BIN_DIRECTORY)/picket
 
+# The release archive and the Debian package, for the first version in CHANGELOG.md.
+dist:
+	packaging/build.sh dist
+
+dist-check: dist
+	packaging/check.sh dist
+
 # The callbacks that SQLite calls have fixed signatures, hence the unused parameters.
 C_WARNINGS := -Wall -Wextra -Wno-unused-parameter -Werror
 
@@ -52,4 +59,4 @@ lint:
 	npm --prefix examples/node run check
 
 clean:
-	rm -rf $(BIN_DIRECTORY)
+	rm -rf $(BIN_DIRECTORY) dist
