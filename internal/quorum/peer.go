@@ -26,6 +26,9 @@ type clockReading struct {
 
 // peer is what the client has observed of one node.
 type peer struct {
+	// rank is random, and orders the healthy members of every group. A client's
+	// records then share few connections and flushes, and many clients spread evenly.
+	rank    uint64
 	reading atomic.Pointer[clockReading]
 	// isUnreachable is set while the latest request has ended with a transport error.
 	isUnreachable atomic.Bool

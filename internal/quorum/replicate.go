@@ -111,16 +111,12 @@ func (s *Session) newRound(w write, start time.Time) *round {
 	view := s.client.view.Load()
 	r := &round{write: w, session: s, view: view, group: &view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
 	r.copies = r.copyStorage[:len(r.group.Members)]
-	hasAvoidedMember := false
 	for index, member := range r.group.Members {
 		r.copies[index] = memberCopy{round: r, member: member, peer: view.getPeer(member.Node)}
-		hasAvoidedMember = hasAvoidedMember || r.copies[index].peer.appends.getPenalty() > 0
 	}
-	if hasAvoidedMember {
-		slices.SortStableFunc(r.copies, func(left, right memberCopy) int {
-			return cmp.Compare(left.peer.appends.getPenalty(), right.peer.appends.getPenalty())
-		})
-	}
+	slices.SortFunc(r.copies, func(left, right memberCopy) int {
+		return cmp.Or(cmp.Compare(left.peer.appends.getPenalty(), right.peer.appends.getPenalty()), cmp.Compare(left.peer.rank, right.peer.rank))
+	})
 	return r
 }
 

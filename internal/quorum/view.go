@@ -115,7 +115,7 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	for index := range clusterMap.Nodes {
 		view.endpoints = append(view.endpoints, transport.GetNodeEndpoint(&clusterMap.Nodes[index]))
 		if index == len(view.peers) {
-			view.peers = append(view.peers, &peer{})
+			view.peers = append(view.peers, &peer{rank: c.random.Uint64()})
 		}
 	}
 	c.view.Store(view)
