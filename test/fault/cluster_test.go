@@ -51,6 +51,11 @@ func chooseElements[T any](elements []T, count int) []T {
 	return chosen
 }
 
+// chooseSubset returns at least one of elements.
+func chooseSubset[T any](elements []T) []T {
+	return chooseElements(elements, 1+rand.IntN(len(elements)))
+}
+
 func runCommand(t *testing.T, name string, arguments ...string) {
 	t.Helper()
 	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {

@@ -17,7 +17,7 @@ import (
 type injector struct {
 	t        *testing.T
 	cluster  *harness.Cluster
-	proxies  []*harness.Proxy
+	network  *network
 	recorder *recorder.Recorder
 }
 
@@ -35,8 +35,10 @@ var faults = []struct {
 	{"roll back and damage a monitor's disk", (*injector).damageMonitor},
 	{"kill every monitor and a node", func(i *injector) { i.killServers(append(i.cluster.ListMonitors(), i.chooseNodes(1)...)) }},
 	{"pause monitors", func(i *injector) { i.pauseServers(chooseElements(i.cluster.ListMonitors(), 1+rand.IntN(2))) }},
-	{"cut off writers from some nodes", func(i *injector) { i.holdLinks(1 + rand.IntN(len(i.proxies)-1)) }},
-	{"cut off writers from all nodes", func(i *injector) { i.holdLinks(len(i.proxies)) }},
+	{"cut off writers from some nodes", func(i *injector) { holdLinks(chooseSubset(i.network.writerProxies)) }},
+	{"cut off writers from all nodes", func(i *injector) { holdLinks(i.network.writerProxies) }},
+	{"cut off nodes from monitors", func(i *injector) { holdLinks(slices.Concat(chooseSubset(i.network.monitorProxies)...)) }},
+	{"cut off a node from everything", func(i *injector) { holdLinks(append(i.network.monitorProxies[0], i.network.nodeProxy)) }},
 }
 
 func (i *injector) chooseNodes(count int) []*harness.Server {
@@ -135,21 +137,4 @@ func (i *injector) damageMonitor() {
 	_ = command.Wait()
 	monitor.Wipe()
 	i.cluster.Start()
-}
-
-// holdLinks holds the requests, the replies or both between the proxied writers and count nodes.
-// The bytes arrive afterwards, also those of writers that have been killed or fenced since.
-func (i *injector) holdLinks(count int) {
-	direction := rand.IntN(3)
-	for _, proxy := range chooseElements(i.proxies, count) {
-		if direction != 0 {
-			proxy.Requests.Hold()
-			defer proxy.Requests.Release()
-		}
-		if direction != 1 {
-			proxy.Replies.Hold()
-			defer proxy.Replies.Release()
-		}
-	}
-	sustainFault()
 }

@@ -36,20 +36,20 @@ func TestPromisesUnderFaults(t *testing.T) {
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
 	}
-	// The proxied writers can be cut off. Their small memory budget makes them read stripes and commit in chunks.
-	proxies, proxiedConfigPath := cluster.StartProxies()
-	setMemoryBudget(t, proxiedConfigPath, 4)
+	network := startNetwork(t, cluster)
+	// A small memory budget makes half of the writers read stripes and commit in chunks.
+	setMemoryBudget(t, network.proxiedConfigPath, 4)
 	historyFile, writerLog := createFile(t, cluster, "history.jsonl"), createFile(t, cluster, "writers.log")
 	historyRecorder := recorder.New(historyFile, recorder.Options{
 		PythonPath: harness.RequirePython(t), ExtensionPath: harness.BuildExtension(t),
-		ConfigPaths:    []string{cluster.ClientConfigPath, proxiedConfigPath},
+		ConfigPaths:    []string{cluster.ClientConfigPath, network.proxiedConfigPath},
 		DatabasePrefix: "fault", DatabaseCount: *databaseCount, WritersPerDatabase: 2, Lease: *lease, ErrorOutput: writerLog,
 	})
 	ctx, stopWriters := context.WithCancel(t.Context())
 	recorderResult := make(chan error, 1)
 	go func() { recorderResult <- historyRecorder.Run(ctx) }()
 
-	injector := &injector{t: t, cluster: cluster, proxies: proxies, recorder: historyRecorder}
+	injector := &injector{t: t, cluster: cluster, network: network, recorder: historyRecorder}
 	roundCount := injector.runRounds(*duration)
 	stopWriters()
 	requireSuccess(t, <-recorderResult)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -46,11 +47,11 @@ type Violation struct {
 }
 
 func (v Violation) String() string {
-	text := fmt.Sprintf("%s: %s", v.Rule, v.Message)
+	lines := []string{fmt.Sprintf("%s: %s", v.Rule, v.Message)}
 	for _, event := range v.Events {
-		text += "\n\t" + event.String()
+		lines = append(lines, event.String())
 	}
-	return text
+	return strings.Join(lines, "\n\t")
 }
 
 type checker struct {

@@ -91,7 +91,7 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 			addObserver(position, event)
 		}
 	}
-	for position := len(log.transactions) - 1; position >= 0; position-- {
+	for position := range slices.Backward(log.transactions) {
 		addObserver(position, firstObservers[position+1])
 	}
 	for _, read := range events {
