@@ -41,8 +41,11 @@ and then requires convergence; 3,000 histories passed.
 - **A lost node stays a member if there is no spare.** Shrinking needs every remaining member to merge from all
   the others, so it is left to an operator's `drain`.
 - **The override is per disk, not per group.** `node abandon` lowers `SourceCount` only by the disks that the
-  operator names, and only as far as the best-connected waiting member needs. With one survivor and two empty
-  disks, lowering it to the survivor's count of zero would let the empty members vote without reading anything.
+  operator names. The first version lowered it to what the waiting members could read. A run on real processes
+  showed the flaw: with one survivor and two nodes that had not started yet, the count became zero, and was
+  restored before they started, so they waited again; a little earlier they would have voted without reading
+  anything. The count is now the number of survivors, unless those are a majority that must continue alone, and
+  it is restored only once a majority votes.
 
 ## A fault that the simulation found
 

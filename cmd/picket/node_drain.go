@@ -81,8 +81,8 @@ func waitUntilDrained(command *cobra.Command, client *adminClient, id placement.
 			if node.State != status.NodeDraining && node.State != status.NodeDrained {
 				return errors.New("the drain was canceled")
 			}
-			line := fmt.Sprintf("%s is a member of %d groups and is handing over %d; the cluster is %s.",
-				describeNode(id), node.MemberCount, node.LeavingCount, cluster.Health)
+			line := fmt.Sprintf("%s is a member of %d groups and holds data of %d; the cluster is %s.",
+				describeNode(id), node.MemberCount, max(node.MemberCount, node.LeavingCount, node.StoredCount), cluster.Health)
 			if line != previousLine {
 				command.Println(line)
 			}

@@ -57,6 +57,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		return report
 	}
 	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.repairer.GetCounters())
+	report.StoredGroupCount = uint32(len(n.shards.ListGroups()))
 	if includesGroups {
 		report.Groups = n.reportGroups(clusterMap)
 	}

@@ -134,7 +134,7 @@ func (p *planner) finishSteps(group Group) bool {
 		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, Member{}, min(group.SourceCount, normalCount)
 	}
 	if group.SourceCount < normalCount && !slices.ContainsFunc(unmerged, p.isUp) {
-		if voterCount := p.countVoters(&group, -1); voterCount > 0 && voterCount == countOthers(group.Members, -1, p.isUp) {
+		if voterCount := p.countVoters(&group, -1); voterCount >= group.CountMajority() && voterCount == countOthers(group.Members, -1, p.isUp) {
 			next.SourceCount = normalCount
 		}
 	}

@@ -8,18 +8,24 @@ import "slices"
 func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupIndex {
 	var overridden []GroupIndex
 	for _, group := range editor.current.Groups {
-		// The count suits the member with the most sources; it then becomes a source for the others.
-		sourceCount := -1
+		var awaitedNodes []NodeID
 		for _, member := range group.Members {
-			awaitedNodes := observer.GetProgress(&group, member).AwaitedNodes
-			isAbandoned := func(other Member) bool {
-				return slices.Contains(awaitedNodes, other.Node) && slices.Contains(nodes, other.Node)
-			}
-			if abandonedCount := countOthers(group.Members, -1, isAbandoned); abandonedCount > 0 {
-				sourceCount = max(sourceCount, len(group.Members)-1-abandonedCount)
+			awaitedNodes = append(awaitedNodes, observer.GetProgress(&group, member).AwaitedNodes...)
+		}
+		survivorCount, isReplacementUp := len(group.Members), false
+		for _, member := range group.Members {
+			if slices.Contains(nodes, member.Node) && slices.Contains(awaitedNodes, member.Node) {
+				survivorCount--
+				isReplacementUp = isReplacementUp || editor.current.GetNode(member.Node).IsUp
 			}
 		}
-		if sourceCount >= 0 && sourceCount < int(group.SourceCount) {
+		// An abandoned node that returns with an empty disk must read every survivor,
+		// and then serves as their source. Only a majority can continue without it.
+		sourceCount := survivorCount
+		if survivorCount >= group.CountMajority() && !isReplacementUp {
+			sourceCount--
+		}
+		if survivorCount < len(group.Members) && sourceCount < int(group.SourceCount) {
 			group.SourceCount = uint8(sourceCount)
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)

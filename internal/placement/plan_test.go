@@ -129,12 +129,17 @@ func TestAbandonDisks(t *testing.T) {
 	}{
 		{"one of three is gone", 3, map[NodeID][]NodeID{1: {3}}, []NodeID{3}, 1},
 		{"blank members still read the survivor", 3, map[NodeID][]NodeID{1: {2, 3}, 2: {3}, 3: {2}}, []NodeID{2, 3}, 1},
+		{"blank members that start later read the survivor", 3, map[NodeID][]NodeID{1: {2, 3}}, []NodeID{2, 3}, 1},
 		{"an unnamed node is still awaited", 5, map[NodeID][]NodeID{1: {3, 4, 5}}, []NodeID{3, 4}, 2},
 		{"the named node is not the obstacle", 5, map[NodeID][]NodeID{1: {4, 5}}, []NodeID{5}, 3},
+		{"a blank member needs no override", 3, map[NodeID][]NodeID{1: {3}, 3: {}}, []NodeID{3}, 2},
 		{"nobody waits", 3, nil, []NodeID{3}, 2},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			cluster := newModel(t, testCase.nodeCount, 0, 1)
+			for _, id := range testCase.abandoned {
+				cluster.setNode(id, NodeActive, testCase.awaitedNodes[id] != nil)
+			}
 			observer := waitingObserver{cluster, testCase.awaitedNodes}
 			editor := NewEditor(cluster.current)
 			AbandonDisks(editor, observer, testCase.abandoned)
@@ -143,6 +148,9 @@ func TestAbandonDisks(t *testing.T) {
 			cluster.current = editor.GetMap()
 			if actual := cluster.current.Groups[0].SourceCount; actual != testCase.expected {
 				t.Fatalf("SourceCount is %d before the merge, expected %d", actual, testCase.expected)
+			}
+			for _, id := range testCase.abandoned {
+				cluster.setNode(id, NodeActive, true)
 			}
 			cluster.runUntilSettled()
 			cluster.checkSettled()

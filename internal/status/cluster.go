@@ -99,6 +99,8 @@ type Node struct {
 	ReplicaCount int              `json:"replica_count"`
 	// LeavingCount counts the groups whose data the node keeps until a successor has copied it.
 	LeavingCount int `json:"leaving_count"`
+	// StoredCount counts the groups of which the node has shards. It drops a shard once three replicas have it.
+	StoredCount int `json:"stored_count"`
 	// UnmergedCount counts the groups in which the node is a member and does not vote.
 	UnmergedCount int `json:"unmerged_count"`
 	// AwaitedByCount counts the groups that wait for this node's disk.

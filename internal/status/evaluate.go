@@ -53,7 +53,7 @@ func Evaluate(m *placement.Map, reports Reports) *Cluster {
 func describeNode(row *placement.Node, report Report) Node {
 	node := Node{ID: row.ID, Address: row.Address, Rack: row.Rack, IsReachable: report.NodeReport != nil}
 	if node.IsReachable {
-		node.Uptime, node.FlushLatency = report.Uptime, report.FlushLatency
+		node.Uptime, node.FlushLatency, node.StoredCount = report.Uptime, report.FlushLatency, int(report.StoredGroupCount)
 		node.DiskCapacity, node.DiskAvailable, node.IsDiskFull = report.DiskCapacity, report.DiskAvailable, report.IsDiskFull()
 		node.Counters = make(map[string]uint64, len(report.Counters))
 		for _, counter := range report.Counters {
@@ -149,7 +149,7 @@ func computeSlowLatency(nodes []Node) time.Duration {
 
 func classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
 	switch {
-	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount == 0:
+	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0:
 		return NodeDrained
 	case state == placement.NodeDraining:
 		return NodeDraining

@@ -65,6 +65,9 @@ func TestEvaluate(t *testing.T) {
 			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, s.group.Members[2], 9
 			s.group.Members[2] = placement.Member{Node: 6, Joined: 9}
 		}, NodeDraining, Rebalancing, GroupSummary{Rebalancing: 1, Changing: 1}},
+		{"shards are not dropped yet", 6, func(s *scenario) {
+			s.m.Nodes[2].State, s.group.Members[2].Node, s.reports[3].StoredGroupCount = placement.NodeDraining, 6, 1
+		}, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
 		{"drained and stopped", 6, func(s *scenario) {
 			s.m.Nodes[2].State, s.group.Members[2].Node = placement.NodeDraining, 6
 			delete(s.reports, 3)

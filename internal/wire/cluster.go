@@ -93,6 +93,8 @@ type NodeReport struct {
 	IsInitialized bool
 	DiskCapacity  uint64
 	DiskAvailable uint64
+	// StoredGroupCount counts the groups of which the node has shards, in any role or none.
+	StoredGroupCount uint32
 	// FlushLatency is the recent mean time of a commit log flush.
 	FlushLatency time.Duration
 	Groups       []GroupReport
@@ -108,6 +110,7 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &n.IsInitialized)
 	codec.CodeInteger(c, &n.DiskCapacity)
 	codec.CodeInteger(c, &n.DiskAvailable)
+	codec.CodeInteger(c, &n.StoredGroupCount)
 	codec.CodeInteger(c, &n.FlushLatency)
 	codec.CodeValues(c, &n.Groups)
 	codec.CodeValues(c, &n.Counters)
