@@ -1,11 +1,12 @@
 package sqlitevfs
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
 const (
@@ -41,12 +42,9 @@ func (s *pageStore) write(data []byte, offset int64) error {
 		return nil
 	}
 	if s.spill == nil {
-		spill, err := os.CreateTemp("", "picket-wal-")
+		spill, err := volume.CreateSpillFile("")
 		if err != nil {
 			return fmt.Errorf("spill WAL pages: %w", err)
-		}
-		if err := os.Remove(spill.Name()); err != nil {
-			return errors.Join(err, spill.Close())
 		}
 		s.spill = spill
 	}

@@ -6,13 +6,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
@@ -73,7 +71,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 	return &Manager{
 		client:              client,
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		temporaryDirectory:  cmp.Or(options.TemporaryDirectory, findTemporaryDirectory()),
+		temporaryDirectory:  options.TemporaryDirectory,
 		limits:              limits,
 		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
@@ -84,15 +82,6 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
 		closedVolumesByName: map[string]*list.Element{},
 	}
-}
-
-// findTemporaryDirectory prefers /var/tmp, as SQLite does, because /tmp is often in memory.
-func findTemporaryDirectory() string {
-	const diskDirectory = "/var/tmp"
-	if os.Getenv("TMPDIR") == "" && unix.Access(diskDirectory, unix.W_OK) == nil {
-		return diskDirectory
-	}
-	return os.TempDir()
 }
 
 // Open takes the lease of the database called name.

@@ -1,10 +1,13 @@
 package volume
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/bits"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // spillFile holds blocks in an unlinked sparse file, each at its offset in the
@@ -50,7 +53,7 @@ func (s *spillFile) listBlocks() iter.Seq[uint64] {
 // writeBlocks stores consecutive blocks that the file does not have. It creates the file in directory if necessary.
 func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) error {
 	if s.file == nil {
-		file, err := createUnlinkedFile(directory)
+		file, err := CreateSpillFile(directory)
 		if err != nil {
 			return fmt.Errorf("create a spill file in %s (set TMPDIR to change the directory): %w", directory, err)
 		}
@@ -69,8 +72,18 @@ func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) 
 	return nil
 }
 
-func createUnlinkedFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, "picket-spill-")
+// findTemporaryDirectory prefers /var/tmp, as SQLite does, because /tmp is often in memory.
+func findTemporaryDirectory() string {
+	const diskDirectory = "/var/tmp"
+	if os.Getenv("TMPDIR") == "" && unix.Access(diskDirectory, unix.W_OK) == nil {
+		return diskDirectory
+	}
+	return os.TempDir()
+}
+
+// CreateSpillFile returns an unlinked file in directory, or for "" in the default of Options.TemporaryDirectory.
+func CreateSpillFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(cmp.Or(directory, findTemporaryDirectory()), "picket-spill-")
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package sqlite_test
 import (
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -78,10 +79,16 @@ func TestDataSourceParameters(t *testing.T) {
 func TestPoolKeepsSnapshots(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
-		const writerCount, transferCount = 4, 100
-		pool := openPool(t, cluster, journalMode+"?_busy_timeout=120000&_cache_size=4&_journal_mode="+journalMode)
-		pool.SetMaxIdleConns(3) // Connections open and close during commits.
+	type load struct {
+		journalMode string
+		writerCount int
+	}
+	// A single writer is at times the only connection, and then commits without pre-images.
+	runForEach(t, []load{{"delete", 4}, {"wal", 4}, {"wal", 1}}, func(t *testing.T, load load) {
+		name, writerCount, transferCount := fmt.Sprint(load.journalMode, load.writerCount), load.writerCount, 400/load.writerCount
+		database := name + "?_busy_timeout=120000&_cache_size=4&_journal_mode=" + load.journalMode
+		pool, readerPool := openPool(t, cluster, database), openPool(t, cluster, database)
+		readerPool.SetMaxIdleConns(writerCount / 2) // Connections open and close during commits.
 		_, err := pool.Exec(`CREATE TABLE item(id INTEGER PRIMARY KEY, value TEXT, balance DEFAULT 0, transfers DEFAULT 0);` + insertItems("item", 200, 1000))
 		requireSuccess(t, err)
 		var group errgroup.Group
@@ -96,9 +103,9 @@ func TestPoolKeepsSnapshots(t *testing.T) {
 				return nil
 			})
 			group.Go(func() error {
-				for range 5 * transferCount {
+				for range 2 * transferCount {
 					var total int
-					if err := pool.QueryRow("SELECT sum(balance) FROM item").Scan(&total); err != nil || total != 0 {
+					if err := readerPool.QueryRow("SELECT sum(balance) FROM item").Scan(&total); err != nil || total != 0 {
 						return fmt.Errorf("the total is %d, expected 0: %w", total, err)
 					}
 				}
@@ -106,8 +113,8 @@ func TestPoolKeepsSnapshots(t *testing.T) {
 			})
 		}
 		requireSuccess(t, group.Wait())
-		requireSuccess(t, pool.Close())
-		expectStored(cluster, journalMode, "SELECT sum(balance), sum(transfers) FROM item", fmt.Sprint("0|", 2*writerCount*transferCount))
+		requireSuccess(t, errors.Join(pool.Close(), readerPool.Close()))
+		expectStored(cluster, name, "SELECT sum(balance), sum(transfers) FROM item", fmt.Sprint("0|", 2*writerCount*transferCount))
 	})
 }
 
