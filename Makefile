@@ -53,7 +53,7 @@ lint:
 	CGO_CFLAGS="-O2 $(C_WARNINGS)" go build -buildmode=c-shared -o $(BIN_DIRECTORY)/lint/libpicket.so ./cmd/libpicket
 	$(CC) -fsyntax-only $(C_WARNINGS) $(call list_files,'examples/*.c' 'test/*.c')
 	clang-format --dry-run --Werror $(call list_files,'*.c' '*.h')
-	shellcheck $(call list_files,'*.sh' .ci/run)
+	shellcheck -x $(call list_files,'*.sh' .ci/run)
 	flake8 --max-line-length 120 $(call list_files,'*.py')
 	mypy --strict $(call list_files,'*.py')
 	npm --prefix examples/node run check
