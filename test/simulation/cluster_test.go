@@ -65,9 +65,10 @@ type cluster struct {
 	// nodes is indexed by ID-1. Those beyond settings.NodeCount are stopped until they are added.
 	nodes []*nodeHost
 	// processes counts the goroutines that shut a process down when it ends.
-	processes   sync.WaitGroup
-	lastInstant atomic.Uint64
-	commitCount atomic.Uint64
+	processes     sync.WaitGroup
+	lastInstant   atomic.Uint64
+	commitCount   atomic.Uint64
+	hasCorruption atomic.Bool
 
 	mutex     sync.Mutex
 	databases []*database

@@ -116,6 +116,7 @@ func (in *injector) rollBackDisk() func() {
 func (in *injector) corruptDisk() func() {
 	host := in.claimBadDisk()
 	in.corruptHosts = append(in.corruptHosts, host)
+	in.hasCorruption.Store(true)
 	isOffline, payload := in.random.drawBool(0.5), in.observer.getLastPayload(host.name)
 	if isOffline {
 		host.cutPower()
@@ -153,7 +154,7 @@ func (c *cluster) corruptPayload(fileSystem *memdisk.FileSystem, payload []byte)
 	}
 }
 
-// corruptFile flips a bit. If isOffline, it may also truncate or delete the file.
+// corruptFile flips a bit or zeroes a range. If isOffline, it may also truncate or delete the file.
 func (in *injector) corruptFile(fileSystem *memdisk.FileSystem, path string, isOffline bool) error {
 	file, err := fileSystem.OpenFile(path, 0)
 	if err != nil {
@@ -172,6 +173,11 @@ func (in *injector) corruptFile(fileSystem *memdisk.FileSystem, path string, isO
 	case isOffline && choice == 1:
 		in.logger.Info("truncating "+path, "size", offset)
 		return file.Truncate(offset)
+	case choice == 2:
+		holeSize := min(size-offset, int64(1+in.random.drawSkewed(32<<10, 6)))
+		in.logger.Info("zeroing a range of "+path, "offset", offset, "size", holeSize)
+		_, err := file.WriteAt(make([]byte, holeSize), offset)
+		return err
 	}
 	in.logger.Info("flipping a bit of "+path, "offset", offset)
 	return ignoreRemovedFile(fileSystem.FlipBit(path, offset))

@@ -93,7 +93,11 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	in := &injector{cluster: w.cluster, workload: w, faultContext: ctx, random: random, nodeCount: w.cluster.NodeCount}
 	faults := listFaults()
 	random.Shuffle(len(faults), reflect.Swapper(faults))
-	faults = faults[:3+random.IntN(len(faults)-2)]
+	faults = faults[:3+random.drawSkewed(len(faults)-2, 1)]
+	if random.drawBool(0.25) {
+		// Shards that move away and back meet damaged disks too rarely otherwise.
+		faults = append(faults[:3], fault{"node drain", (*injector).drainNode}, fault{"disk corruption", (*injector).corruptDisk})
+	}
 	in.startLastingFaults()
 	maxInterval := drawElement(random, time.Second, 2*time.Second, 4*time.Second)
 	for clock.Sleep(ctx, random.drawDuration(maxInterval, 1)) == nil {
@@ -352,7 +356,7 @@ func (in *injector) drainNode() func() {
 	}
 	in.logger.Info("draining " + host.name)
 	in.sendDrain(host.id, false)
-	if in.random.drawBool(0.7) {
+	if in.random.drawBool(0.5) {
 		return nil
 	}
 	return func() { in.sendDrain(host.id, true) }

@@ -51,7 +51,7 @@ func TestMutations(t *testing.T) {
 	for _, removed := range listMutations() {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := buildWorker(t, removed.patch).runTests(t.Context(), "^"+removed.test+"$")
+			output, err := buildWorker(t, false, removed.patch).runTests(t.Context(), "^"+removed.test+"$")
 			if err == nil || !bytes.Contains(output, []byte(removed.expected)) {
 				t.Errorf("%s without the %s: %v, expected a failure with %q\n%s", removed.test, removed.name, err, removed.expected, output)
 			}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -168,7 +169,7 @@ func (o *observer) listChunks(key recordKey, start time.Time) (chunks []wire.Chu
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, write := range o.chunkWrites[key] {
-		if !write.time.Before(start) {
+		if !write.time.Before(start) && !slices.Contains(chunks, write.id) {
 			chunks = append(chunks, write.id)
 		}
 	}

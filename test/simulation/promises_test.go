@@ -110,3 +110,31 @@ func TestPromiseTakeoverNeedsNoMonitor(t *testing.T) {
 		s.verifyOn(memberLetters, owner)
 	})
 }
+
+// When commits have filled every disk, a takeover and a delete still work, and the delete restores service.
+func TestPromiseDeleteFreesFullDisks(t *testing.T) {
+	const freeSize, maxCommitCount = 1 << 20, 400
+	for name, blockCount := range map[string]int{"records": 2, "chunks": chunkedBlockCount} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				s.changeAllDisks(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes() + freeSize) })
+				owner := s.openOn(memberLetters)
+				var err error
+				for index := 0; err == nil && index < maxCommitCount; index++ {
+					err = owner.fillBlocks(index*blockCount, blockCount, 'f')
+				}
+				s.requireError("commit to full disks", err, wire.StatusDiskFull)
+				owner.client.kill()
+
+				deleter := s.openOn(memberLetters)
+				s.requireSuccess("read from full disks", deleter.verifyContent())
+				s.requireSuccess("delete", deleter.deleteDatabase())
+				s.requireSuccess("close", deleter.close())
+				creator := s.openOn(memberLetters)
+				s.requireSuccess("commit after the delete", creator.fillBlocks(0, blockCount, 'g'))
+				s.requireSuccess("close", creator.close())
+			})
+		})
+	}
+}

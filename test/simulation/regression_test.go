@@ -127,3 +127,31 @@ func TestRegressionChunksFreedUnderOwner(t *testing.T) {
 		}
 	})
 }
+
+// While C leaves, a checkpoint reaches only C and A, just before the move ends. Then A is wiped.
+func TestRegressionLeavingReplicaIsNoSecondCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		s.sendDrain(s.getMember('C').id, false)
+		unblockProgress := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		time.Sleep(2 * time.Second)
+		s.requireEqual("leaving replica", s.monitors.getMap().Groups[0].Leaving, s.getMember('C').id)
+		s.monitors.killProcesses()
+		unblockProgress()
+		time.Sleep(checkpointDelay)
+
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockBatches := s.blockMessages(selectTypes("BDE", &wire.WriteShard{}))
+		owner.requireCommit(1, "on A and C")
+		_ = owner.close() // It fails unless the batch has a majority.
+		s.monitors.startProcesses()
+		s.drainMember('C')
+		s.restartOnDisk('A', nil)
+		time.Sleep(checkpointDelay)
+		unblockBatches()
+		unblockRepair()
+		s.requireHealth()
+		s.verifyOn(memberLetters, owner)
+	})
+}

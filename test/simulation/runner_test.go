@@ -28,7 +28,7 @@ import (
 var (
 	seedFlag        = flag.Uint64("seed", 0, "replay this seed and print its log")
 	firstSeedFlag   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCountFlag   = flag.Uint64("seeds", 400, "the number of seeds of TestSeeds")
+	seedCountFlag   = flag.Uint64("seeds", uint64(max(200, 20*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
 	workerCountFlag = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
 	isWorkerFlag    = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
 )
@@ -45,22 +45,26 @@ const (
 )
 
 // workerProgram is this package's test binary, built with the seeded scheduler.
-type workerProgram string
+type workerProgram struct {
+	path string
+	// raceFlag is the flag of go test with which it was built.
+	raceFlag string
+}
 
-func buildWorker(t *testing.T, mutations ...harness.Patch) workerProgram {
-	path := filepath.Join(t.TempDir(), "simulation.test")
+func buildWorker(t *testing.T, detectsRaces bool, mutations ...harness.Patch) workerProgram {
+	worker := workerProgram{filepath.Join(t.TempDir(), "simulation.test"), fmt.Sprintf("-race=%t", detectsRaces)}
 	overlayPath := harness.WriteOverlay(t, append(seeded.ListPatches(), mutations...)...)
-	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlayPath, "-o", path, fmt.Sprintf("-race=%t", harness.IsRaceEnabled()))
+	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlayPath, "-o", worker.path, worker.raceFlag)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	return workerProgram(path)
+	return worker
 }
 
 func (w workerProgram) runTests(ctx context.Context, pattern string, arguments ...string) (output []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, string(w), append([]string{"-test.run=" + pattern, "-worker"}, arguments...)...)
+	command := exec.CommandContext(ctx, w.path, append([]string{"-test.run=" + pattern, "-worker"}, arguments...)...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	return command.CombinedOutput()
@@ -98,13 +102,21 @@ func TestSeeds(t *testing.T) {
 			fmt.Printf("%s%s\n", resultPrefix, encoding)
 		}
 	case *seedFlag != 0:
-		_, output, err := buildWorker(t).runSeeds(t.Context(), *seedFlag, 1, "-log", "-messages="+strconv.FormatBool(*messagesFlag))
+		_, output, err := buildWorker(t, harness.IsRaceEnabled()).runSeeds(t.Context(), *seedFlag, 1, "-log", "-messages="+strconv.FormatBool(*messagesFlag))
 		if fmt.Printf("%s", output); err != nil {
 			t.Errorf("seed %d: %v", *seedFlag, err)
 		}
 	default:
-		runSeedRange(t, buildWorker(t), *firstSeedFlag, *seedCountFlag)
+		runSeedRange(t, buildWorker(t, false), *firstSeedFlag, *seedCountFlag)
 	}
+}
+
+// TestDataRaces runs few seeds, since the race detector makes each ten times slower.
+func TestDataRaces(t *testing.T) {
+	if !harness.IsRaceEnabled() {
+		t.Skip("needs go test -race")
+	}
+	runSeedRange(t, buildWorker(t, true), *firstSeedFlag, max(*seedCountFlag/10, 1))
 }
 
 // summary accumulates the results of concurrent workers.
@@ -140,8 +152,8 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 			for seed, end := batchStart, min(batchStart+batchSize, first+count); seed < end; seed++ {
 				results, output, err := worker.runSeeds(t.Context(), seed, end-seed)
 				if seed += uint64(len(results)); err != nil {
-					t.Errorf("seed %d failed: %v\n%.4000s\nreplay: go test ./test/simulation -race=%t -run TestSeeds -v -seed %d",
-						seed, err, output, harness.IsRaceEnabled(), seed)
+					t.Errorf("seed %d failed: %v\n%.4000s\nreplay: go test ./test/simulation %s -run TestSeeds -v -seed %d",
+						seed, err, output, worker.raceFlag, seed)
 				}
 				if !total.addResults(results, err) {
 					break
@@ -163,12 +175,12 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	}
 }
 
-// TestSeedsAreReproducible compares every message and its time between a batch
+// TestReplayIsIdentical compares every message and its time between a batch
 // of seeds and the replay of each, with its log, in a process of its own.
-func TestSeedsAreReproducible(t *testing.T) {
+func TestReplayIsIdentical(t *testing.T) {
 	t.Parallel()
 	const seedCount = 8
-	worker := buildWorker(t)
+	worker := buildWorker(t, false)
 	results, output, err := worker.runSeeds(t.Context(), *firstSeedFlag, seedCount)
 	if err != nil {
 		t.Fatalf("seed %d: %v\n%s", *firstSeedFlag+uint64(len(results)), err, output)
