@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,14 +79,12 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 // some time since the node joined it. Such a node answers merges before it votes.
 func (n *Node) checkSource(index placement.GroupIndex) error {
 	row := &n.clusterMap.Load().Groups[index]
-	member, isMember := row.FindMember(n.options.ID)
-	if !isMember {
-		member = row.Replaced
-	}
-	if member.Node != n.options.ID {
+	members := slices.Concat(row.Members, row.Replaced)
+	selfIndex := slices.IndexFunc(members, func(member placement.Member) bool { return member.Node == n.options.ID })
+	if selfIndex < 0 {
 		return fmt.Errorf("%w: it is not a member of group %d", wire.StatusNotReady, index)
 	}
-	if n.locks.GetMergedGeneration(index) < member.Joined {
+	if n.locks.GetMergedGeneration(index) < members[selfIndex].Joined {
 		return fmt.Errorf("%w: group %d", wire.StatusBlank, index)
 	}
 	return nil

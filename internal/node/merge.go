@@ -70,20 +70,18 @@ func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awa
 func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
 	row := &clusterMap.Groups[request.Group]
 	others := n.listOtherMembers(row)
-	// answerCount is the number of answers that make up for a source with an old disk.
-	answerCount := 0
+	// A newcomer's empty disk is no failure, so it must also survive a source that restarted with
+	// an old disk. It reads only voters, until all have answered or sufficientCount have a copy.
+	sufficientCount := 0
 	if self, _ := row.FindMember(n.options.ID); self.Joined == row.ChangeGeneration {
-		answerCount = len(others)
-		if replaced := clusterMap.GetNode(row.Replaced.Node); replaced != nil && replaced.IsUp {
-			others, answerCount = append(others, replaced.ID), max(answerCount, placement.ReplicaCount)
-		}
+		others, sufficientCount = addReplacedMembers(clusterMap, row, others)
 	}
 	collector := n.listRemoteLocks(clusterMap, request, others)
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	var sources []fanout.Response
 	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
-		sources = selectSources(collector, answerCount)
+		sources = selectSources(collector, sufficientCount)
 	}
 	var awaited []placement.NodeID
 	var err error
@@ -100,15 +98,29 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	return sources, err
 }
 
-// selectSources returns only the voters until answerCount nodes have answered.
-// A newcomer's empty disk is no failure, so it must also survive a source that
-// restarted with an old disk. A blank member answers too: it is the one bad disk.
-func selectSources(collector *fanout.Collector, answerCount int) []fanout.Response {
-	if collector.HasFailure(wire.StatusBlank) {
-		answerCount--
+// addReplacedMembers returns the nodes that a newcomer asks, and how many of their
+// copies intersect every quorum although one is old. A single swap leaves one to spare.
+func addReplacedMembers(clusterMap *placement.Map, row *placement.Group, others []placement.NodeID) (nodes []placement.NodeID, sufficientCount int) {
+	nodes = others
+	for _, replaced := range row.Replaced {
+		if !clusterMap.GetNode(replaced.Node).IsUp {
+			return others, len(others)
+		}
+		nodes = append(nodes, replaced.Node)
+	}
+	if len(row.Replaced) == 1 {
+		return nodes, max(len(others), placement.ReplicaCount)
+	}
+	return nodes, len(nodes)
+}
+
+func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Response {
+	isUnknown := func(failure fanout.Response) bool { return !errors.Is(failure.Err, wire.StatusBlank) }
+	if len(collector.Successes) >= sufficientCount || collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, isUnknown) {
+		return collector.Successes
 	}
 	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
-		return len(collector.Successes) < answerCount && !response.Reply.Body.(*wire.LockList).IsVoter
+		return !response.Reply.Body.(*wire.LockList).IsVoter
 	})
 }
 

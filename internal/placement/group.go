@@ -42,9 +42,9 @@ type Group struct {
 	// ChangeGeneration is the generation of the unfinished change to the set of
 	// members, or 0. Every member merges at that generation or a later one.
 	ChangeGeneration uint64
-	// Replaced is the member that the newcomer of the unfinished change replaces,
-	// unless that was itself a newcomer. It keeps its data and answers the newcomer's merge.
-	Replaced Member
+	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
+	// a newcomer was swapped again. They keep their data and answer the newcomer's merge.
+	Replaced []Member
 	// SourceCount is the number of other members that a merge must read; see CountMergeSources.
 	SourceCount uint8
 }
@@ -56,7 +56,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &g.Members)
 	codec.CodeInteger(c, &g.Leaving)
 	codec.CodeInteger(c, &g.ChangeGeneration)
-	g.Replaced.CodeFields(c)
+	codec.CodeValues(c, &g.Replaced)
 	codec.CodeInteger(c, &g.SourceCount)
 }
 

@@ -164,12 +164,12 @@ func setRow[T any](rows []T, index int, row T) ([]T, bool) {
 }
 
 func (m *Map) isValidGroup(group *Group) bool {
-	for index, member := range group.Members {
+	members := slices.Concat(group.Members, group.Replaced)
+	for index, member := range members {
 		isSameNode := func(other Member) bool { return other.Node == member.Node }
-		if m.GetNode(member.Node) == nil || slices.ContainsFunc(group.Members[:index], isSameNode) {
+		if m.GetNode(member.Node) == nil || slices.ContainsFunc(members[:index], isSameNode) {
 			return false
 		}
 	}
-	return len(group.Members) >= ReplicaCount && len(group.Members) <= MaxMemberCount &&
-		int(max(group.Leaving, group.Replaced.Node)) <= len(m.Nodes)
+	return len(group.Members) >= ReplicaCount && len(group.Members) <= MaxMemberCount && int(group.Leaving) <= len(m.Nodes)
 }

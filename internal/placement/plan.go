@@ -131,7 +131,7 @@ func (p *planner) finishSteps(group Group) bool {
 	normalCount := CountMergeSources(len(group.Members))
 	unmerged := p.listUnmerged(&group)
 	if len(unmerged) == 0 {
-		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, Member{}, min(group.SourceCount, normalCount)
+		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, nil, min(group.SourceCount, normalCount)
 	}
 	if group.SourceCount < normalCount && !slices.ContainsFunc(unmerged, p.isUp) {
 		if voterCount := p.countVoters(&group, -1); voterCount >= group.CountMajority() && voterCount == countOthers(group.Members, -1, p.isUp) {
@@ -224,7 +224,7 @@ func (p *planner) evictMember(group Group) bool {
 		// After a removal every remaining member must merge, from all the others.
 		if eviction.target == 0 && isShrinking && !isReplica && p.countVoters(&group, index) == len(group.Members)-1 {
 			p.memberLoad.addLoad(member.Node, -1)
-			p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1), Member{}))
+			p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
 			return true
 		}
 	}
@@ -275,19 +275,18 @@ func (p *planner) startMove(group Group, m move) {
 		members[m.index], members[incomingReplicaIndex] = members[incomingReplicaIndex], members[m.index]
 	}
 	if findMemberIndex(group.Members, m.target) < 0 {
-		var replaced Member
-		if m.index < len(group.Members) && group.ChangeGeneration == 0 {
-			replaced = group.Members[m.index]
-		}
-		group = p.startChange(group, members, replaced)
+		group.Replaced = slices.DeleteFunc(slices.Concat(group.Replaced, group.Members), func(member Member) bool {
+			return findMemberIndex(members, member.Node) >= 0
+		})
+		group = p.startChange(group, members)
 	}
 	group.Members = members
 	p.editor.SetGroup(group)
 }
 
 // startChange returns group with a different set of members.
-func (p *planner) startChange(group Group, members []Member, replaced Member) Group {
+func (p *planner) startChange(group Group, members []Member) Group {
 	group.SourceCount = CountMergeSources(max(len(group.Members), len(members)))
-	group.Members, group.ChangeGeneration, group.Replaced = members, p.editor.startChange(), replaced
+	group.Members, group.ChangeGeneration = members, p.editor.startChange()
 	return group
 }

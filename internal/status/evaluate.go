@@ -99,8 +99,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 			completeCopyCount++
 		}
 	}
-	if replaced := group.Replaced.Node; replaced != 0 && replaced != group.Leaving {
-		c.Nodes[replaced-1].LeavingCount++
+	for _, replaced := range group.Replaced {
+		if replaced.Node != group.Leaving {
+			c.Nodes[replaced.Node-1].LeavingCount++
+		}
 	}
 	c.addAwaitedNodes(awaitedNodes)
 	if group.ChangeGeneration != 0 {

@@ -62,7 +62,7 @@ func TestEvaluate(t *testing.T) {
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"drain has begun", 6, func(s *scenario) { s.m.Nodes[2].State = placement.NodeDraining }, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
 		{"the successor has not merged", 6, func(s *scenario) {
-			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, s.group.Members[2], 9
+			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, []placement.Member{s.group.Members[2]}, 9
 			s.group.Members[2] = placement.Member{Node: 6, Joined: 9}
 		}, NodeDraining, Rebalancing, GroupSummary{Rebalancing: 1, Changing: 1}},
 		{"shards are not dropped yet", 6, func(s *scenario) {
