@@ -19,7 +19,7 @@ type group struct {
 	mutex sync.Mutex
 	// mergedGeneration is the generation of this process's latest merge, or 0.
 	mergedGeneration uint64
-	// assumedExpiry ends the full lease that is assumed for every lock that was unreleased at the first merge.
+	// assumedExpiry ends the full lease that is assumed for every lock that was unreleased at the latest merge.
 	assumedExpiry time.Duration
 	leases        map[string]*lease
 	// isBusy is set while the group has a maintenance goroutine.

@@ -164,10 +164,17 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 		return 0, err
 	}
 	defer v.mutex.Unlock()
-	if l := v.findLease(); l != nil {
-		return l.releaseLock(request.Token)
+	l := v.findLease()
+	if l == nil {
+		return 0, nil
 	}
-	return 0, nil
+	if lock := l.database.GetLock(); lock.Owner.Token == request.Token && lock.Epoch > request.Epoch {
+		// The sender never won this epoch, so an earlier owner may be alive. A released
+		// lock would tell a merging member that there is no lease to assume.
+		l.expiry = v.now
+		return 0, nil
+	}
+	return l.releaseLock(request.Token)
 }
 
 // releaseLock ends the lease if token holds it.

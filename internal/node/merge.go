@@ -44,9 +44,8 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	g := &n.groups[row.Index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isVoterLocked(row, n.options.ID) {
-		g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
-	}
+	// After a removal too: the lease may rest on members that have left.
+	g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
 	g.mergedGeneration = row.Generation
 	notify(n.heartbeatRequest)
 	return nil

@@ -117,7 +117,7 @@ func (s *Session) takeLease(ctx context.Context, creates bool, watcher ownerWatc
 		s.extendLease(sendTime, view.LeaseDuration)
 		return nil
 	})
-	if err != nil && s.epoch.Load() > 0 {
+	if err != nil && s.epoch.Swap(0) > 0 {
 		s.releaseGrants(ctx)
 	}
 	return grants, err

@@ -140,6 +140,7 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 func (*Acquire) GetType() Type { return 12 }
 
 // Release ends the lease of Token, under whichever epoch the member granted it.
+// Its epoch is the last one that the sender has won, or 0.
 type Release struct {
 	Claim
 }

@@ -22,7 +22,7 @@ func TestRuleOpenEndsWithBarrier(t *testing.T) {
 		s.blockCheckpoints()
 		owner := s.openOn("ABC")
 		owner.requireCommit(1, "acknowledged")
-		s.commitPartly(owner, "BC")
+		s.commitOnlyOnA(owner)
 		s.verifyOn("BCD", owner)
 		s.verifyOn("ABC", owner)
 	})
@@ -79,7 +79,7 @@ func TestRuleNextRecordWaitsForQuorum(t *testing.T) {
 		owner.requireCommit(1, "acknowledged")
 		partialLSN := owner.volume.GetStatus().LSN + 1
 		_, nextRecordCount := s.addFilter(simnet.Deliver, selector{types: []wire.Message{&wire.Append{}}, minLSN: partialLSN + 1})
-		s.commitPartly(owner, "BC")
+		s.commitOnlyOnA(owner)
 		unblock := s.blockMessages(selectTypes("BCDE", &wire.Append{}))
 		s.requireFailedOpen("ABC", quorum.ErrUnavailable)
 		s.requireEqual("number of records sent after one without a quorum", nextRecordCount.Load(), int64(0))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -16,7 +15,7 @@ import (
 func TestRegressionNewcomerReadsReplacedMember(t *testing.T) {
 	for name, isWiped := range map[string]bool{"old disk": false, "empty disk": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenarioOn(t, placement.ReplicaCount, func(s *scenario) {
+			runScenarioWith(t, useThreeNodes, func(s *scenario) {
 				s.blockCheckpoints()
 				var snapshot *memdisk.FileSystem
 				if !isWiped {
@@ -70,7 +69,7 @@ func TestRegressionCorruptUncommittedRecord(t *testing.T) {
 				s.blockCheckpoints()
 				owner := s.openOn("ABC")
 				owner.requireCommit(1, "acknowledged")
-				s.commitPartly(owner, "BC")
+				s.commitOnlyOnA(owner)
 				s.corruptLastPayload('A')
 				for _, letter := range "DE" {
 					s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(10 * time.Millisecond) })
@@ -88,11 +87,11 @@ func TestRegressionCorruptUncommittedRecord(t *testing.T) {
 
 // In a group of three, the merge has no other source to turn to.
 func TestRegressionCorruptRecordInSmallGroup(t *testing.T) {
-	runScenarioOn(t, placement.ReplicaCount, func(s *scenario) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.blockCheckpoints()
 		owner := s.openOn("ABC")
 		owner.requireCommit(1, "acknowledged")
-		s.commitPartly(owner, "BC")
+		s.commitOnlyOnA(owner)
 		s.corruptLastPayload('A')
 		s.getMember('B').killProcess()
 		s.getMember('B').startProcess()
@@ -153,5 +152,54 @@ func TestRegressionLeavingReplicaIsNoSecondCopy(t *testing.T) {
 		unblockRepair()
 		s.requireHealth()
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// requireExclusiveLease cuts owner off, calls change, and takes over on members.
+// The owner's lease must have lapsed by then, which the history checks.
+func (s *scenario) requireExclusiveLease(owner *session, members string, change func()) {
+	s.blockMessages(selector{client: owner.client.name})
+	change()
+	s.requireHealth()
+	s.openOn(members)
+	s.requireError("lease check of the earlier owner", owner.checkLease(), quorum.ErrUnavailable)
+}
+
+// Only A, B and E renew the lease. C and D are a majority once E and B have left.
+func TestRegressionLeaseSurvivesRemovals(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.blockMessages(selectTypes("CD", &wire.Renew{}))
+		time.Sleep(s.Lease + time.Second)
+		s.requireExclusiveLease(owner, "CD", func() {
+			s.drainMember('E')
+			s.drainMember('B')
+		})
+	})
+}
+
+// A contender gets a higher epoch from D alone and gives it up. A restarted A must not conclude that the lock is free.
+func TestRegressionLeaseSurvivesFailedContender(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.createStripes()
+		// The contender's probes precede the owner's open, and its second attempt has the higher epoch.
+		unblockGrants := s.blockMessages(selectTypes("", &wire.Acquire{}))
+		contender := s.startLimitedClient(memberLetters)
+		waitForOpen := startOperation(func() error {
+			_, err := contender.openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration)})
+			return err
+		})
+		time.Sleep(100 * time.Millisecond)
+		s.blockMessages(selector{client: contender.name, members: "ABCE", types: []wire.Message{&wire.Acquire{}}})
+		releaseGrant, _ := s.addFilter(simnet.Hold, selector{client: contender.name, types: []wire.Message{&wire.Acquire{}}})
+		unblockGrants()
+		time.Sleep(300 * time.Millisecond)
+		owner := s.openOn("ABC")
+		releaseGrant()
+		s.requireError("contender's open", waitForOpen(), quorum.ErrLocked)
+		s.requireExclusiveLease(owner, "ADE", func() {
+			s.blockMessages(selectTypes("E", &wire.ListLocks{}))
+			s.restartOnDisk('A', nil)
+		})
 	})
 }

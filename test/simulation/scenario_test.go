@@ -34,15 +34,20 @@ type scenario struct {
 	clientCount int
 }
 
-func runScenario(t *testing.T, run func(*scenario)) { runScenarioOn(t, len(memberLetters), run) }
+func runScenario(t *testing.T, run func(*scenario)) { runScenarioWith(t, func(*settings) {}, run) }
 
-func runScenarioOn(t *testing.T, nodeCount int, run func(*scenario)) {
+func useThreeNodes(changed *settings) { changed.NodeCount = placement.ReplicaCount }
+func useLongLease(changed *settings)  { changed.Lease = 10 * time.Second }
+
+func runScenarioWith(t *testing.T, changeSettings func(*settings), run func(*scenario)) {
 	createSettings := func(generator) settings {
-		return settings{
-			NodeCount: nodeCount, RackCount: 1, Layout: placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 2},
+		created := settings{
+			NodeCount: len(memberLetters), RackCount: 1, Layout: placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 2},
 			Lease: 2 * time.Second, Timeouts: monitor.Timeouts{Promote: time.Hour, Lost: time.Hour},
 			SegmentSize: 64 << 10, DiskLatency: 200 * time.Microsecond, DiskAuditPeriod: 1,
 		}
+		changeSettings(&created)
+		return created
 	}
 	runCluster(t, *firstSeedFlag, createSettings, func(c *cluster, random generator) {
 		run(&scenario{cluster: c, random: random, model: c.addDatabase("db")})
@@ -155,10 +160,10 @@ func (s *scenario) createStripes() {
 	s.requireSuccess("close", creator.close())
 }
 
-// commitPartly makes a commit whose outcome is unknown, because it does not reach missedMembers. The client then crashes.
-func (s *scenario) commitPartly(owner *session, missedMembers string) {
-	s.blockMessages(selector{client: owner.client.name, members: missedMembers, types: []wire.Message{&wire.Append{}}})
-	s.requireError("commit without "+missedMembers, owner.fillBlocks(1, 1, 'p'), quorum.ErrFailed)
+// commitOnlyOnA makes a commit whose outcome is unknown. The client then crashes.
+func (s *scenario) commitOnlyOnA(owner *session) {
+	s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
+	s.requireError("commit on one member", owner.fillBlocks(1, 1, 'p'), quorum.ErrFailed)
 	owner.client.kill()
 }
 
