@@ -74,12 +74,18 @@ func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) 
 	}
 	peers := slices.Sorted(maps.Keys(surveysByPeer))
 	answers := make([]map[placement.GroupIndex]*listing, len(peers))
+	upContext, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	downContext, cancelDown := context.WithTimeout(upContext, downListTimeout)
+	defer cancelDown()
 	var requests sync.WaitGroup
 	for index, peer := range peers {
+		node, peerContext := clusterMap.GetNode(peer), upContext
+		if !node.IsUp {
+			peerContext = downContext
+		}
 		answers[index] = make(map[placement.GroupIndex]*listing)
-		requests.Go(func() {
-			r.listPeer(ctx, clusterMap.Layout, clusterMap.GetNode(peer), surveysByPeer[peer], answers[index])
-		})
+		requests.Go(func() { r.listPeer(peerContext, clusterMap.Layout, node, surveysByPeer[peer], answers[index]) })
 	}
 	requests.Wait()
 	for index, peer := range peers {
@@ -124,12 +130,6 @@ func (r *Repairer) listPeer(
 }
 
 func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64, err error) {
-	timeout := listTimeout
-	if !node.IsUp {
-		timeout = downListTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(node), transport.LaneBulk, request)
 	if err != nil {
 		return nil, 0, err
