@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -88,9 +87,10 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	}
 	transaction := database.Begin()
 	defer transaction.Rollback()
-	hash, err := uint64(0), sqlitefile.ErrModified
+	var hashes []uint64
+	err := sqlitefile.ErrModified
 	for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
-		hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
+		hashes, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
 	}
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err := commitWithProgress(database, transaction, progress); err != nil {
 		return err
 	}
-	if err := verifyContent(ctx, database, size, hash, progress); err != nil {
+	if err := (segmentReader{database, size, progress}).verifyHashes(ctx, hashes); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
 	return nil
@@ -116,33 +116,33 @@ func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, err == nil && info.Mode().IsRegular()
 }
 
-// writeSnapshot replaces the content of transaction with that of the database at path, and returns its hash.
-func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hash uint64, err error) {
+// writeSnapshot replaces the content of transaction with that of the database at path, and returns its segments' hashes.
+func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hashes []uint64, err error) {
 	if err := transaction.Truncate(0); err != nil {
-		return 0, err
+		return nil, err
 	}
 	snapshot, err := sqlitefile.OpenSnapshot(ctx, path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
 	if snapshot.Size() > volume.MaxTransactionSize {
-		return 0, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
+		return nil, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
 		readers.Go(func() error { return snapshot.CheckIntegrity(ctx) })
 	}
 	readers.Go(func() (err error) {
-		hash, err = copyContent(ctx, io.NewOffsetWriter(transaction, 0), snapshot, snapshot.Size(), progress)
+		hashes, err = segmentReader{snapshot, snapshot.Size(), progress}.copyTo(ctx, transaction)
 		return err
 	})
 	err = readers.Wait()
 	// A modification explains any other error.
 	if modificationErr := snapshot.CheckUnmodified(); modificationErr != nil {
-		return 0, modificationErr
+		return nil, modificationErr
 	}
-	return hash, err
+	return hashes, err
 }
 
 func commitWithProgress(database *volume.Volume, transaction *volume.Transaction, progress *Progress) error {
