@@ -77,8 +77,14 @@ func (f *importFlags) runImport(command *cobra.Command, databases *catalog.Catal
 	}
 	startTime := time.Now()
 	progress, stopProgress := startProgress("Importing")
-	errs := databases.ImportFiles(command.Context(), transfers, f.options, progress)
+	errs, err := databases.ImportFiles(command.Context(), transfers, f.options, progress)
 	stopProgress()
+	if err != nil {
+		return err
+	}
+	if command.Context().Err() != nil {
+		return errors.New("interrupted; each database is imported completely or not at all, and --skip-existing resumes")
+	}
 
 	results := make([]importResult, len(transfers))
 	var importedSize int64

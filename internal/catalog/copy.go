@@ -4,18 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 )
 
-const (
-	segmentSize = 1 << 20
-	// verifierCount is above 1 because a volume does not read ahead in the chunks of a recent commit.
-	verifierCount = 4
-)
+const copyBufferSize = 1 << 20
 
 // Progress counts the work of imports and exports, in bytes times passes. Another goroutine may read it.
 type Progress struct {
@@ -27,56 +21,30 @@ func (p *Progress) GetFraction() float64 {
 	return min(1, float64(p.completedCount.Load())/float64(max(1, p.totalCount.Load())))
 }
 
-// segmentReader reads content in segments of segmentSize bytes.
-type segmentReader struct {
-	content  io.ReaderAt
-	size     int64
-	progress *Progress
-}
-
-// visitSegments passes the segments first, first+step and so on to visit.
-func (r segmentReader) visitSegments(ctx context.Context, first, step int64, visit func(index int64, data []byte) error) error {
-	var buffer []byte
-	for index := first; index*segmentSize < r.size; index += step {
+// copyContent writes the first size bytes of source to destination, and returns their hash.
+func copyContent(ctx context.Context, destination io.Writer, source io.ReaderAt, size int64, progress *Progress) (uint64, error) {
+	hasher := xxh3.New()
+	buffer := make([]byte, min(size, copyBufferSize))
+	for offset := int64(0); offset < size; offset += copyBufferSize {
 		if err := context.Cause(ctx); err != nil {
-			return err
+			return 0, err
 		}
-		offset := index * segmentSize
-		size := int(min(r.size-offset, segmentSize))
-		buffer = slices.Grow(buffer[:0], size)[:size]
-		if _, err := r.content.ReadAt(buffer, offset); err != nil {
-			return fmt.Errorf("read %d bytes at offset %d: %w", size, offset, err)
+		data := buffer[:min(size-offset, copyBufferSize)]
+		if _, err := source.ReadAt(data, offset); err != nil {
+			return 0, fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
 		}
-		if err := visit(index, buffer); err != nil {
-			return err
+		if _, err := io.MultiWriter(destination, hasher).Write(data); err != nil {
+			return 0, err
 		}
-		r.progress.completedCount.Add(int64(size))
+		progress.completedCount.Add(int64(len(data)))
 	}
-	return nil
+	return hasher.Sum64(), nil
 }
 
-// copyTo writes the content to destination, and returns the hash of each segment.
-func (r segmentReader) copyTo(ctx context.Context, destination io.WriterAt) (hashes []uint64, err error) {
-	err = r.visitSegments(ctx, 0, 1, func(index int64, data []byte) error {
-		hashes = append(hashes, xxh3.Hash(data))
-		_, err := destination.WriteAt(data, index*segmentSize)
-		return err
-	})
-	return hashes, err
-}
-
-// verifyHashes compares the content with a result of copyTo.
-func (r segmentReader) verifyHashes(ctx context.Context, hashes []uint64) error {
-	verifiers, ctx := errgroup.WithContext(ctx)
-	for first := range int64(verifierCount) {
-		verifiers.Go(func() error {
-			return r.visitSegments(ctx, first, verifierCount, func(index int64, data []byte) error {
-				if xxh3.Hash(data) != hashes[index] {
-					return fmt.Errorf("the %d bytes at offset %d differ from the source", len(data), index*segmentSize)
-				}
-				return nil
-			})
-		})
+func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash uint64, progress *Progress) error {
+	actualHash, err := copyContent(ctx, io.Discard, content, size, progress)
+	if err == nil && actualHash != expectedHash {
+		return fmt.Errorf("the copy has hash %016x, expected %016x", actualHash, expectedHash)
 	}
-	return verifiers.Wait()
+	return err
 }

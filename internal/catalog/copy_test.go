@@ -2,33 +2,26 @@ package catalog
 
 import (
 	"bytes"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 )
 
-func TestVerificationFindsADifferenceInEverySegment(t *testing.T) {
-	const size = (verifierCount+1)*segmentSize + 512
-	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+func TestVerificationAcceptsOnlyAnEqualCopy(t *testing.T) {
+	const size = 2*copyBufferSize + 512
+	var destination bytes.Buffer
+	hash, err := copyContent(t.Context(), &destination, bytes.NewReader(make([]byte, size)), size, &Progress{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = file.Close() })
-	hashes, err := segmentReader{bytes.NewReader(make([]byte, size)), size, &Progress{}}.copyTo(t.Context(), file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := (segmentReader{file, size, &Progress{}}).verifyHashes(t.Context(), hashes); err != nil {
+	content := destination.Bytes()
+	verifyCopy := func() error { return verifyContent(t.Context(), bytes.NewReader(content), size, hash, &Progress{}) }
+	if err := verifyCopy(); err != nil {
 		t.Errorf("an equal copy has error %v", err)
 	}
-	for offset := 0; offset < size; offset += segmentSize {
-		content := make([]byte, size)
-		content[offset+511] = 1
-		err := segmentReader{bytes.NewReader(content), size, &Progress{}}.verifyHashes(t.Context(), hashes)
-		if expected := fmt.Sprintf("offset %d differ", offset); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected one that contains %q", err, expected)
+	for _, offset := range []int{0, copyBufferSize, size - 1} {
+		content[offset] ^= 1
+		if verifyCopy() == nil {
+			t.Errorf("a copy that differs at offset %d has no error", offset)
 		}
+		content[offset] ^= 1
 	}
 }

@@ -35,11 +35,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 		return transfer, fmt.Errorf("create a file in directory %q: %w", directory, err)
 	}
 	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	var hashes []uint64
+	var hash uint64
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
-		if hashes, err = (segmentReader{database, transfer.Size, progress}).copyTo(ctx, file); err != nil {
+		if hash, err = copyContent(ctx, file, database, transfer.Size, progress); err != nil {
 			return err
 		}
 		return database.CheckLease()
@@ -47,7 +47,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err != nil {
 		return transfer, err
 	}
-	if err := errors.Join(file.Sync(), segmentReader{file, transfer.Size, progress}.verifyHashes(ctx, hashes), checkDestination(path, overwrites)); err != nil {
+	if err := errors.Join(file.Sync(), verifyContent(ctx, file, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
 	if overwrites {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -41,18 +42,20 @@ type ImportOptions struct {
 }
 
 // ImportFiles imports each file in one commit. It returns one error or nil for
-// each transfer, and sets the Size of those that succeed.
-func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options ImportOptions, progress *Progress) []error {
+// each transfer, and sets the Size of those that succeed. The second result means that none was tried.
+func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options ImportOptions, progress *Progress) ([]error, error) {
+	// A cluster that cannot be reached would cost each file a timeout.
+	if _, err := c.client.FetchMap(ctx); err != nil {
+		return nil, err
+	}
 	for _, transfer := range transfers {
 		progress.totalCount.Add(importPassCount * transfer.Size)
 	}
 	errs := make([]error, len(transfers))
 	var workers errgroup.Group
 	workers.SetLimit(options.Parallelism)
-	// A cluster that cannot be reached would cost each file a timeout.
-	_, clusterErr := c.client.FetchMap(ctx)
 	for index := range transfers {
-		if errs[index] = errors.Join(clusterErr, context.Cause(ctx)); errs[index] != nil {
+		if errs[index] = ctx.Err(); errs[index] != nil {
 			continue
 		}
 		workers.Go(func() error {
@@ -61,7 +64,7 @@ func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options
 		})
 	}
 	_ = workers.Wait() // The workers report through errs.
-	return errs
+	return errs, nil
 }
 
 func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options ImportOptions, progress *Progress) error {
@@ -87,10 +90,9 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	}
 	transaction := database.Begin()
 	defer transaction.Rollback()
-	var hashes []uint64
-	err := sqlitefile.ErrModified
+	hash, err := uint64(0), sqlitefile.ErrModified
 	for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
-		hashes, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
+		hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
 	}
 	if err != nil {
 		return err
@@ -101,7 +103,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err := commitWithProgress(database, transaction, progress); err != nil {
 		return err
 	}
-	if err := (segmentReader{database, size, progress}).verifyHashes(ctx, hashes); err != nil {
+	if err := verifyContent(ctx, database, size, hash, progress); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
 	return nil
@@ -116,33 +118,33 @@ func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, err == nil && info.Mode().IsRegular()
 }
 
-// writeSnapshot replaces the content of transaction with that of the database at path, and returns its segments' hashes.
-func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hashes []uint64, err error) {
+// writeSnapshot replaces the content of transaction with that of the database at path, and returns its hash.
+func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hash uint64, err error) {
 	if err := transaction.Truncate(0); err != nil {
-		return nil, err
+		return 0, err
 	}
 	snapshot, err := sqlitefile.OpenSnapshot(ctx, path)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
 	if snapshot.Size() > volume.MaxTransactionSize {
-		return nil, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
+		return 0, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
 		readers.Go(func() error { return snapshot.CheckIntegrity(ctx) })
 	}
 	readers.Go(func() (err error) {
-		hashes, err = segmentReader{snapshot, snapshot.Size(), progress}.copyTo(ctx, transaction)
+		hash, err = copyContent(ctx, io.NewOffsetWriter(transaction, 0), snapshot, snapshot.Size(), progress)
 		return err
 	})
 	err = readers.Wait()
 	// A modification explains any other error.
 	if modificationErr := snapshot.CheckUnmodified(); modificationErr != nil {
-		return nil, modificationErr
+		return 0, modificationErr
 	}
-	return hashes, err
+	return hash, err
 }
 
 func commitWithProgress(database *volume.Volume, transaction *volume.Transaction, progress *Progress) error {
