@@ -1,0 +1,21 @@
+# The Go runtime inside another program
+
+## Problem
+
+`libpicket.so` brings a Go runtime into Python, Node.js or C. A C library plus a local daemon would avoid everything
+below, but adds two process switches to each commit and a second thing to run. It was not built.
+
+| Hazard | Evidence | Handling |
+|---|---|---|
+| Workers forked before loading share `math/rand`'s seed, which Go takes from `AT_RANDOM` | A parent could not open a database after its child: the nodes saw one owner token. Two live workers would have taken each other's lease | Tokens are seeded from `crypto/rand` |
+| A child forked after loading has no runtime threads | The design's measurement: it hangs | `pthread_atfork` sets a flag, and the C glue returns `SQLITE_IOERR` |
+| A handler without `SA_ONSTACK` runs on a goroutine's small stack | Without the handling, `testdata/host.c` dies | Each open adds the flag to existing handlers. Blocking signals around callbacks would cost two system calls each |
+| Go's threads take a signal that the host blocks for `sigwait` | Without the handling, SIGTERM ends the process | Two constructors block all signals while the runtime starts |
+| `atexit` handlers of the host may still use a database | `testdata/host.c` commits from one | Leases are released in a destructor, which runs later |
+
+## Not solved
+
+- A Go program has no exit hook, so it releases a lease only on `Close`.
+- Panics are recovered on SQLite's threads and in the volume's background work. One in the transport's or the quorum
+  client's goroutines ends the host.
+- A handler without `SA_ONSTACK` that is installed after the last open is unprotected.
