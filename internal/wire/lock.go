@@ -139,8 +139,8 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*Acquire) GetType() Type { return 12 }
 
-// Release ends the lease of Token, under whichever epoch the member granted it.
-// Its epoch is the last one that the sender has won, or 0.
+// Release ends the lease of Token. Epoch is the last one that the sender has won,
+// or 0. A grant of a higher epoch only expires, and its lock is not marked as released.
 type Release struct {
 	Claim
 }

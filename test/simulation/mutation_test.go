@@ -33,7 +33,7 @@ func listMutations() []mutation {
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},
 		{"merge", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
-		}, "TestRuleNoNodeVotesUnmerged", "state"},
+		}, "TestRuleNoNodeVotesUnmerged", "state after an open on ADE"},
 		{"generation check", harness.Patch{
 			Path: "internal/node/group.go", Function: "checkGeneration", Statement: "return nil",
 		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
@@ -43,6 +43,19 @@ func listMutations() []mutation {
 		{"shard version check of batches", harness.Patch{
 			Path: "internal/store/shardstore/write.go", Function: "WritePart", Statement: "part.Base = 0",
 		}, "TestRuleStaleReplicaRefusesBatches", "wrong bytes"},
+		{"shard version check of repair", harness.Patch{
+			Path: "internal/store/shardstore/damage.go", Function: "applyPatch", Statement: "page.State.Version = shard.header.Version",
+		}, "TestRuleCopyIsNotOlderThanDestination", "wrong bytes"},
+		{"upper version bound of reads", harness.Patch{
+			Path: "internal/store/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
+		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
+		{"rewrite of the last record", harness.Patch{
+			Path: "internal/quorum/session.go", Function: "replicateRecord",
+			Statement: "if record.OriginEpoch != s.epoch.Load() { s.committed = record.Position; return nil }",
+		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
+		{"merge of chunks", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
+		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
 	}
 }
 
