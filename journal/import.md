@@ -54,3 +54,9 @@ All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 
 - Rejected: exiting after the commit, without the checkpoint. The data is durable by then, but the next open would do the work.
 - Not built: writing a new database straight to the shards, which would halve the disk and network traffic. It needs a
   second commit protocol, because shards may hold only committed blocks.
+
+## Testing the locks
+
+The end-to-end test with a live writer still passed with the locks and the state comparison removed: its file is
+read in one system call. The tests in `internal/sqlitefile` therefore hold a snapshot open while a writer acts.
+All four fail without those two mechanisms.
