@@ -13,26 +13,26 @@ import (
 
 func createOptions() *Options {
 	return &Options{
-		Workload: WorkloadSmall, DatabaseCount: 1, ProcessCount: 1, RowCount: minWideRowCount,
+		Workload: WorkloadSmall, DatabaseCount: 1, ProcessCount: 1, RowCount: MinWideRowCount,
 		JournalMode: "memory", KeySkew: 0.99, BurstSize: 1, Duration: time.Second, Prefix: "test",
 	}
 }
 
 // runLocalWorkload runs transactions on a local SQLite file.
-func runLocalWorkload(t *testing.T, options *Options) *database {
+func runLocalWorkload(t *testing.T, options *Options) *Database {
 	t.Helper()
-	d := &database{
+	d := &Database{
 		driverName: "sqlite3", dataSourceName: filepath.Join(t.TempDir(), "test.db?_sync=0"),
-		options: options, keys: newKeySampler(options), random: rand.New(rand.NewPCG(1, 2)),
+		options: options, keys: NewKeySampler(options), random: rand.New(rand.NewPCG(1, 2)),
 	}
-	err := d.setUp()
+	err := d.SetUp()
 	for count := 0; count < 20 && err == nil; count++ {
-		err = d.runTransaction()
+		err = d.RunTransaction()
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = d.close() })
+	t.Cleanup(func() { _ = d.Close() })
 	return d
 }
 
@@ -41,7 +41,7 @@ func TestWorkloadsMatchTheirModel(t *testing.T) {
 		options := createOptions()
 		options.Workload, options.DeleteFraction = workload, 0.5
 		d := runLocalWorkload(t, options)
-		if err := d.verify(); err != nil || d.expected.CounterSum != expectedIncrements {
+		if err := d.Verify(); err != nil || d.expected.CounterSum != expectedIncrements {
 			t.Errorf("%s: verify returned %v with %d increments, expected nil and %d", workload, err, d.expected.CounterSum, expectedIncrements)
 		}
 	}
@@ -58,7 +58,7 @@ func TestVerificationDetectsWrongContent(t *testing.T) {
 		if _, err := d.connection.ExecContext(t.Context(), statement); err != nil {
 			t.Fatal(err)
 		}
-		if err := d.verify(); err == nil || !strings.Contains(err.Error(), "verification failed") {
+		if err := d.Verify(); err == nil || !strings.Contains(err.Error(), "verification failed") {
 			t.Errorf("after %s verify returned %v, expected a failed verification", statement, err)
 		}
 	}
@@ -80,7 +80,7 @@ func TestSchedulesKeepTheMeanRate(t *testing.T) {
 func TestKeySamplerFollowsTheSkew(t *testing.T) {
 	const sampleCount = 100_000
 	for skew, expectedShare := range map[float64]float64{0: 1.0 / 4, 1: 12.0 / 25} {
-		sampler, random := newKeySampler(&Options{RowCount: 4, KeySkew: skew}), rand.New(rand.NewPCG(1, 2))
+		sampler, random := NewKeySampler(&Options{RowCount: 4, KeySkew: skew}), rand.New(rand.NewPCG(1, 2))
 		var counts [4]float64
 		for range sampleCount {
 			counts[sampler.sampleRowID(random)]++
@@ -95,11 +95,11 @@ func TestReportMergesWorkersAndOmitsRestartedNodes(t *testing.T) {
 	options := &Options{TimelineInterval: time.Second}
 	responses := make([]workerResponse, 2)
 	for index := range responses {
-		latencies := timeline{intervalLength: options.TimelineInterval}
+		latencies := Timeline{IntervalLength: options.TimelineInterval}
 		for range 100 {
-			latencies.recordLatency(time.Duration(2*index)*time.Second, time.Duration(1+9*index)*time.Millisecond)
+			latencies.RecordLatency(time.Duration(2*index)*time.Second, time.Duration(1+9*index)*time.Millisecond)
 		}
-		responses[index] = workerResponse{Intervals: latencies.exportIntervals(), CPUTime: 10 * time.Millisecond}
+		responses[index] = workerResponse{Intervals: latencies.ExportIntervals(), CPUTime: 10 * time.Millisecond}
 	}
 	createNodeReport := func(bootID, value uint64) *wire.NodeReport {
 		return &wire.NodeReport{BootID: bootID, Counters: []wire.Counter{

@@ -3,22 +3,28 @@ package bench
 import (
 	"context"
 	"database/sql"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
 const (
 	payloadSize = 200
 	// counterBase keeps the counter at 4 bytes, so an update never changes a record's size.
 	counterBase = 1_000_000_000
+	// preloadRowCount bounds one transaction of the preload, and with it the spill file.
+	preloadRowCount = 1 << 18
 )
 
-// digest summarizes every value in a database. The sums wrap around.
-type digest struct {
+// Digest summarizes every value in a database. The sums wrap around.
+type Digest struct {
 	AccountCount, AccountHashSum uint64
 	// CounterHashSum adds the hash of an account's ID for each increment of its counter.
 	CounterSum, CounterHashSum uint64
@@ -29,19 +35,28 @@ func hashRow(accountID int64, payload string) uint64 {
 	return xxh3.HashStringSeed(payload, uint64(accountID))
 }
 
-func (d *digest) addIncrements(accountID int64, count uint64) {
+func (d *Digest) addIncrements(accountID int64, count uint64) {
 	d.CounterSum += count
 	d.CounterHashSum += count * hashRow(accountID, "")
 }
 
-// database is one connection and the content that its transactions must leave.
+func (d *Digest) subtract(other Digest) {
+	d.AccountCount -= other.AccountCount
+	d.AccountHashSum -= other.AccountHashSum
+	d.CounterSum -= other.CounterSum
+	d.CounterHashSum -= other.CounterHashSum
+	d.EventCount -= other.EventCount
+	d.EventHashSum -= other.EventHashSum
+}
+
+// Database is one connection and the content that its transactions must leave.
 // Its statements use context.Background, because the driver starts a goroutine
 // for each statement whose context can end.
-type database struct {
+type Database struct {
 	name                       string
 	driverName, dataSourceName string
 	options                    *Options
-	keys                       *keySampler
+	keys                       *KeySampler
 	random                     *rand.Rand
 
 	pool       *sql.DB
@@ -49,12 +64,45 @@ type database struct {
 	statements [statementCount]*sql.Stmt
 
 	isCreated bool
-	expected  digest
+	expected  Digest
 	// accountHashes holds hashRow of each account, for WorkloadRead.
 	accountHashes []uint64
 }
 
-func (d *database) open() (err error) {
+// NewDatabase returns the database with index under options.Prefix. It is not open yet.
+func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
+	name := fmt.Sprintf("%s-%d", options.Prefix, index)
+	dataSourceName := "file:" + url.PathEscape(name)
+	if options.ConfigPath != "" {
+		dataSourceName += "?config=" + url.PathEscape(options.ConfigPath)
+	}
+	return &Database{
+		name: name, driverName: "picket", dataSourceName: dataSourceName,
+		options: options, keys: keys, random: rand.New(rand.NewPCG(options.Seed, uint64(index))),
+	}
+}
+
+// GetExpected returns the content that the transactions so far must leave, including one whose commit failed.
+func (d *Database) GetExpected() Digest { return d.expected }
+
+// ReadStatus returns the result of PRAGMA picket_status.
+func (d *Database) ReadStatus() (status volume.Status, err error) {
+	var text []byte
+	if err := d.connection.QueryRowContext(context.Background(), "PRAGMA picket_status").Scan(&text); err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(text, &status)
+}
+
+// Attach opens a filled database without reading its rows. The expected content then starts at zero.
+func (d *Database) Attach() error {
+	if err := d.open(); err != nil {
+		return err
+	}
+	return d.prepareStatements()
+}
+
+func (d *Database) open() (err error) {
 	if d.pool, err = sql.Open(d.driverName, d.dataSourceName); err != nil {
 		return err
 	}
@@ -64,7 +112,8 @@ func (d *database) open() (err error) {
 	return d.expectResult("PRAGMA journal_mode = "+d.options.JournalMode, d.options.JournalMode)
 }
 
-func (d *database) close() error {
+// Close does nothing if the database is not open.
+func (d *Database) Close() error {
 	if d.connection == nil {
 		return nil
 	}
@@ -80,14 +129,14 @@ func (d *database) close() error {
 }
 
 // reopen finishes the checkpoints and drops the caches.
-func (d *database) reopen() error {
-	if err := d.close(); err != nil {
+func (d *Database) reopen() error {
+	if err := d.Close(); err != nil {
 		return err
 	}
 	return d.open()
 }
 
-func (d *database) expectResult(query, expected string) error {
+func (d *Database) expectResult(query, expected string) error {
 	var actual string
 	if err := d.connection.QueryRowContext(context.Background(), query).Scan(&actual); err != nil {
 		return fmt.Errorf("%s: %w", query, err)
@@ -98,8 +147,8 @@ func (d *database) expectResult(query, expected string) error {
 	return nil
 }
 
-// setUp opens the database, fills it unless it is reused, and prepares the statements.
-func (d *database) setUp() (err error) {
+// SetUp opens the database, fills it unless it is reused, and prepares the statements.
+func (d *Database) SetUp() (err error) {
 	if err := d.open(); err != nil {
 		return err
 	}
@@ -117,26 +166,30 @@ func (d *database) setUp() (err error) {
 	return d.prepareStatements()
 }
 
-func (d *database) preload() error {
+func (d *Database) preload() error {
 	// A database that this run did not fill must not be deleted afterwards.
 	if err := d.expectResult("SELECT count(*) FROM sqlite_schema", "0"); err != nil {
 		return fmt.Errorf("the database must be empty without --reuse: %w", err)
 	}
 	d.isCreated = true
-	if _, err := d.connection.ExecContext(context.Background(), fmt.Sprintf(`BEGIN IMMEDIATE;
+	script := `BEGIN IMMEDIATE;
 		CREATE TABLE account(id INTEGER PRIMARY KEY, counter INTEGER, payload TEXT);
 		CREATE TABLE event(id INTEGER PRIMARY KEY, account_id INTEGER, payload TEXT);
-		CREATE INDEX event_by_account ON event(account_id);
-		WITH RECURSIVE series(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM series LIMIT %d)
-		INSERT INTO account SELECT id, %d, hex(randomblob(%d)) FROM series;
-		COMMIT`, d.options.RowCount, counterBase, payloadSize/2)); err != nil {
-		return fmt.Errorf("preload %d rows: %w", d.options.RowCount, err)
+		CREATE INDEX event_by_account ON event(account_id);`
+	for firstID := 0; firstID < d.options.RowCount; firstID += preloadRowCount {
+		script += fmt.Sprintf(`WITH RECURSIVE series(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM series LIMIT %d)
+			INSERT INTO account SELECT id, %d, hex(randomblob(%d)) FROM series;
+			COMMIT`, firstID, min(preloadRowCount, d.options.RowCount-firstID), counterBase, payloadSize/2)
+		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
+			return fmt.Errorf("preload %d rows, at row %d: %w", d.options.RowCount, firstID, err)
+		}
+		script = "BEGIN IMMEDIATE;"
 	}
 	return d.reopen()
 }
 
-func (d *database) computeDigest() (digest, error) {
-	var result digest
+func (d *Database) computeDigest() (Digest, error) {
+	var result Digest
 	var accountID, counter int64
 	var payload string
 	d.accountHashes = nil
@@ -155,7 +208,7 @@ func (d *database) computeDigest() (digest, error) {
 	return result, errors.Join(accountErr, eventErr)
 }
 
-func (d *database) scanRows(query string, visitRow func(), destinations ...any) error {
+func (d *Database) scanRows(query string, visitRow func(), destinations ...any) error {
 	rows, err := d.connection.QueryContext(context.Background(), query)
 	if err != nil {
 		return fmt.Errorf("%s: %w", query, err)
@@ -170,17 +223,25 @@ func (d *database) scanRows(query string, visitRow func(), destinations ...any) 
 	return rows.Err()
 }
 
-// verify reopens the database, so that the pages come from the cluster, and checks all content.
-func (d *database) verify() error {
+// ReadDifference reopens the database, so that the pages come from the cluster, checks its
+// integrity, and returns its content minus the expected. After Attach that is the content at the open.
+func (d *Database) ReadDifference() (Digest, error) {
 	if err := d.reopen(); err != nil {
-		return err
+		return Digest{}, err
 	}
-	actual, err := d.computeDigest()
+	difference, err := d.computeDigest()
 	if err != nil {
-		return err
+		return Digest{}, err
 	}
-	if actual != d.expected {
-		return fmt.Errorf("verification failed: the content is %+v, expected %+v", actual, d.expected)
+	difference.subtract(d.expected)
+	return difference, d.expectResult("PRAGMA integrity_check", "ok")
+}
+
+// Verify checks all content of a database that SetUp has opened.
+func (d *Database) Verify() error {
+	difference, err := d.ReadDifference()
+	if err == nil && difference != (Digest{}) {
+		return fmt.Errorf("verification failed: the content differs by %+v from the expected %+v", difference, d.expected)
 	}
-	return d.expectResult("PRAGMA integrity_check", "ok")
+	return err
 }

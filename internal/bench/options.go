@@ -68,7 +68,7 @@ func (o *Options) Validate() error {
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},
-		{"rows", o.RowCount, o.Workload != WorkloadWide || o.RowCount >= minWideRowCount, fmt.Sprintf("at least %d for workload wide", minWideRowCount)},
+		{"rows", o.RowCount, o.Workload != WorkloadWide || o.RowCount >= MinWideRowCount, fmt.Sprintf("at least %d for workload wide", MinWideRowCount)},
 		{"rate", o.Rate, isWithin(o.Rate, 1e6), "0 to 1000000"},
 		{"key-skew", o.KeySkew, isWithin(o.KeySkew, 10), "0 to 10"},
 		{"database-skew", o.DatabaseSkew, isWithin(o.DatabaseSkew, 10), "0 to 10"},

@@ -61,42 +61,34 @@ func summarizeHistogram(histogram *hdrhistogram.Histogram, period time.Duration)
 }
 
 // summarizeIntervals extends the last interval to the end of the run, so that none is too short to be meaningful.
-func summarizeIntervals(histograms []*hdrhistogram.Histogram, length, elapsed time.Duration) []Interval {
+func summarizeIntervals(latencies *Timeline, length, elapsed time.Duration) []Interval {
 	intervals := make([]Interval, max(1, elapsed/length))
 	for index := range intervals {
 		start := time.Duration(index) * length
 		period, endIndex := length, index+1
 		if endIndex == len(intervals) {
-			period, endIndex = elapsed-start, len(histograms)
+			period, endIndex = elapsed-start, len(latencies.intervals)
 		}
-		merged := newHistogram()
-		for source := index; source < min(endIndex, len(histograms)); source++ {
-			merged.Merge(histograms[source])
-		}
-		intervals[index] = Interval{start.Seconds(), summarizeHistogram(merged, period)}
+		intervals[index] = Interval{start.Seconds(), latencies.Summarize(index, endIndex, period)}
 	}
 	return intervals
 }
 
 func createReport(options *Options, responses []workerResponse, usage storageUsage, elapsed time.Duration) (*Report, error) {
 	report := &Report{Options: *options, Seconds: elapsed.Seconds(), NodeCount: usage.nodeCount, SampledNodeCount: usage.sampledNodeCount}
-	var latencies timeline
+	var latencies Timeline
 	var clientCPUTime time.Duration
 	for _, response := range responses {
-		latencies.mergeIntervals(response.Intervals)
+		latencies.MergeIntervals(response.Intervals)
 		clientCPUTime += response.CPUTime
 	}
-	total := newHistogram()
-	for _, histogram := range latencies.intervals {
-		total.Merge(histogram)
-	}
+	report.Summary = latencies.Summarize(0, len(latencies.intervals), elapsed)
 	if options.TimelineInterval > 0 {
-		report.Timeline = summarizeIntervals(latencies.intervals, options.TimelineInterval, elapsed)
+		report.Timeline = summarizeIntervals(&latencies, options.TimelineInterval, elapsed)
 	}
-	if total.TotalCount() == 0 {
+	if report.CommitCount == 0 {
 		return nil, errors.New("no transaction ended after --warmup: raise --duration or --rate")
 	}
-	report.Summary = summarizeHistogram(total, elapsed)
 	commitCount := float64(report.CommitCount)
 	report.StorageCPUMicroseconds = float64(usage.cpuTime.Microseconds()) / commitCount
 	report.ClientCPUMicroseconds = float64(clientCPUTime.Microseconds()) / commitCount

@@ -13,22 +13,23 @@ import (
 // permutationPrime exceeds every row count, so rank * permutationPrime % rowCount is a permutation.
 const permutationPrime = 2654435761
 
-// keySampler draws row IDs. It is safe for concurrent use.
-type keySampler struct {
+// KeySampler draws row IDs. It is safe for concurrent use.
+type KeySampler struct {
 	rowCount int
 	// weights is nil for a uniform distribution.
 	weights []float64
 }
 
-func newKeySampler(options *Options) *keySampler {
-	sampler := &keySampler{rowCount: options.RowCount}
+// NewKeySampler returns a sampler for options.RowCount and options.KeySkew.
+func NewKeySampler(options *Options) *KeySampler {
+	sampler := &KeySampler{rowCount: options.RowCount}
 	if options.KeySkew > 0 {
 		sampler.weights = computeZipfWeights(options.RowCount, options.KeySkew)
 	}
 	return sampler
 }
 
-func (s *keySampler) sampleRowID(random *rand.Rand) int64 {
+func (s *KeySampler) sampleRowID(random *rand.Rand) int64 {
 	if s.weights == nil {
 		return random.Int64N(int64(s.rowCount))
 	}

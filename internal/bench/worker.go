@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net/url"
 	"syscall"
 	"time"
 
@@ -42,7 +40,7 @@ type workerResponse struct {
 
 type worker struct {
 	options   Options
-	databases []*database
+	databases []*Database
 	schedules []schedule
 }
 
@@ -80,7 +78,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 }
 
 // visitDatabases calls visit for each database, at most concurrency at a time, until a call fails.
-func (w *worker) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, int, *database) error) error {
+func (w *worker) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, int, *Database) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index, database := range w.databases {
@@ -99,42 +97,34 @@ func (w *worker) visitDatabases(ctx context.Context, concurrency int, visit func
 
 func (w *worker) setUp(ctx context.Context, request *workerRequest, _ *workerResponse) error {
 	w.options = request.Options
-	keys, schedules := newKeySampler(&w.options), createSchedules(&w.options)
+	keys, schedules := NewKeySampler(&w.options), createSchedules(&w.options)
 	for index := request.WorkerIndex; index < w.options.DatabaseCount; index += w.options.ProcessCount {
-		name := fmt.Sprintf("%s-%d", w.options.Prefix, index)
-		dataSourceName := "file:" + url.PathEscape(name)
-		if w.options.ConfigPath != "" {
-			dataSourceName += "?config=" + url.PathEscape(w.options.ConfigPath)
-		}
 		w.schedules = append(w.schedules, schedules[index])
-		w.databases = append(w.databases, &database{
-			name: name, driverName: "picket", dataSourceName: dataSourceName,
-			options: &w.options, keys: keys, random: rand.New(rand.NewPCG(w.options.Seed, uint64(index))),
-		})
+		w.databases = append(w.databases, NewDatabase(&w.options, keys, index))
 	}
-	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *database) error { return d.setUp() })
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.SetUp() })
 }
 
 func (w *worker) generateLoad(ctx context.Context, request *workerRequest, response *workerResponse) error {
 	startTime := time.Now().Add(time.Until(request.StartTime)) // Attaches the monotonic clock.
 	measurementStart := startTime.Add(w.options.Warmup)
 	initialCPUTime := make(chan time.Duration, 1)
-	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- readCPUTime() })
+	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- ReadCPUTime() })
 	defer timer.Stop()
-	latencies := &timeline{intervalLength: w.options.TimelineInterval}
-	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *database) error {
+	latencies := &Timeline{IntervalLength: w.options.TimelineInterval}
+	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *Database) error {
 		return w.runTransactions(ctx, d, w.schedules[index], startTime, latencies)
 	}); err != nil {
 		return err
 	}
 	sleepUntil(ctx, measurementStart.Add(w.options.Duration))
 	startCPUTime := <-initialCPUTime
-	response.CPUTime, response.Intervals = readCPUTime()-startCPUTime, latencies.exportIntervals()
+	response.CPUTime, response.Intervals = ReadCPUTime()-startCPUTime, latencies.ExportIntervals()
 	return nil
 }
 
 // runTransactions runs every transaction that is scheduled before the end of the measurement, however late.
-func (w *worker) runTransactions(ctx context.Context, d *database, schedule schedule, startTime time.Time, latencies *timeline) error {
+func (w *worker) runTransactions(ctx context.Context, d *Database, schedule schedule, startTime time.Time, latencies *Timeline) error {
 	sleepUntil(ctx, startTime)
 	for sequence := 0; ctx.Err() == nil; sequence++ {
 		startSeconds := time.Since(startTime).Seconds()
@@ -146,24 +136,25 @@ func (w *worker) runTransactions(ctx context.Context, d *database, schedule sche
 		}
 		scheduledStart := time.Duration(startSeconds * float64(time.Second))
 		sleepUntil(ctx, startTime.Add(scheduledStart))
-		if err := d.runTransaction(); err != nil {
+		if err := d.RunTransaction(); err != nil {
 			return err
 		}
 		if end := time.Since(startTime); end >= w.options.Warmup {
-			latencies.recordLatency(end-w.options.Warmup, end-scheduledStart)
+			latencies.RecordLatency(end-w.options.Warmup, end-scheduledStart)
 		}
 	}
 	return ctx.Err()
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (w *worker) verify(ctx context.Context, _ *workerRequest, _ *workerResponse) error {
-	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *database) error { return d.verify() })
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.Verify() })
 }
 
 // cleanUp closes the databases and deletes those that this run has created.
@@ -178,8 +169,8 @@ func (w *worker) cleanUp() error {
 	defer client.Close()
 	manager := volume.NewManager(client, volume.Options{})
 	defer manager.Close()
-	return w.visitDatabases(context.Background(), setUpConcurrency, func(ctx context.Context, _ int, d *database) error {
-		if err := d.close(); err != nil || !d.isCreated || w.options.Keeps {
+	return w.visitDatabases(context.Background(), setUpConcurrency, func(ctx context.Context, _ int, d *Database) error {
+		if err := d.Close(); err != nil || !d.isCreated || w.options.Keeps {
 			return err
 		}
 		storage, err := manager.Open(ctx, d.name, quorum.OpenOptions{})

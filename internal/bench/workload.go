@@ -7,8 +7,8 @@ import (
 
 const (
 	wideUpdateCount = 300
-	// minWideRowCount puts each row of a wide transaction on a page of its own.
-	minWideRowCount = (4096/payloadSize + 1) * wideUpdateCount
+	// MinWideRowCount puts each row of a wide transaction on a page of its own.
+	MinWideRowCount = (4096/payloadSize + 1) * wideUpdateCount
 )
 
 type statementID int
@@ -35,7 +35,7 @@ var statementTexts = [statementCount]string{
 	selectAccount: "SELECT payload FROM account WHERE id = ?",
 }
 
-func (d *database) prepareStatements() (err error) {
+func (d *Database) prepareStatements() (err error) {
 	for id, text := range statementTexts {
 		if d.statements[id], err = d.connection.PrepareContext(context.Background(), text); err != nil {
 			return fmt.Errorf("prepare %s: %w", text, err)
@@ -44,15 +44,15 @@ func (d *database) prepareStatements() (err error) {
 	return nil
 }
 
-func (d *database) executeStatement(id statementID, arguments ...any) error {
+func (d *Database) executeStatement(id statementID, arguments ...any) error {
 	if _, err := d.statements[id].Exec(arguments...); err != nil {
 		return fmt.Errorf("%s: %w", statementTexts[id], err)
 	}
 	return nil
 }
 
-// runTransaction runs one transaction of the workload. After an error, expected is undefined.
-func (d *database) runTransaction() error {
+// RunTransaction runs one transaction of the workload. After an error, expected is undefined.
+func (d *Database) RunTransaction() error {
 	if d.options.Workload == WorkloadRead {
 		return d.readAccount()
 	}
@@ -69,7 +69,7 @@ func (d *database) runTransaction() error {
 	return d.executeStatement(commitTransaction)
 }
 
-func (d *database) writeSmall() error {
+func (d *Database) writeSmall() error {
 	accountID := d.keys.sampleRowID(d.random)
 	var letters [payloadSize]byte
 	for index := range letters {
@@ -90,7 +90,7 @@ func (d *database) writeSmall() error {
 	return d.executeStatement(updateAccount, accountID)
 }
 
-func (d *database) deleteEvent() error {
+func (d *Database) deleteEvent() error {
 	var accountID int64
 	var payload string
 	if err := d.statements[deleteOldestEvent].QueryRow().Scan(&accountID, &payload); err != nil {
@@ -101,7 +101,7 @@ func (d *database) deleteEvent() error {
 	return nil
 }
 
-func (d *database) writeWide() error {
+func (d *Database) writeWide() error {
 	stride := int64(d.options.RowCount / wideUpdateCount)
 	firstID := d.random.Int64N(stride)
 	for index := range int64(wideUpdateCount) {
@@ -111,7 +111,7 @@ func (d *database) writeWide() error {
 }
 
 // readAccount empties SQLite's page cache first. The caches below the VFS stay warm.
-func (d *database) readAccount() error {
+func (d *Database) readAccount() error {
 	if _, err := d.connection.ExecContext(context.Background(), "PRAGMA shrink_memory"); err != nil {
 		return err
 	}

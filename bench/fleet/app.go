@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/internal/bench"
+)
+
+const (
+	// scanConcurrency bounds the databases that one process fills or verifies at a time.
+	scanConcurrency = 3
+	// takeoverDelay is the time from the failure to a successor's first request. It exceeds the clock skew.
+	takeoverDelay = time.Second
+	// verificationDelay keeps the scans out of the last second of other machines' load.
+	verificationDelay = time.Second
+)
+
+// app is one application process.
+type app struct {
+	scenario  *scenario
+	role      role
+	latencies map[bench.Workload]*bench.Timeline
+	databases []*appDatabase
+}
+
+type appDatabase struct {
+	*bench.Database
+	record databaseRecord
+}
+
+func newApp(s *scenario, configPath string, processIndex int) *app {
+	a := &app{scenario: s, role: s.getRole(processIndex), latencies: map[bench.Workload]*bench.Timeline{}}
+	samplers := map[int]*bench.KeySampler{}
+	for _, assigned := range s.listAssignments(processIndex) {
+		options := &bench.Options{
+			ConfigPath: configPath, Prefix: s.Prefix, Workload: assigned.Workload, RowCount: assigned.RowCount,
+			JournalMode: "delete", KeySkew: keySkew, Seed: rand.Uint64(), Reuses: !s.Creates,
+		}
+		if samplers[assigned.RowCount] == nil {
+			samplers[assigned.RowCount] = bench.NewKeySampler(options)
+		}
+		a.latencies[assigned.Workload] = &bench.Timeline{IntervalLength: time.Second}
+		database := bench.NewDatabase(options, samplers[assigned.RowCount], assigned.Index)
+		a.databases = append(a.databases, &appDatabase{database, databaseRecord{Assignment: assigned}})
+	}
+	return a
+}
+
+func runApp(ctx context.Context, s *scenario, configPath string, processIndex int) *appRecord {
+	a := newApp(s, configPath, processIndex)
+	record := &appRecord{Scenario: *s, ProcessIndex: processIndex, Latencies: map[bench.Workload][]*hdrhistogram.Snapshot{}}
+	if a.role != roleSuccessor {
+		a.visitDatabases(ctx, scanConcurrency, func(_ context.Context, d *appDatabase) error { return d.SetUp() })
+	}
+	record.SetUpEnd = time.Now()
+	if s.Duration > 0 {
+		_ = sleepUntil(ctx, s.getTime(0)) // visitDatabases records the end of ctx.
+		initialCPUTime := bench.ReadCPUTime()
+		a.visitDatabases(ctx, len(a.databases), a.generateLoad)
+		record.CPUTime, record.ResidentBytes = bench.ReadCPUTime()-initialCPUTime, readResidentBytes()
+		_ = sleepUntil(ctx, s.getTime(s.Duration+verificationDelay))
+	}
+	if a.role != roleVictim {
+		a.visitDatabases(ctx, scanConcurrency, a.verifyDatabase)
+	}
+	for _, d := range a.databases {
+		_ = d.Close() // Only a database that has failed is still open.
+		record.Databases = append(record.Databases, d.record)
+	}
+	for workload, latencies := range a.latencies {
+		record.Latencies[workload] = latencies.ExportIntervals()
+	}
+	return record
+}
+
+// visitDatabases calls visit for each database that has not failed, and records the errors.
+func (a *app) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, *appDatabase) error) {
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, d := range a.databases {
+		if d.record.Error != "" {
+			continue
+		}
+		group.Go(func() error {
+			err := ctx.Err()
+			if err == nil {
+				err = visit(ctx, d)
+			}
+			if err != nil {
+				d.record.Error = fmt.Sprintf("%v (last I/O error of the process: %v)", err, picket.GetLastError())
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in the records.
+}
+
+func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
+	s := a.scenario
+	firstTime := s.getTime(s.IdleDuration)
+	if a.role == roleSuccessor {
+		if err := a.takeOver(ctx, d); err != nil {
+			return err
+		}
+		firstTime = time.Now()
+	}
+	initialStatus, err := d.ReadStatus()
+	if err != nil {
+		return err
+	}
+	d.record.BacklogSize, d.record.Acknowledged = initialStatus.BacklogSize, d.GetExpected()
+	period := time.Duration(float64(time.Second) / d.record.Assignment.Rate)
+	endTime := s.getTime(s.Duration)
+	for next := firstTime.Add(rand.N(period + 1)); next.Before(endTime) && time.Now().Before(endTime); next = next.Add(period) {
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+		if err := a.runTransaction(d, next); err != nil {
+			return err
+		}
+	}
+	finalStatus, err := d.ReadStatus()
+	d.record.HasChangedEpoch, d.record.HedgeCount = finalStatus.Epoch != initialStatus.Epoch, finalStatus.HedgeCount
+	return err
+}
+
+// takeOver waits out the victim's lease and commits. The requests that the database has missed are dropped.
+func (a *app) takeOver(ctx context.Context, d *appDatabase) error {
+	if err := sleepUntil(ctx, a.scenario.getTime(a.scenario.FailureOffset+takeoverDelay)); err != nil {
+		return err
+	}
+	if err := d.Attach(); err != nil {
+		return err
+	}
+	err := a.runTransaction(d, time.Now())
+	d.record.FirstCommitOffset = time.Since(a.scenario.getTime(0))
+	return err
+}
+
+func (a *app) runTransaction(d *appDatabase, scheduledStart time.Time) error {
+	err := d.RunTransaction()
+	if d.record.Attempted = d.GetExpected(); err != nil {
+		return err
+	}
+	d.record.Acknowledged = d.record.Attempted
+	a.latencies[d.record.Assignment.Workload].RecordLatency(time.Since(a.scenario.getTime(0)), time.Since(scheduledStart))
+	return nil
+}
+
+func (a *app) verifyDatabase(_ context.Context, d *appDatabase) (err error) {
+	if a.role == roleSuccessor {
+		d.record.Inherited, err = d.ReadDifference()
+	} else {
+		err = d.Verify()
+	}
+	return errors.Join(err, d.Close())
+}
+
+// readResidentBytes returns 0 without /proc.
+func readResidentBytes() int {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := process.Stat()
+	return statistics.ResidentMemory()
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestAssignmentsCoverEveryDatabaseAtTheMeanRate(t *testing.T) {
+	s := &scenario{AppCount: 4, DatabaseCount: 50, SmallRowCount: 1, MediumRowCount: 2, LargeRowCount: 3, LargeAppPeriod: 2, Rate: 3, RateSkew: 1}
+	rowCounts, sizeCounts, totalRate := map[int]int{}, map[int]int{}, 0.0
+	for processIndex := range s.AppCount {
+		for _, assigned := range s.listAssignments(processIndex) {
+			rowCounts[assigned.Index] = assigned.RowCount
+			sizeCounts[assigned.RowCount]++
+			totalRate += assigned.Rate
+		}
+	}
+	if len(rowCounts) != 50 || sizeCounts[1] != 40 || sizeCounts[2] != 8 || sizeCounts[3] != 2 || math.Abs(totalRate-150) > 1e-6 {
+		t.Errorf("got %d databases, sizes %v and rate %g; expected 50, 40 small, 8 medium, 2 large and 150", len(rowCounts), sizeCounts, totalRate)
+	}
+}
+
+func TestVerificationComparesSuccessorWithVictim(t *testing.T) {
+	victim := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}}
+	for eventCount, expectedCount := range map[uint64]int{4: 0, 5: 1, 6: 1, 7: 0} {
+		r := &run{scenario: scenario{AppCount: 1, VictimCount: 1}, apps: map[int]*appRecord{
+			0: {Databases: []databaseRecord{victim}},
+			1: {Databases: []databaseRecord{{Inherited: bench.Digest{EventCount: eventCount}}}},
+		}}
+		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != expectedCount || len(problems) != 1-expectedCount {
+			t.Errorf("%d inherited events: %d verified with problems %q, expected %d verified", eventCount, verifiedCount, problems, expectedCount)
+		}
+		delete(r.apps, 0)
+		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != 0 || len(problems) != 1 {
+			t.Errorf("without the victim's record: %d verified with problems %q, expected 0 and one problem", verifiedCount, problems)
+		}
+	}
+}
+
+func TestSuccessorTakesOverAndEveryDatabaseIsVerified(t *testing.T) {
+	cluster, fleetPath := harness.StartCluster(t, "--lease", "2s"), harness.BuildProgram(t, "./bench/fleet")
+	runLoad := func(flags string) (result report) {
+		directory := t.TempDir()
+		arguments := strings.Fields("load --apps 2 --databases 6 --large-every 0 --wide-rate 0 --medium-rows 2000 --rate 10 " + flags)
+		if output, err := cluster.NewCommand(fleetPath, append(arguments, "--output", directory)...).CombinedOutput(); err != nil {
+			t.Fatalf("fleet %q: %v\n%s", arguments, err, output)
+		}
+		// The exit status also depends on the speed of the set-up, so only the report counts.
+		output, _ := cluster.NewCommand(fleetPath, "report", directory).Output()
+		if err := json.Unmarshal(output, &result); err != nil || result.VerifiedCount != 6 {
+			t.Fatalf("fleet report returned %v, expected 6 verified databases:\n%s", err, output)
+		}
+		return result
+	}
+	runLoad("--create")
+	result := runLoad("--victims 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
+	if result.Takeover == nil || result.Takeover.DatabaseCount != 3 {
+		t.Errorf("takeover is %+v, expected 3 databases", result.Takeover)
+	}
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+)
+
+// run is the records of all machines.
+type run struct {
+	scenario scenario
+	// apps is indexed by process. The histograms are in series.
+	apps         map[int]*appRecord
+	series       map[string]*bench.Timeline
+	observations []observation
+}
+
+func getSeriesName(role role, workload bench.Workload) string {
+	return fmt.Sprintf("%s_%s", role, workload)
+}
+
+// loadRun reads every record below directories.
+func loadRun(directories []string) (*run, error) {
+	r := &run{apps: map[int]*appRecord{}, series: map[string]*bench.Timeline{}}
+	for _, directory := range directories {
+		if err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+				return err
+			case strings.HasSuffix(path, observerRecordSuffix):
+				return loadRecord(path, &r.observations)
+			case strings.HasSuffix(path, appRecordSuffix):
+				record := &appRecord{}
+				if err := loadRecord(path, record); err != nil {
+					return err
+				}
+				return r.addApp(record)
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if len(r.apps) == 0 {
+		return nil, fmt.Errorf("%q hold no file *%s", directories, appRecordSuffix)
+	}
+	return r, nil
+}
+
+func (r *run) addApp(record *appRecord) error {
+	if len(r.apps) > 0 && record.Scenario != r.scenario || r.apps[record.ProcessIndex] != nil {
+		return fmt.Errorf("the record of process %d is a duplicate or from another run: it has %+v, expected %+v",
+			record.ProcessIndex, record.Scenario, r.scenario)
+	}
+	r.scenario, r.apps[record.ProcessIndex] = record.Scenario, record
+	for workload, intervals := range record.Latencies {
+		name := getSeriesName(r.scenario.getRole(record.ProcessIndex), workload)
+		if r.series[name] == nil {
+			r.series[name] = &bench.Timeline{}
+		}
+		r.series[name].MergeIntervals(intervals)
+	}
+	record.Latencies = nil
+	return nil
+}
+
+// verifyDatabases returns the number of databases with the expected content, and every reason why the run is invalid.
+func (r *run) verifyDatabases() (verifiedCount int, problems []string) {
+	s := &r.scenario
+	for processIndex := range s.countProcesses() {
+		record := r.apps[processIndex]
+		if record == nil {
+			problems = append(problems, fmt.Sprintf("process %d has no record", processIndex))
+			continue
+		}
+		if delay := record.SetUpEnd.Sub(s.getTime(s.IdleDuration)); s.Duration > 0 && delay > 0 {
+			problems = append(problems, fmt.Sprintf("process %d was ready %v after the load started", processIndex, delay.Round(time.Millisecond)))
+		}
+		role, victim := s.getRole(processIndex), r.apps[processIndex%s.AppCount]
+		if role == roleVictim || victim == nil {
+			continue
+		}
+		for rank, database := range record.Databases {
+			problem, previous := database.Error, victim.Databases[rank]
+			if problem == "" && role == roleSuccessor && database.Inherited != previous.Acknowledged && database.Inherited != previous.Attempted {
+				problem = fmt.Sprintf("the successor found %+v, expected the victim's acknowledged %+v or attempted %+v",
+					database.Inherited, previous.Acknowledged, previous.Attempted)
+			}
+			if problem == "" {
+				verifiedCount++
+			} else {
+				problems = append(problems, fmt.Sprintf("database %d: %s", database.Assignment.Index, problem))
+			}
+		}
+	}
+	return verifiedCount, problems
+}

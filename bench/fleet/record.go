@@ -1,0 +1,80 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+)
+
+const (
+	appRecordSuffix      = ".app.gz"
+	observerRecordSuffix = ".observer.gz"
+)
+
+// appRecord is the result of one application process.
+type appRecord struct {
+	Scenario     scenario
+	ProcessIndex int
+	// SetUpEnd is the time at which all databases were open and scanned.
+	SetUpEnd time.Time
+	// Latencies has one histogram for each second from the start.
+	Latencies map[bench.Workload][]*hdrhistogram.Snapshot
+	// CPUTime and ResidentBytes cover the time from the start to the end of the load.
+	CPUTime       time.Duration
+	ResidentBytes int
+	Databases     []databaseRecord
+}
+
+// databaseRecord is what one process has seen of one database.
+type databaseRecord struct {
+	Assignment assignment
+	// Error is the failure that ended the database's load or verification.
+	Error string
+	// HasChangedEpoch reports that the owner had to take its lease again.
+	HasChangedEpoch bool
+	HedgeCount      uint64
+
+	// A victim's database holds Acknowledged, or Attempted if its last commit had an unknown outcome.
+	Acknowledged, Attempted bench.Digest
+
+	// Inherited is the content that a successor has found, and BacklogSize the deltas that it has recovered.
+	Inherited   bench.Digest
+	BacklogSize int64
+	// FirstCommitOffset counts from the start.
+	FirstCommitOffset time.Duration
+}
+
+func saveRecord(path string, record any) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor := gzip.NewWriter(file)
+	return errors.Join(gob.NewEncoder(compressor).Encode(record), compressor.Close(), file.Close())
+}
+
+func loadRecord(path string, record any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	decompressor, err := gzip.NewReader(file)
+	if err == nil {
+		err = gob.NewDecoder(decompressor).Decode(record)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+)
+
+// role is the part that an application process has in a scenario.
+type role string
+
+const (
+	// A survivor keeps its databases for the whole run.
+	roleSurvivor role = "survivor"
+	// A victim is stopped at the failure.
+	roleVictim role = "victim"
+	// A successor opens one victim's databases after the failure.
+	roleSuccessor role = "successor"
+)
+
+const (
+	// Every mediumRankPeriod-th database of an application is of medium size, beginning at wideRank.
+	mediumRankPeriod = 10
+	// wideRank is the database of each application that runs the 300-page transactions.
+	wideRank = 1
+	keySkew  = 0.99
+)
+
+// scenario is the same on every machine of a run. Database i belongs to application
+// i % AppCount, and has rank i / AppCount there. Applications below VictimCount are
+// victims, and process AppCount + i is the successor of victim i.
+type scenario struct {
+	Prefix           string  `json:"prefix"`
+	AppCount         int     `json:"apps"`
+	DatabaseCount    int     `json:"databases"`
+	SmallRowCount    int     `json:"small_rows"`
+	MediumRowCount   int     `json:"medium_rows"`
+	LargeRowCount    int     `json:"large_rows"`
+	LargeAppPeriod   int     `json:"large_every"`
+	Rate             float64 `json:"rate"`
+	RateSkew         float64 `json:"rate_skew"`
+	WideRate         float64 `json:"wide_rate"`
+	VictimCount      int     `json:"victims"`
+	Creates          bool    `json:"create"`
+	StartUnixSeconds int64   `json:"start"`
+
+	// The offsets count from the start.
+	IdleDuration  time.Duration `json:"idle_ns"`
+	Duration      time.Duration `json:"duration_ns"`
+	FailureOffset time.Duration `json:"fail_at_ns"`
+	PauseDuration time.Duration `json:"pause_ns"`
+}
+
+func (s *scenario) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.Prefix, "prefix", "fleet", "name the databases PREFIX-0, PREFIX-1, ...")
+	flags.IntVar(&s.AppCount, "apps", 300, "number of application processes")
+	flags.IntVar(&s.DatabaseCount, "databases", 40000, "number of databases")
+	flags.IntVar(&s.SmallRowCount, "small-rows", 1000, "rows of 220 bytes in most databases")
+	flags.IntVar(&s.MediumRowCount, "medium-rows", 10000, "rows in every tenth database")
+	flags.IntVar(&s.LargeRowCount, "large-rows", 4_600_000, "rows in a large database")
+	flags.IntVar(&s.LargeAppPeriod, "large-every", 5, "the busiest database of every `N`th application is large; 0 for none")
+	flags.Float64Var(&s.Rate, "rate", 2, "mean small transactions/s per database")
+	flags.Float64Var(&s.RateSkew, "rate-skew", 0.7, "Zipf `exponent` of the rates of one application's databases")
+	flags.Float64Var(&s.WideRate, "wide-rate", 1, "300-page transactions/s per application; 0 for none")
+	flags.IntVar(&s.VictimCount, "victims", 0, "number of applications that stop at --fail-at; as many new processes take over")
+	flags.BoolVar(&s.Creates, "create", false, "create and fill the databases, which otherwise must exist with the same sizes")
+	flags.Int64Var(&s.StartUnixSeconds, "start", 0, "Unix `time` of the start, by which every database must be open and scanned")
+	flags.DurationVar(&s.IdleDuration, "idle", 0, "time from the start to the first transaction")
+	flags.DurationVar(&s.Duration, "duration", 0, "time from the start to the end of the load; 0 only verifies")
+	flags.DurationVar(&s.FailureOffset, "fail-at", 20*time.Second, "time from the start to the victims' SIGSTOP")
+	flags.DurationVar(&s.PauseDuration, "pause", 0, "time until the victims continue (default: after the end of the load)")
+}
+
+func (s *scenario) validate() error {
+	switch {
+	case s.AppCount < 1 || s.DatabaseCount < s.AppCount:
+		return fmt.Errorf("--apps is %d, expected 1 to --databases (%d)", s.AppCount, s.DatabaseCount)
+	case min(s.SmallRowCount, s.MediumRowCount, s.LargeRowCount) < 1 || s.WideRate > 0 && s.MediumRowCount < bench.MinWideRowCount:
+		return fmt.Errorf("row counts are %d, %d and %d, expected positive ones, and --medium-rows of at least %d with --wide-rate",
+			s.SmallRowCount, s.MediumRowCount, s.LargeRowCount, bench.MinWideRowCount)
+	case !(s.Rate > 0):
+		return fmt.Errorf("--rate is %v, expected more than 0", s.Rate)
+	case s.VictimCount < 0 || s.VictimCount > s.AppCount:
+		return fmt.Errorf("--victims is %d, expected 0 to --apps (%d)", s.VictimCount, s.AppCount)
+	case s.VictimCount > 0 && s.FailureOffset >= s.Duration:
+		return fmt.Errorf("--fail-at is %v, expected less than --duration (%v)", s.FailureOffset, s.Duration)
+	}
+	return nil
+}
+
+func (s *scenario) getTime(offset time.Duration) time.Time {
+	return time.Unix(s.StartUnixSeconds, 0).Add(offset)
+}
+
+func (s *scenario) countProcesses() int { return s.AppCount + s.VictimCount }
+
+func (s *scenario) getRole(processIndex int) role {
+	switch {
+	case processIndex < s.VictimCount:
+		return roleVictim
+	case processIndex < s.AppCount:
+		return roleSurvivor
+	default:
+		return roleSuccessor
+	}
+}
+
+// assignment is one database of an application.
+type assignment struct {
+	Index    int
+	RowCount int
+	Workload bench.Workload
+	// Rate is in transactions per second.
+	Rate float64
+}
+
+func (s *scenario) listAssignments(processIndex int) []assignment {
+	appIndex := processIndex % s.AppCount
+	var assignments []assignment
+	totalWeight := 0.0
+	for index := appIndex; index < s.DatabaseCount; index += s.AppCount {
+		rank := len(assignments)
+		next := assignment{index, s.SmallRowCount, bench.WorkloadSmall, math.Pow(float64(rank+1), -s.RateSkew)}
+		if rank%mediumRankPeriod == wideRank {
+			next.RowCount = s.MediumRowCount
+		} else if rank == 0 && s.LargeAppPeriod > 0 && appIndex%s.LargeAppPeriod == 0 {
+			next.RowCount = s.LargeRowCount
+		}
+		assignments, totalWeight = append(assignments, next), totalWeight+next.Rate
+	}
+	for rank := range assignments {
+		assignments[rank].Rate *= s.Rate * float64(len(assignments)) / totalWeight
+	}
+	if s.WideRate > 0 && len(assignments) > wideRank {
+		assignments[wideRank].Workload, assignments[wideRank].Rate = bench.WorkloadWide, s.WideRate
+	}
+	return assignments
+}
