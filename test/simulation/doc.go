@@ -6,8 +6,8 @@
 //	go test ./test/simulation -run TestSeeds -seed 42 -v               # replay one seed with its log; also -messages
 //
 // TestSeeds injects random faults while clients contend for databases, then
-// requires progress and three copies of everything. TestRules has one directed
-// scenario for each rule of the protocol, and TestMutations shows that the
-// tests fail without those rules. A seed reproduces a run for as long as the
+// requires progress and three copies of everything. The TestRule, TestPromise and
+// TestRegression tests are directed scenarios, and TestMutations shows that they
+// fail without each mechanism. A seed reproduces a run for as long as the
 // source code and the Go version stay the same.
 package simulation

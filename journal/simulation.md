@@ -1,0 +1,93 @@
+# Seeded simulation
+
+## Problem
+
+The promises must hold under every interleaving of faults, and a failure is only useful if its seed replays it. The code
+under test is ordinary Go with goroutines, not a state machine. `testing/synctest` gives it a simulated clock, but Go
+still randomizes `select`, timers that expire together and map iteration, and it preempts by wall time.
+
+## Reproducibility
+
+| Option | Outcome |
+|---|---|
+| `GOMAXPROCS=1` and one message at a time with `synctest.Wait` | Not built. `select` and equal timers stay random, and handlers would never overlap |
+| Seed the runtime's generator | Not built. The collector and the allocator draw from it too, and a runtime goroutine that wakes displaces the next goroutine in the run queue |
+| Give the bubble a run queue of its own, through `go test -overlay` | Chosen: 13 inserted statements and 80 lines, in `test/simulation/seeded` |
+
+The patched scheduler picks a random runnable goroutine, and preempts at one in eight mutex acquisitions. So seeds also explore
+check-then-act races, which `GOMAXPROCS=1` alone hides. The collector runs only while every goroutine is blocked. The patches name
+functions of Go 1.26, and the build fails if one is gone.
+
+Whatever takes a mutex is now part of the schedule. Logging therefore has a handler without one, and `sync.Once` and `sync.Pool` do not
+preempt, since they run only in a process's first seed. `TestReplayIsIdentical` compares a hash of every message and its time between a batch
+and a logged replay of each seed. It caught one mistake: `-messages` added a filter, which took a mutex, and 2 of 8 seeds diverged.
+
+A seed means one run only for the same source code. The seeds below no longer replay; each bug has a directed test instead, where noted.
+
+## Cost
+
+A seed is 30 s of faults and at least 20 s of recovery: about 12,000 calls, 200 commits, 20 opens and 25 faults. It takes 0.26 s of
+CPU, in a flat profile. The largest single item was copying the stacks of the goroutine per message (11%), so the patched runtime starts
+them at 16 KiB. Twelve workers made 30 to 41 seeds/s while the machine's load average was up to 90. Under the race detector only a tenth of
+the seeds run.
+
+## Does it find anything?
+
+The first version passed 5,000 seeds, which proved little: with the barrier removed it still passed 395 of 400. Checkpoints trim the log
+within seconds and every client prefers the same three members, so a broken log rarely meets the open that would show it. Three changes followed.
+
+- Some runs block `SetCheckpoint` throughout, and some cut a changing quarter of each client's links.
+- Most faults start in the middle of an exchange of a random type, on one of its hosts.
+- An auditor asks all voters for the last commit every 400 ms. A majority without it is a failure, whether or not anybody opens.
+
+| Removed | Failing seeds before | After |
+|---|---|---|
+| Barrier | 1.3% | 9% |
+| Merge | 3.8% | 26% |
+| One of the merge's sources | 0 of 400 | 4% |
+| Merge of chunks | 0 of 400 | 2.3% |
+| Generation check | 0 of 400 | 1 of 400 |
+| Rewrite of the last record | 1 of 400 | 1 of 400 |
+| Deadline check | 0 of 400 | 0 of 400 |
+| Refusal of a blank member to be a source | 0 of 400 | 0 of 400 |
+| Flush, epoch check, version check of reads, of batches | 68%, 13%, 15%, 8% | not measured again |
+
+Rules with a narrow window need directed scenarios, and `TestMutations` uses those. The same holds for bugs: half of those below came from
+asking, after a random failure, what else the same gap allows, and writing that as a scenario.
+
+## Bugs
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 7% of seeds | A node panicked. Entries freed before their flush let the log release the segment in which the pending batch started | Flush first |
+| 3% of seeds | A flipped bit in `identity.json` kept the node down | A checksum; a damaged file is written again |
+| 0.6% of seeds | A deposed monitor's save landed after its successor's load. The successor took the nodes' newer map for proof that its store was lost, and never led again | It reads the store again |
+| 1 of 1,500 seeds, then `NewcomerReadsReplacedMember` | **A commit was lost.** During a swap in a group of three, a rollback of one disk lost a two-copy commit, and a wipe blocked the group, although the replaced member had the data | The newcomer also reads `Group.Replaced` |
+| 1 of 5,000 seeds | The same block, when the newcomer was itself replaced. The first fix kept only one node | `Replaced` is a list |
+| `LeavingReplicaIsNoSecondCopy` | **A database became unreadable.** A batch had its majority on the leaving replica and one other, the move ended, and the other was wiped. Repair never asked a former holder | It does while that node has shards |
+| `CorruptUncommittedRecord`, `CorruptRecordInSmallGroup` | If the only copy of an uncommitted record was corrupt, opens and merges retried for ever | They do without that member if the others are a quorum |
+| `ChunksFreedUnderOwner` | A checkpoint on a minority that recovery had missed spread by a merge, and freed chunks that the new owner needed. It could neither read nor checkpoint, and did not ask to be reopened | The session fails |
+| `LeaseSurvivesFailedContender`, and seed 29,991 | An open succeeded during another owner's lease. A contender released a higher epoch on one member, and a restarted member merged that as a free lock | Such a grant only expires |
+| `LeaseSurvivesRemovals` | The same, after two quick removals of members that renewed the lease | Every merge assumes a full lease |
+
+The scenario names have the prefix `TestRegression`. In the two lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
+
+## What the simulation does as the operator
+
+Both steps are the design, but the first runs took them for bugs.
+
+- A lost node with no spare stays a member. The operator drains it.
+- A group waits if it has too few disks: one of three members is lost and another restarts, or a member is lost while another is being added. Starting an
+  empty node under the lost ID resolved every such run without loss. Before `Group.Replaced`, 1.4% of seeds needed that in groups that had a newcomer.
+
+## Wrong checks
+
+The quorum auditor first required a majority to hold each chunk. A voter discards a corrupt chunk, which is safe because chunks are read from any
+member. The auditor now checks chunks only in runs without corruption; reads verify them in all runs.
+
+## Not covered
+
+- SQLite, TLS and etcd. The monitors share an in-memory store with compare-and-swap, delays, lost replies and two leaders at a time.
+- A pause holds a process's messages and call timeouts, but its other timers still run.
+- `AbandonDisks`, `RestoreMap`, read errors, and two bad disks at once.
+- Overload: databases are at most 200 KiB, with limits scaled to match.
