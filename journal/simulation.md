@@ -64,6 +64,7 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | 0.6% of seeds | A deposed monitor's save landed after its successor's load. The successor took the nodes' newer map for proof that its store was lost, and never led again | It reads the store again |
 | 1 of 1,500 seeds, then `NewcomerReadsReplacedMember` | **A commit was lost.** During a swap in a group of three, a rollback of one disk lost a two-copy commit, and a wipe blocked the group, although the replaced member had the data | The newcomer also reads `Group.Replaced` |
 | 1 of 5,000 seeds | The same block, when the newcomer was itself replaced. The first fix kept only one node | `Replaced` is a list |
+| Seed 33,482, then `ReturningMemberCountsOwnDisk` | The same block, when the replaced member was swapped back in. The guess that this would take a million seeds was wrong | Its own disk counts once all others have answered |
 | `LeavingReplicaIsNoSecondCopy` | **A database became unreadable.** A batch had its majority on the leaving replica and one other, the move ended, and the other was wiped. Repair never asked a former holder | It does while that node has shards |
 | `CorruptUncommittedRecord`, `CorruptRecordInSmallGroup` | If the only copy of an uncommitted record was corrupt, opens and merges retried for ever | They do without that member if the others are a quorum |
 | `ChunksFreedUnderOwner` | A checkpoint on a minority that recovery had missed spread by a merge, and freed chunks that the new owner needed. It could neither read nor checkpoint, and did not ask to be reopened | The session fails |

@@ -82,13 +82,18 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
 		sources = selectSources(collector, sufficientCount)
 	}
+	requiredCount := int(row.SourceCount)
+	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 {
+		// The newcomer was swapped out and back in. It has read all other copies, so its own counts.
+		requiredCount--
+	}
 	var awaited []placement.NodeID
 	var err error
-	if len(sources) < int(row.SourceCount) {
+	if len(sources) < requiredCount {
 		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool {
 			return slices.ContainsFunc(collector.Successes, func(response fanout.Response) bool { return response.Node == node })
 		})
-		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: int(row.SourceCount), Failures: collector.Failures}
+		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
 	}
 	g := &n.groups[row.Index]
 	g.mutex.Lock()
@@ -113,9 +118,14 @@ func addReplacedMembers(clusterMap *placement.Map, row *placement.Group, others 
 	return nodes, len(nodes)
 }
 
-func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Response {
+// hasAllAnswers reports whether every node has either listed its locks or said that it is blank.
+func hasAllAnswers(collector *fanout.Collector) bool {
 	isUnknown := func(failure fanout.Response) bool { return !errors.Is(failure.Err, wire.StatusBlank) }
-	if len(collector.Successes) >= sufficientCount || collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, isUnknown) {
+	return collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, isUnknown)
+}
+
+func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Response {
+	if len(collector.Successes) >= sufficientCount || hasAllAnswers(collector) {
 		return collector.Successes
 	}
 	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {

@@ -36,6 +36,25 @@ func TestRegressionNewcomerReadsReplacedMember(t *testing.T) {
 	}
 }
 
+// D is drained before it has merged, so C returns as the newcomer. Then B is wiped, and only C has the commit.
+func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.blockCheckpoints()
+		owner := s.openOn("BC")
+		owner.requireCommit(1, "on BC")
+		owner.client.kill()
+		unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
+		s.replaceMember('C', 'D')
+		s.sendDrain(s.getMember('C').id, true)
+		s.drainMember('D')
+		s.restartOnDisk('B', nil)
+		time.Sleep(time.Second)
+		unblock()
+		s.requireHealth()
+		s.verifyOn("ABC", owner)
+	})
+}
+
 // replaceMember swaps two nodes of a three-member group. The drain must come when
 // the newcomer is in the map but not yet up, or else the group would grow first.
 func (s *scenario) replaceMember(drained, newcomer rune) {
