@@ -12,10 +12,16 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-// startCluster starts a cluster whose stripes are so small that a database of 1 MB has 16.
-func startCluster(t *testing.T, nodeCount int, flags ...string) *harness.Cluster {
+// listClusterFlags returns the flags of a cluster whose stripes are so small that a database of 1 MB has 16.
+func listClusterFlags(nodeCount int, flags ...string) []string {
+	return append([]string{"--nodes", strconv.Itoa(nodeCount), "--groups", "16", "--stripe-size", "64KiB"}, flags...)
+}
+
+// startDiskTestCluster starts servers without the race detector, which makes filling and replaying a disk take minutes.
+func startDiskTestCluster(t *testing.T, nodeCount int, flags ...string) *harness.Cluster {
 	t.Helper()
-	return harness.StartCluster(t, append([]string{"--nodes", strconv.Itoa(nodeCount), "--groups", "16", "--stripe-size", "64KiB"}, flags...)...)
+	picketPath := harness.BuildProgramWithoutRace(t, "./cmd/picket")
+	return harness.StartClusterWithProgram(t, picketPath, listClusterFlags(nodeCount, append(flags, "--monitors", "1")...)...)
 }
 
 // waitUntilHealthy waits until every member votes and every shard has three complete copies.

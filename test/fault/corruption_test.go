@@ -60,7 +60,7 @@ func removePeerShards(t *testing.T, cluster *harness.Cluster) {
 
 func TestDamagedStripeFilesAreRepairedOnReadAndByScrubber(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, "--monitors", "1", "--lease", "2s")
+	cluster := startDiskTestCluster(t, 3, "--lease", "2s")
 	node := cluster.GetNode(0)
 	readData := createDataset(t, cluster, "read", foldedMegabytes*rowsPerMegabyte)
 	scrubbedData := createDataset(t, cluster, "scrubbed", foldedMegabytes*rowsPerMegabyte)
@@ -89,7 +89,7 @@ func TestDamagedStripeFilesAreRepairedOnReadAndByScrubber(t *testing.T) {
 
 func TestDamagedLogIsRepaired(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, "--monitors", "1", "--lease", "1s")
+	cluster := startDiskTestCluster(t, 3, "--lease", "1s")
 	node := cluster.GetNode(0)
 	for _, directory := range []string{"locks/commits", "shards/log"} {
 		for _, kind := range slices.Sorted(maps.Keys(damageKinds)) {
@@ -120,7 +120,7 @@ func TestDamagedLogIsRepaired(t *testing.T) {
 func TestBadBlockOnEveryReplicaGivesErrorThatNamesStripe(t *testing.T) {
 	t.Parallel()
 	const damagedRow = 500
-	cluster := startCluster(t, 3, "--monitors", "1")
+	cluster := startDiskTestCluster(t, 3)
 	data := createDataset(t, cluster, "orders", foldedMegabytes*rowsPerMegabyte)
 	waitUntilHealthy(t, cluster)
 	marker := fmt.Appendf(nil, "row-%07d-", damagedRow)

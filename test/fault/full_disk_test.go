@@ -3,14 +3,11 @@ package fault
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
-	"github.com/pumice-fleetworks/picket/internal/quorum"
-	"github.com/pumice-fleetworks/picket/internal/volume"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -43,7 +40,7 @@ func fillDisk(t *testing.T, node *harness.Server) string {
 
 func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 5, "--monitors", "1")
+	cluster := startDiskTestCluster(t, 5)
 	node := cluster.GetNode(0)
 	mountSmallDisks(t, cluster, []*harness.Server{node}, 2*diskMegabytes)
 	data := createDataset(t, cluster, "orders", 1)
@@ -66,7 +63,7 @@ func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
 
 func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 5, "--monitors", "1", "--lease", "2s")
+	cluster := startDiskTestCluster(t, 5, "--lease", "2s")
 	mountSmallDisks(t, cluster, cluster.ListNodes(), diskMegabytes)
 	smallData, largeData := createDataset(t, cluster, "small", 100), createDataset(t, cluster, "large", 1)
 	writer := largeData.startClient()
@@ -83,7 +80,7 @@ func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
 	largeData.verifyRows()
 	smallData.verifyRows()
 
-	deleteDatabase(t, cluster, largeData.name)
+	cluster.MustRunPicket("db", "delete", largeData.name)
 	writer = smallData.startClient()
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		for smallData.rowCount < diskMegabytes/4*rowsPerMegabyte {
@@ -95,17 +92,4 @@ func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
 	})
 	waitUntilHealthy(t, cluster)
 	smallData.verifyRows()
-}
-
-func deleteDatabase(t *testing.T, cluster *harness.Cluster, name string) {
-	t.Helper()
-	logger := slog.New(slog.DiscardHandler)
-	client, err := quorum.Connect(cluster.LoadClientConfig(), logger)
-	requireSuccess(t, err)
-	defer client.Close()
-	manager := volume.NewManager(client, volume.Options{Logger: logger})
-	defer manager.Close()
-	database, err := manager.Open(t.Context(), name, quorum.OpenOptions{})
-	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(database.Delete(t.Context()), database.Close(t.Context())))
 }

@@ -32,7 +32,7 @@ const (
 const maxPrintedViolationCount = 10
 
 func TestPromisesUnderFaults(t *testing.T) {
-	cluster := startCluster(t, *nodeCount, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")
+	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
 	}
