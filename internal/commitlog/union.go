@@ -196,8 +196,15 @@ func (u *Union) ListChunksMissingFrom(sourceIndex int) []wire.ChunkID {
 // ErrBrokenChain reports a log with a gap or with a record that does not follow its predecessor.
 var ErrBrokenChain = errors.New("commit log is not a chain")
 
-// VerifyChain returns the records, which must follow Checkpoint without a gap.
-func (u *Union) VerifyChain() ([]wire.Record, error) {
+// VerifyChain returns the records, which must follow Checkpoint without a gap. The sources have
+// granted epoch. If a later owner has written since, their logs are from different times and
+// need not form a chain, so the error wraps wire.StatusStaleEpoch.
+func (u *Union) VerifyChain(epoch uint64) ([]wire.Record, error) {
+	for _, entry := range u.Entries {
+		if entry.Epoch > epoch {
+			return nil, fmt.Errorf("%w: LSN %d has epoch %d, above %d", wire.StatusStaleEpoch, entry.Record.LSN, entry.Epoch, epoch)
+		}
+	}
 	records := make([]wire.Record, 0, len(u.Entries)+1)
 	previous := u.Checkpoint.Position
 	for _, entry := range u.Entries {

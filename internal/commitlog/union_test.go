@@ -11,6 +11,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+const readerEpoch = 3
+
 // memberLog serves one entry per page.
 type memberLog struct {
 	checkpoint wire.Checkpoint
@@ -67,7 +69,7 @@ func requireRecords(t *testing.T, union *commitlog.Union, expected ...wire.Recor
 	if err := union.FetchPayloads(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
-	if actual, err := union.VerifyChain(); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := union.VerifyChain(readerEpoch); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("VerifyChain() = %v, %v; expected %v", actual, err, expected)
 	}
 }
@@ -99,10 +101,18 @@ func TestUnionFollowsTrimDuringFetch(t *testing.T) {
 	requireRecords(t, union, chain[2])
 }
 
+func TestVerifyChainReportsLaterOwnerInsteadOfGap(t *testing.T) {
+	chain := buildChain(wire.Position{}, "a", "b", "c")
+	earlyLog, lateLog := &memberLog{entries: acceptRecords(1, chain[0])}, &memberLog{entries: acceptRecords(readerEpoch+1, chain[2])}
+	if _, err := readUnion(t, earlyLog, lateLog).VerifyChain(readerEpoch); !errors.Is(err, wire.StatusStaleEpoch) {
+		t.Errorf("VerifyChain returned %v, expected %v", err, wire.StatusStaleEpoch)
+	}
+}
+
 func TestVerifyChainRejectsGapAndFork(t *testing.T) {
 	chain, fork := buildChain(wire.Position{}, "a", "b", "c"), buildChain(wire.Position{}, "x", "y")
 	for name, records := range map[string][]wire.Record{"gap": {chain[0], chain[2]}, "fork": {chain[0], fork[1]}} {
-		if _, err := readUnion(t, &memberLog{entries: acceptRecords(1, records...)}).VerifyChain(); !errors.Is(err, commitlog.ErrBrokenChain) {
+		if _, err := readUnion(t, &memberLog{entries: acceptRecords(1, records...)}).VerifyChain(readerEpoch); !errors.Is(err, commitlog.ErrBrokenChain) {
 			t.Errorf("VerifyChain of a %s returned %v, expected %v", name, err, commitlog.ErrBrokenChain)
 		}
 	}

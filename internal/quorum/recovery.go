@@ -83,7 +83,7 @@ func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recov
 	if err := union.FetchPayloads(ctx, group.CountMajority()); err != nil {
 		return nil, err
 	}
-	records, err := union.VerifyChain()
+	records, err := union.VerifyChain(s.epoch.Load())
 	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, err
 }
 
