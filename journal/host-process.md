@@ -12,10 +12,10 @@ below, but adds two process switches to each commit and a second thing to run. I
 | A handler without `SA_ONSTACK` runs on a goroutine's small stack | Without the handling, `testdata/host.c` dies | Each open adds the flag to existing handlers. Blocking signals around callbacks would cost two system calls each |
 | Go's threads take a signal that the host blocks for `sigwait` | Without the handling, SIGTERM ends the process | Two constructors block all signals while the runtime starts |
 | `atexit` handlers of the host may still use a database | `testdata/host.c` commits from one | Leases are released in a destructor, which runs later |
+| A panic on a background goroutine ends the process | A panicking completion or `Network` in the tests of `transport` and `quorum` | Package `panics`. A poller closes the one connection, a renewal or reacquisition fails its sessions, and a checkpoint is retried |
 
 ## Not solved
 
 - A Go program has no exit hook, so it releases a lease only on `Close`.
-- Panics are recovered on SQLite's threads and in the volume's background work. One in the transport's or the quorum
-  client's goroutines ends the host.
+- A fatal error of the Go runtime, such as running out of memory, is not a panic and ends the host.
 - A handler without `SA_ONSTACK` that is installed after the last open is unprotected.

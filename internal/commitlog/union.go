@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -36,7 +37,8 @@ func ReadUnion(ctx context.Context, sources []Source) (*Union, error) {
 	union := &Union{sources: sources, headers: make([]wire.LogPage, len(sources))}
 	readers, ctx := errgroup.WithContext(ctx)
 	for index, source := range sources {
-		readers.Go(func() error {
+		readers.Go(func() (err error) {
+			defer panics.Capture(&err)
 			header := &union.headers[index]
 			request := wire.ReadLog{FirstLSN: 1, LastLSN: math.MaxUint64, OmitsPayloads: true}
 			return readPages(ctx, source, request, func(page *wire.LogPage) {

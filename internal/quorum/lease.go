@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -151,6 +152,7 @@ func (s *Session) startReacquisition() {
 	}
 	s.client.startBackground(func() {
 		defer s.isReacquiring.Store(false)
+		defer panics.Recover(s.setFailure)
 		if err := s.client.retryOperation(s.client.ctx, s.reacquireEpoch); err != nil {
 			s.client.options.Logger.Warn("cannot regain the lease", "database", s.name, "error", err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -36,7 +37,10 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	s.committed = recovery.Checkpoint.Position
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {
-		fences.Go(func() error { return s.fenceShard(fenceCtx, placement.ShardIndex(shard)) })
+		fences.Go(func() (err error) {
+			defer panics.Capture(&err)
+			return s.fenceShard(fenceCtx, placement.ShardIndex(shard))
+		})
 	}
 	err = s.appendBarrier(recovery, options.Creates && !options.DefersCreation)
 	if fenceErr := fences.Wait(); err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -51,12 +52,13 @@ func (c *Client) runRenewals() {
 		if sessions := c.listSessions(); len(sessions) > 0 {
 			view := c.view.Load()
 			interval := view.LeaseDuration / renewalsPerLease
-			if time.Since(lastRoundTime) >= interval {
+			isRetry := time.Since(lastRoundTime) < interval
+			if isRetry {
+				sessions = slices.DeleteFunc(sessions, func(s *Session) bool { return !s.needsRenewal.Load() })
+			} else {
 				lastRoundTime = time.Now()
-			} else if sessions = slices.DeleteFunc(sessions, func(s *Session) bool { return !s.needsRenewal.Load() }); len(sessions) > 0 {
-				c.requestMapFromAnyNode()
 			}
-			c.renewLeases(view, sessions)
+			c.renewLeases(view, sessions, isRetry)
 			nextAttempt = time.After(interval / attemptsPerRenewal)
 			_ = clock.Sleep(c.ctx, minRenewalInterval) // The select below handles the end of the client.
 		}
@@ -82,7 +84,15 @@ type renewalBatch struct {
 	renewals []*renewal
 }
 
-func (c *Client) renewLeases(view *clusterView, sessions []*Session) {
+func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry bool) {
+	defer panics.Recover(func(err error) {
+		for _, session := range sessions {
+			session.setFailure(err)
+		}
+	})
+	if isRetry && len(sessions) > 0 {
+		c.requestMapFromAnyNode()
+	}
 	batches := map[placement.NodeID]*renewalBatch{}
 	for _, session := range sessions {
 		session.needsRenewal.Store(true)

@@ -205,9 +205,10 @@ func (s *Session) sendRelease(ctx context.Context, view *clusterView) error {
 	return collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())
 }
 
-func (s *Session) endSession() {
-	_ = s.recordFailure(errors.New("the session is closed")) // Only later calls report it.
-}
+func (s *Session) endSession() { s.setFailure(errors.New("the session is closed")) }
+
+// setFailure is recordFailure for a cause that only later calls report.
+func (s *Session) setFailure(cause error) { _ = s.recordFailure(cause) }
 
 // recordFailure ends the session and its renewals. It returns the error of the first failure.
 func (s *Session) recordFailure(cause error) error {

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"runtime/cgo"
-	"runtime/debug"
 	"syscall"
 	"time"
 	"unsafe"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/volume"
@@ -77,19 +77,13 @@ func (f *openFile) reportError(code C.int, err error) {
 	logError(f.vfs, code, f.lastError)
 }
 
-func describePanic(value any) error {
-	return fmt.Errorf("%w: panic: %v\n%s", quorum.ErrFailed, value, debug.Stack())
-}
-
 // callFile runs operation and translates its error or panic to a result code.
 func callFile(handle C.uintptr_t, defaultCode C.int, operation func(*openFile) error) (code C.int) {
 	f := cgo.Handle(handle).Value().(*openFile)
-	defer func() {
-		if value := recover(); value != nil {
-			code = defaultCode
-			f.reportError(code, describePanic(value))
-		}
-	}()
+	defer panics.Recover(func(err error) {
+		code = defaultCode
+		f.reportError(code, fmt.Errorf("%w: %w", quorum.ErrFailed, err))
+	})
 	switch err := operation(f); {
 	case err == nil:
 		return C.ABI_OK
@@ -119,12 +113,10 @@ func convertBool(value bool) C.int {
 
 //export picketOpen
 func picketOpen(vfs *C.picket_vfs, name, configPath, lockTimeout *C.char, creates C.bool, handle *C.uintptr_t) (code C.int) {
-	defer func() {
-		if value := recover(); value != nil {
-			code = C.ABI_IOERR
-			logError(vfs, code, describePanic(value))
-		}
-	}()
+	defer panics.Recover(func(err error) {
+		code = C.ABI_IOERR
+		logError(vfs, code, err)
+	})
 	database, err := Acquire(context.Background(), OpenRequest{
 		Name:        C.GoString(name),
 		ConfigPath:  C.GoString(configPath),

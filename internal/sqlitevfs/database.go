@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
@@ -41,13 +42,13 @@ func newDatabase(key databaseKey) *Database {
 }
 
 func (d *Database) open(ctx context.Context, manager *volume.Manager, options quorum.OpenOptions) {
-	d.openError = errClosed // Remains if Open panics.
 	defer func() {
 		if d.openError != nil {
 			processRegistry.removeDatabase(d)
 		}
 		close(d.opened)
 	}()
+	defer panics.Capture(&d.openError)
 	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
 }
 
@@ -86,6 +87,7 @@ func (d *Database) Release() error {
 func (d *Database) closeVolume() (err error) {
 	d.closeOnce.Do(func() {
 		defer processRegistry.removeDatabase(d)
+		defer panics.Capture(&err)
 		if d.openError != nil {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type ClientOptions struct {
 }
 
 // Client is the Network over TCP. It opens a connection per endpoint and lane on first use.
+// A panic on one of its goroutines, a Completion's included, closes the connection concerned.
 type Client struct {
 	tlsConfig   *tls.Config
 	options     ClientOptions
@@ -59,6 +61,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for lane := range LaneCount {
 		c.lanes[lane] = newLaneGroup(lane)
+		c.lanes[lane].recoversPanics = true
 	}
 	// A client has no flush to share, and waking the writers makes a poller its bottleneck.
 	commits := c.lanes[LaneCommit]
@@ -140,7 +143,8 @@ func (c *Client) establishConnection(connection *clientConnection) {
 	connection.closeStream(err)
 }
 
-func (c *Client) dialLink(key connectionKey) (link, error) {
+func (c *Client) dialLink(key connectionKey) (_ link, err error) {
+	defer panics.Capture(&err)
 	dialer := net.Dialer{Timeout: connectTimeout}
 	connection, err := dialer.DialContext(c.ctx, "tcp", c.getDialAddress(key.Address))
 	if err != nil {

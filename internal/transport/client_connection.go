@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -122,8 +123,13 @@ func (c *clientConnection) checkTimeouts() {
 		c.closeStream(err)
 	}
 	for _, completion := range expired {
-		completion.Complete(nil, c.client.describeError(c.key, err))
+		c.failCall(completion, err)
 	}
+}
+
+func (c *clientConnection) failCall(completion Completion, err error) {
+	defer panics.Recover(c.closeStream)
+	completion.Complete(nil, c.client.describeError(c.key, err))
 }
 
 func (c *clientConnection) handleFrame(received frame) error {
@@ -163,8 +169,7 @@ func (c *clientConnection) failCalls(err error) {
 		c.timer.Stop()
 	}
 	c.callsMutex.Unlock()
-	err = c.client.describeError(c.key, err)
 	for _, call := range calls {
-		call.completion.Complete(nil, err)
+		c.failCall(call.completion, err)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/panics"
 )
 
 const (
@@ -20,6 +22,8 @@ type pollerOptions struct {
 	startBatch, finishBatch func()
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
+	// recoversPanics makes a panic close the stream that was being served, and not end the process.
+	recoversPanics bool
 }
 
 // poller is the goroutine that reads a set of streams, and that writes what
@@ -87,7 +91,7 @@ func (p *poller) handleEvent(event unix.EpollEvent) {
 		return
 	}
 	if event.Events&^unix.EPOLLIN != 0 {
-		s.continueWriting()
+		p.serveStream(s, s.continueWriting)
 	}
 	if event.Events&^unix.EPOLLOUT != 0 {
 		p.readStream(s)
@@ -109,8 +113,15 @@ func (p *poller) readStream(s *stream) {
 	if len(p.batch) == 0 && p.startBatch != nil {
 		p.startBatch()
 	}
-	s.readFrames(p.ciphertext, p.scratch)
+	p.serveStream(s, func() { s.readFrames(p.ciphertext, p.scratch) })
 	p.batch = append(p.batch, s)
+}
+
+func (p *poller) serveStream(s *stream, operation func()) {
+	if p.recoversPanics {
+		defer panics.Recover(s.closeStream)
+	}
+	operation()
 }
 
 func (p *poller) completeBatch() {
@@ -118,7 +129,7 @@ func (p *poller) completeBatch() {
 		p.finishBatch()
 	}
 	for _, s := range p.batch {
-		s.flushFrames()
+		p.serveStream(s, s.flushFrames)
 	}
 	p.batch = slices.Delete(p.batch, 0, len(p.batch))
 }

@@ -146,12 +146,7 @@ func (s *stream) writeOnceLocked() {
 		plaintext = (*s.queue[0])[s.queueOffset:]
 		plaintext = plaintext[:min(len(plaintext), maxTransferSize)]
 	}
-	s.mutex.Unlock()
-	_, err := s.session.Write(plaintext)
-	if err == nil {
-		err = s.socket.sendOutput()
-	}
-	s.mutex.Lock()
+	err := s.sendUnlocked(plaintext)
 	s.hasUnsentOutput = errors.Is(err, errWouldBlock)
 	if s.discardsOutput || (err != nil && !s.hasUnsentOutput) {
 		s.discardOutputLocked()
@@ -163,6 +158,16 @@ func (s *stream) writeOnceLocked() {
 		s.buffers.putBuffer(s.queue[0])
 		s.queue, s.queueOffset = slices.Delete(s.queue, 0, 1), 0
 	}
+}
+
+// sendUnlocked retakes the mutex even after a panic, because a deferred Unlock of an unlocked mutex is fatal.
+func (s *stream) sendUnlocked(plaintext []byte) error {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	if _, err := s.session.Write(plaintext); err != nil {
+		return err
+	}
+	return s.socket.sendOutput()
 }
 
 // discardOutputLocked does not recycle the buffers, since a writer may be reading the first.

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -85,7 +86,7 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 	var group sync.WaitGroup
 	for index, plan := range plans {
 		write := func() {
-			if err := callWithRecovery(func() error { return v.writeBatch(ctx, plan) }); err != nil {
+			if err := v.writeBatch(ctx, plan); err != nil {
 				errs[index] = fmt.Errorf("write shard %d: %w", plan.shard, err)
 			} else {
 				markWritten(plan.shard)
@@ -102,7 +103,8 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 }
 
 // writeBatch sends the union of the ranges that the plan's layers touch, with their final values.
-func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) error {
+func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
+	defer panics.Capture(&err)
 	manager := v.manager
 	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 }) {
 		// Without chunks, the memory that a batch needs is bounded by the backlog's.
@@ -119,7 +121,6 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) error {
 	var union delta.Union
 	var changes history
 	for {
-		var err error
 		if changes, err = v.takeNextBlock(ctx, plan, changes[:0]); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -213,10 +214,7 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 	}
 	defer c.running.Release(1)
 	v := c.volume
-	checkpoint, err := c.writeBacklog(ctx)
-	if err == nil {
-		err = v.session.SetCheckpoint(ctx, checkpoint)
-	}
+	checkpoint, err := c.storeCheckpoint(ctx)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if err == nil {
@@ -231,14 +229,25 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 	return err
 }
 
+func (c *checkpointer) storeCheckpoint(ctx context.Context) (checkpoint wire.Checkpoint, err error) {
+	defer panics.Capture(&err)
+	if checkpoint, err = c.writeBacklog(ctx); err != nil {
+		return checkpoint, err
+	}
+	return checkpoint, c.volume.session.SetCheckpoint(ctx, checkpoint)
+}
+
+func (v *Volume) sealBacklog() ([]*layer, wire.Checkpoint) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.overlay.sealLayers(), wire.Checkpoint{Position: v.overlay.head}
+}
+
 // writeBacklog writes the whole backlog to the stripes and drops it. That comes
 // before the lock object learns of it, because members then free the chunks.
 func (c *checkpointer) writeBacklog(ctx context.Context) (wire.Checkpoint, error) {
 	v := c.volume
-	v.mutex.Lock()
-	layers, checkpoint := v.overlay.sealLayers(), wire.Checkpoint{Position: v.overlay.head}
-	v.mutex.Unlock()
-
+	layers, checkpoint := v.sealBacklog()
 	err := v.writeBatches(ctx, planBatches(v.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
 		c.shardVersions[shard] = checkpoint.LSN
 	})

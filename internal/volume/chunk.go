@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -33,16 +34,16 @@ func (v *Volume) uploadChunks() ([]byte, error) {
 		}
 		reference := &chunkReference{firstBlock: blocks[0], lastBlock: blocks[len(blocks)-1]}
 		references[shard], collected[shard] = append(references[shard], reference), nil
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			defer v.manager.uploadSlots.Release(1)
-			return callWithRecovery(func() (err error) {
-				reference.id, err = v.uploadChunk(blocks)
-				return err
-			})
+			defer panics.Capture(&err)
+			reference.id, err = v.uploadChunk(blocks)
+			return err
 		})
 		return nil
 	}
-	group.Go(func() error {
+	group.Go(func() (err error) {
+		defer panics.Capture(&err)
 		for block := range v.dirtyBlocks.listBlocks() {
 			shard := int(v.layout.GetShard(block))
 			if blocks := collected[shard]; 2*uint64(len(blocks)) >= transferBlockCount &&

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
 )
 
@@ -113,18 +114,21 @@ func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockR
 	}
 }
 
-func (v *Volume) runReadAhead(request *readAheadRequest) {
-	blocks := request.blocks
+func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
+	defer panics.Capture(&err)
 	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.first)) {
 		blocks.first++
 	}
 	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.end-1)) {
 		blocks.end--
 	}
+	return v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {})
+}
+
+func (v *Volume) runReadAhead(request *readAheadRequest) {
 	// A read that needs one of these blocks fetches it again and reports the error.
-	err := callWithRecovery(func() error { return v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {}) })
-	if err != nil {
-		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", blocks.first, "error", err)
+	if err := v.prefetchBlocks(request.blocks); err != nil {
+		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", request.blocks.first, "error", err)
 	}
 	v.manager.readAheadSlots.Release(1)
 	r := &v.readAhead

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -238,15 +237,4 @@ func (v *Volume) replaceCachedBlock(index uint64, priority blockcache.Priority) 
 	} else {
 		v.cache.Remove(v.getKey(index))
 	}
-}
-
-// callWithRecovery turns a panic into an error. A panic on a goroutine of this
-// package would otherwise end the application that hosts the library.
-func callWithRecovery(call func() error) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("internal error: %v\n%s", value, debug.Stack())
-		}
-	}()
-	return call()
 }

@@ -1,0 +1,35 @@
+package transport_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+var panickingCompletion = transport.CompletionFunc(func(*wire.Reply, error) { panic("injected panic") })
+
+func TestPanicInCompletionFailsOnlyItsConnection(t *testing.T) {
+	f := newFixture(t)
+	handler, requests := newHoldingHandler()
+	_, endpoint := f.startServer(handler)
+	client := f.createClient()
+	for lane := range transport.LaneCount {
+		// The first completion panics on a reply, and the second on the failure that follows.
+		client.Send(endpoint, lane, createChunk(1, 0), panickingCompletion)
+		first := receiveValue(t, requests)
+		client.Send(endpoint, lane, createChunk(1, 0), panickingCompletion)
+		pendingResult := startCall(client, endpoint, lane, createChunk(1, 0))
+		receiveValue(t, requests)
+		receiveValue(t, requests)
+		first.sendEcho()
+		if err := receiveValue(t, pendingResult); err == nil || !strings.Contains(err.Error(), "injected panic") {
+			t.Fatalf("the pending call on lane %d returned %v, expected the panic", lane, err)
+		}
+
+		nextResult := startCall(client, endpoint, lane, createChunk(1, 0))
+		receiveValue(t, requests).sendEcho()
+		requireSuccess(t, receiveValue(t, nextResult))
+	}
+}
