@@ -49,7 +49,14 @@ func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum
 	return action(database)
 }
 
-// DeleteDatabase deletes a database and frees its space.
+// DeleteDatabase deletes a database and frees its space. It also frees the space
+// of an interrupted delete or import, although that database does not exist.
 func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
-	return c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) error { return database.Delete(ctx) })
+	state, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return err
+	}
+	isInterrupted := !state.Last.Exists && state.Last.LSN > state.Checkpoint.LSN
+	options := quorum.OpenOptions{Creates: isInterrupted, DefersCreation: true}
+	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }

@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -58,13 +60,33 @@ func TestLiveOwnerIsShownAndNeverDisplaced(t *testing.T) {
 
 func TestDeleteReturnsTheSpace(t *testing.T) {
 	t.Parallel()
+	expectDeleteToReturnSpace(t, startCluster(t), func() {})
+}
+
+func TestDeleteFinishesAnInterruptedDelete(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
+	expectDeleteToReturnSpace(t, cluster, func() {
+		client, err := quorum.Connect(cluster.LoadClientConfig(), nil)
+		requireNoError(t, err)
+		defer client.Close()
+		session, _, err := client.Open(t.Context(), "large", quorum.OpenOptions{})
+		requireNoError(t, err)
+		_, err = session.Append(quorum.Commit{Exists: false})
+		requireNoError(t, errors.Join(err, session.Close(t.Context(), nil)))
+		expectPicketError(t, cluster, "does not exist", "db", "export", "large", filepath.Join(t.TempDir(), "export"))
+	})
+}
+
+func expectDeleteToReturnSpace(t *testing.T, cluster *harness.Cluster, beforeDelete func()) {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "large")
 	const size = 64 << 20
 	runSQLite(t, path, fmt.Sprintf("CREATE TABLE item AS SELECT randomblob(%d)", size))
 	cluster.MustRunPicket("db", "import", path)
 	node := cluster.GetNode(0)
 	usage := node.GetDiskUsage()
+	beforeDelete()
 	cluster.MustRunPicket("db", "delete", "large")
 	expectPicketError(t, cluster, "does not exist", "db", "delete", "large")
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
