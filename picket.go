@@ -81,6 +81,8 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 		Creates:     mode == "" || mode == "rwc",
 	}
 	parameters.Set("vfs", "picket")
+	// SQLite shares a cache by name alone, so a new connection would join a failed one, or one to another cluster.
+	parameters.Set("cache", "private")
 	// SQLite does not decode '+' as a space.
 	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
 }

@@ -123,7 +123,8 @@ func TestPoolReplacesFailedConnections(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	proxies, configPath := cluster.StartProxies()
-	pool, err := sql.Open("picket", "orders?config="+url.QueryEscape(configPath))
+	// With a shared cache, SQLite would give the replacement the file of the failed connection.
+	pool, err := sql.Open("picket", "orders?cache=shared&config="+url.QueryEscape(configPath))
 	requireSuccess(t, err)
 	failed := connect(t, pool)
 	failed.execute(createItems)
