@@ -12,7 +12,7 @@ int picket_register_vfs(const abi_routines *routines);
 // Returns the most recent error of any database in the process, or "". The caller frees it.
 char *picket_copy_last_error(void);
 
-// Drains and releases every open database.
+// Drains and releases every open database, unless the caller is a signal handler.
 void picket_close_databases(void);
 
 #endif

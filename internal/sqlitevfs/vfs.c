@@ -34,8 +34,15 @@ char *picket_copy_last_error(void) {
     return is_forked ? strdup(fork_message) : picketCopyLastError();
 }
 
+// A handler that calls exit may have interrupted a commit or the Go runtime on this thread, and a
+// call into Go would then wait for it forever. See move_handlers_to_signal_stack.
+static bool is_in_signal_handler(void) {
+    stack_t stack;
+    return sigaltstack(NULL, &stack) == 0 && (stack.ss_flags & SS_ONSTACK);
+}
+
 void picket_close_databases(void) {
-    if (!is_forked) {
+    if (!is_forked && !is_in_signal_handler()) {
         picketCloseDatabases();
     }
 }

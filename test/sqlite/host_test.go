@@ -53,6 +53,13 @@ func TestCHostWithSignalHandlersAndExitHandler(t *testing.T) {
 	expectStored(cluster, "host?lock_timeout=0s", countItems, "301")
 }
 
+func TestCHostExitsFromSignalHandler(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/exit.c")), harness.BuildExtension(t)))
+	expectStored(cluster, "exit", "SELECT count(*) > 0 FROM item", "1")
+}
+
 // compileC links a C program with the system's SQLite.
 func compileC(t *testing.T, sourcePath string) string {
 	t.Helper()
