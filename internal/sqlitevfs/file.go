@@ -65,8 +65,10 @@ func (f *file) read(data []byte, offset int64) error {
 }
 
 // readWAL lets a checkpoint proceed without the lease, because that only moves local data.
+// Nor does it check the lease when SQLite recomputes checksums, which follows the
+// commit point: after an error there, SQLite would roll back what the volume has.
 func (f *file) readWAL(data []byte, offset int64) error {
-	if !f.wal.isBackfilling {
+	if !f.wal.isBackfilling && f.wal.isPageOffset(offset) {
 		if err := f.checkLease(); err != nil {
 			return err
 		}

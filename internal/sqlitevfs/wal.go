@@ -89,6 +89,13 @@ func (h *walHandle) close() {
 	}
 }
 
+func (h *walHandle) isPageOffset(offset int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	_, isPage := h.findFrameLocked(offset)
+	return isPage
+}
+
 func (h *walHandle) endPublishingLocked() {
 	if h.publisher == h {
 		h.publisher, h.blocksOpens = nil, false

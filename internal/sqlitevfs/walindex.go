@@ -2,6 +2,7 @@ package sqlitevfs
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"runtime"
 
@@ -11,10 +12,13 @@ import (
 // https://www.sqlite.org/walformat.html#the_wal_index_file_format
 const (
 	writeSlot        slotSet = 1 << 0
+	checkpointSlot   slotSet = 1 << 1
 	frameCountOffset         = 16
 
 	exclusiveHolder = -1
 )
+
+var errSnapshot = errors.New("sqlite3_snapshot_open is declined: old pages are kept only for open transactions")
 
 // slotSet is a bit set of the WAL index's lock slots.
 type slotSet uint8
@@ -83,6 +87,9 @@ func (w *sharedWAL) mapIndex(regionIndex, size int) *byte {
 // lockIndex checks the lease for a shared lock, which starts a read transaction.
 func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	if !isExclusive {
+		if slots == checkpointSlot { // SQLite shares this lock only to open a saved snapshot.
+			return errSnapshot
+		}
 		if err := h.database.CheckLease(); err != nil {
 			return err
 		}
