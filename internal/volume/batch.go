@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"sync"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
+
+// maxUnlimitedBatchSize is the size in bytes above which a batch needs a slot. A part in flight has a copy for each replica.
+const maxUnlimitedBatchSize = 512 << 10
 
 // batchPlan is the work that takes one shard from any version in [base, target] to target.
 type batchPlan struct {
@@ -27,8 +31,13 @@ type batchPlan struct {
 // cursor iterates over the blocks that one layer changes in one shard, in ascending order.
 type cursor struct {
 	changes []*change
+	// size is the number of bytes in the initial changes.
+	size int
 	// chunks supplies further changes.
 	chunks []chunkReference
+	// spill is that of the layer, and buffer holds the chunk last rebuilt from it.
+	spill  *os.File
+	buffer []byte
 }
 
 // planBatches returns a plan for each shard that the layers above its version change or shrink.
@@ -58,6 +67,7 @@ func createCursors(layout placement.Layout, source *layer, blockCount uint64) []
 	for block, latest := range source.latestChanges {
 		if shard := layout.GetShard(block); block < blockCount {
 			cursors[shard].changes = append(cursors[shard].changes, latest)
+			cursors[shard].size += len(latest.Ranges)
 		}
 	}
 	if source.chunks != nil {
@@ -65,7 +75,7 @@ func createCursors(layout placement.Layout, source *layer, blockCount uint64) []
 			for len(chunks) > 0 && chunks[len(chunks)-1].firstBlock >= blockCount {
 				chunks = chunks[:len(chunks)-1]
 			}
-			cursors[shard].chunks = chunks
+			cursors[shard].chunks, cursors[shard].spill = chunks, source.spill
 		}
 	}
 	return cursors
@@ -106,17 +116,21 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	defer panics.Capture(&err)
 	manager := v.manager
-	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 }) {
-		// Without chunks, the memory that a batch needs is bounded by the backlog's.
+	var part []byte
+	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
 		if err := acquireSlot(ctx, manager.batchSlots); err != nil {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
+		buffer := manager.acquireBuffer((manager.limits.TransferBlockCount + 2) * delta.MaxWholeBlockSize)
+		defer manager.bufferPool.Put(buffer)
+		part = *buffer
 	}
+	// A failed batch is planned again, so nothing needs the cursors' chunks afterwards.
+	defer clear(plan.cursors)
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	var part []byte
 	writer := v.session.StartBatch(plan.shard, plan.base, plan.target)
 	var union delta.Union
 	var changes history
@@ -149,9 +163,12 @@ func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes his
 	for index := range plan.cursors {
 		current := &plan.cursors[index]
 		for len(current.changes) == 0 && len(current.chunks) > 0 {
-			loaded, err := v.downloadChunk(ctx, current.chunks[0])
-			if err != nil {
-				return nil, err
+			loaded := v.rebuildChunk(current, current.chunks[0])
+			if loaded == nil {
+				var err error
+				if loaded, err = v.downloadChunk(ctx, current.chunks[0]); err != nil {
+					return nil, err
+				}
 			}
 			current.chunks, current.changes = current.chunks[1:], make([]*change, len(loaded))
 			for offset := range loaded {

@@ -21,6 +21,7 @@ import (
 // possible it ends at a multiple of transferBlockCount, as read-ahead requests do.
 func (v *Volume) uploadChunks() ([]byte, error) {
 	transferBlockCount := uint64(v.manager.limits.TransferBlockCount)
+	v.dirtyBlocks.preuploader.stopUploads()
 	group, ctx := errgroup.WithContext(v.ctx)
 	references := make([][]*chunkReference, v.layout.ShardCount)
 	collected := make([][]uint64, v.layout.ShardCount)
@@ -37,22 +38,30 @@ func (v *Volume) uploadChunks() ([]byte, error) {
 		group.Go(func() (err error) {
 			defer v.manager.uploadSlots.Release(1)
 			defer panics.Capture(&err)
-			reference.id, err = v.uploadChunk(blocks)
+			reference.id, err = v.uploadChunk(len(blocks), func(visit blockVisitor) error { return v.dirtyBlocks.visitBlocks(blocks, visit) })
 			return err
 		})
 		return nil
 	}
 	group.Go(func() (err error) {
 		defer panics.Capture(&err)
+		var uploadedEnd uint64
 		for block := range v.dirtyBlocks.listBlocks() {
-			shard := int(v.layout.GetShard(block))
-			if blocks := collected[shard]; 2*uint64(len(blocks)) >= transferBlockCount &&
+			if block < uploadedEnd {
+				continue
+			}
+			shard, uploaded := int(v.layout.GetShard(block)), v.dirtyBlocks.preuploader.findChunk(block)
+			if blocks := collected[shard]; uploaded != nil || 2*uint64(len(blocks)) >= transferBlockCount &&
 				blocks[len(blocks)-1]/transferBlockCount != block/transferBlockCount {
 				if err := startUpload(shard); err != nil {
 					return err
 				}
 			}
-			collected[shard] = append(collected[shard], block)
+			if uploaded != nil {
+				references[shard], uploadedEnd = append(references[shard], uploaded), uploaded.lastBlock+1
+			} else {
+				collected[shard] = append(collected[shard], block)
+			}
 		}
 		for shard := range collected {
 			if err := startUpload(shard); err != nil {
@@ -73,18 +82,41 @@ func (v *Volume) uploadChunks() ([]byte, error) {
 	return codec.AppendValue([]byte{formatChunkIndex}, &index), nil
 }
 
-func (v *Volume) uploadChunk(blocks []uint64) (wire.ChunkID, error) {
-	buffer := v.manager.acquireBuffer(1 + len(blocks)*delta.MaxWholeBlockSize)
-	defer v.manager.bufferPool.Put(buffer)
-	payload := append(*buffer, formatDeltas)
-	err := v.dirtyBlocks.visitBlocks(blocks, func(index uint64, content []byte) {
-		payload = delta.AppendWholeBlock(payload, index, delta.ComputeChecksum(v.checksumSeed, index, content), content)
+// encodeChunk appends to dst the chunk of the blocks that visitBlocks supplies.
+func (v *Volume) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
+	dst = append(dst, formatDeltas)
+	err := visitBlocks(func(index uint64, content []byte) {
+		dst = delta.AppendWholeBlock(dst, index, delta.ComputeChecksum(v.checksumSeed, index, content), content)
 	})
+	return dst, err
+}
+
+func (v *Volume) uploadChunk(blockCount int, visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {
+	buffer := v.manager.acquireBuffer(1 + blockCount*delta.MaxWholeBlockSize)
+	defer v.manager.bufferPool.Put(buffer)
+	payload, err := v.encodeChunk(*buffer, visitBlocks)
 	if err != nil {
 		return wire.ChunkID{}, err
 	}
 	v.counters.chunkBytes.Add(uint64(len(payload)))
 	return v.session.WriteChunk(payload)
+}
+
+// rebuildChunk is downloadChunk from the spill file that source may still have. It returns nil unless
+// the chunk is one run of blocks, and the file's copy has the chunk's checksum. The result aliases source.buffer.
+func (v *Volume) rebuildChunk(source *cursor, reference chunkReference) []change {
+	blocks := blockRange{reference.firstBlock, reference.lastBlock + 1}
+	if source.spill == nil || blocks.getCount() > v.manager.limits.TransferBlockCount {
+		return nil
+	}
+	var err error
+	source.buffer, err = v.encodeChunk(slices.Grow(source.buffer[:0], 1+blocks.getCount()*delta.MaxWholeBlockSize),
+		func(visit blockVisitor) error { return v.manager.visitFileBlocks(source.spill, blocks, visit) })
+	if err != nil || wire.ComputeChunkChecksum(source.buffer) != reference.id.Checksum {
+		return nil
+	}
+	changes, _ := decodeDeltas(source.buffer) // After an error changes is nil, and the download reports it.
+	return changes
 }
 
 // downloadChunk returns the blocks of a chunk in ascending order.

@@ -15,7 +15,11 @@ type dirtyBlocks struct {
 	// reservedCount is the number of blocks acquired from manager.bufferedBlocks.
 	reservedCount int
 	spill         spillFile
+	preuploader   preuploader
 }
+
+// blockVisitor must not retain content.
+type blockVisitor func(index uint64, content []byte)
 
 type bufferedBlock struct {
 	index   uint64
@@ -35,7 +39,7 @@ func (d *dirtyBlocks) readSegment(part segment) (isFound bool, err error) {
 		return true, nil
 	}
 	if d.spill.hasBlock(part.block) {
-		return true, d.spill.readBytes(part.data, part.block, part.offset)
+		return true, readSpilledBytes(d.spill.file, part.data, part.block, part.offset)
 	}
 	return false, nil
 }
@@ -53,7 +57,10 @@ func (d *dirtyBlocks) putBlock(index uint64, content []byte) error {
 			d.contents = map[uint64]*[blockSize]byte{}
 		}
 		buffer = d.manager.blockPool.Get().(*[blockSize]byte)
-		d.spill.removeBlock(index)
+		if d.spill.hasBlock(index) {
+			d.preuploader.invalidateBlock(index)
+			d.spill.removeBlock(index)
+		}
 		d.contents[index] = buffer
 		d.buffered = append(d.buffered, bufferedBlock{index, buffer})
 	}
@@ -86,6 +93,7 @@ func (d *dirtyBlocks) spillBlocks() error {
 	buffer := d.manager.acquireBuffer(maxRunLength * blockSize)
 	defer d.manager.bufferPool.Put(buffer)
 	defer d.dropBuffered(d.spill.hasBlock)
+	var spilled []blockRange
 	for remaining := d.buffered; len(remaining) > 0; {
 		first, run := remaining[0].index, *buffer
 		for next := first; len(remaining) > 0 && remaining[0].index == next && len(run) < maxRunLength*blockSize; next++ {
@@ -94,7 +102,9 @@ func (d *dirtyBlocks) spillBlocks() error {
 		if err := d.spill.writeBlocks(d.manager.temporaryDirectory, first, run); err != nil {
 			return err
 		}
+		spilled = append(spilled, blockRange{first, first + uint64(len(run)/blockSize)})
 	}
+	d.preuploader.uploadCompleteRanges(spilled)
 	return nil
 }
 
@@ -112,16 +122,18 @@ func (d *dirtyBlocks) dropBuffered(isDropped func(index uint64) bool) {
 // truncateBlocks drops the blocks from blockCount on.
 func (d *dirtyBlocks) truncateBlocks(blockCount uint64) {
 	d.dropBuffered(func(index uint64) bool { return index >= blockCount })
+	d.preuploader.invalidateTail(blockCount)
 	d.spill.truncateBlocks(blockCount)
 }
 
 // reset drops all blocks and returns their memory.
 func (d *dirtyBlocks) reset() {
+	d.preuploader.reset()
 	d.spill.reset()
 	d.truncateBlocks(0)
 	if d.reservedCount > 0 {
 		d.manager.bufferedBlocks.Release(int64(d.reservedCount))
-		*d = dirtyBlocks{manager: d.manager}
+		d.buffered, d.contents, d.reservedCount = nil, nil, 0
 	}
 }
 
@@ -148,7 +160,7 @@ func (d *dirtyBlocks) listBlocks() iter.Seq[uint64] {
 }
 
 // visitBlocks passes the content of each of the ascending dirty blocks in indexes to visit. Calls may be concurrent.
-func (d *dirtyBlocks) visitBlocks(indexes []uint64, visit func(index uint64, content []byte)) error {
+func (d *dirtyBlocks) visitBlocks(indexes []uint64, visit blockVisitor) error {
 	for len(indexes) > 0 {
 		first, count := indexes[0], 1
 		if content := d.contents[first]; content != nil {
@@ -158,24 +170,11 @@ func (d *dirtyBlocks) visitBlocks(indexes []uint64, visit func(index uint64, con
 			for count < maxCount && indexes[count] == first+uint64(count) && d.spill.hasBlock(indexes[count]) {
 				count++
 			}
-			if err := d.visitSpilledRun(first, count, visit); err != nil {
+			if err := d.manager.visitFileBlocks(d.spill.file, blockRange{first, first + uint64(count)}, visit); err != nil {
 				return err
 			}
 		}
 		indexes = indexes[count:]
-	}
-	return nil
-}
-
-func (d *dirtyBlocks) visitSpilledRun(first uint64, count int, visit func(index uint64, content []byte)) error {
-	buffer := d.manager.acquireBuffer(count * blockSize)
-	defer d.manager.bufferPool.Put(buffer)
-	run := (*buffer)[:count*blockSize]
-	if err := d.spill.readBytes(run, first, 0); err != nil {
-		return err
-	}
-	for offset := range count {
-		visit(first+uint64(offset), run[offset*blockSize:][:blockSize])
 	}
 	return nil
 }

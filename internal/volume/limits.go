@@ -40,7 +40,7 @@ type Limits struct {
 	InlinePayloadSize int
 	// TransferBlockCount is the usual size of a chunk, a shard part and a read-ahead request.
 	TransferBlockCount int
-	// TransferCount caps the chunk uploads, and the batches that read chunks. Read-ahead gets twice as many requests.
+	// TransferCount caps the chunk uploads, and the large batches. Read-ahead gets twice as many requests.
 	TransferCount int64
 }
 

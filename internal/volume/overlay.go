@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"os"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -22,7 +23,9 @@ type layer struct {
 	// latestChanges is keyed by block index.
 	latestChanges map[uint64]*change
 	chunks        *chunkIndex
-	memorySize    int64
+	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
+	spill      *os.File
+	memorySize int64
 }
 
 // overlay holds the committed records above the checkpoint, also called the backlog.
@@ -47,7 +50,7 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 		o.sealLayers()
 	}
 	if o.activeLayer == nil {
-		o.activeLayer = &layer{maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks}
+		o.activeLayer = &layer{maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
 	}
 	active := o.activeLayer
 	for index := range content.changes {
@@ -81,6 +84,7 @@ func (o *overlay) sealLayers() []*layer {
 // advanceCheckpoint drops the layers up to checkpoint, which must be the position of a sealed layer.
 func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
 	o.checkpoint = checkpoint
+	o.closeSpillFiles(checkpoint.LSN)
 	remaining := o.sealedLayers
 	for ; len(remaining) > 0 && remaining[0].position.LSN <= checkpoint.LSN; remaining = remaining[1:] {
 		o.memorySize -= remaining[0].memorySize
@@ -89,6 +93,15 @@ func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
 		}
 	}
 	o.sealedLayers = append([]*layer(nil), remaining...)
+}
+
+// closeSpillFiles closes those of the layers up to lastLSN. Freeing a large file takes long, so it does not wait.
+func (o *overlay) closeSpillFiles(lastLSN uint64) {
+	for _, sealed := range o.sealedLayers {
+		if sealed.spill != nil && sealed.position.LSN <= lastLSN {
+			go (&spillFile{file: sealed.spill}).reset()
+		}
+	}
 }
 
 // isUnchangedSince reports whether block certainly has the content it had at lsn.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/delta"
@@ -58,6 +59,8 @@ type change struct {
 type commit struct {
 	changes []change
 	chunks  *chunkIndex
+	// spill, if not nil, is the spill file of the transaction that wrote chunks.
+	spill *os.File
 	// payloadSize is the number of bytes that changes keep alive.
 	payloadSize int
 }

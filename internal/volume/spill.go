@@ -22,6 +22,15 @@ func (s *spillFile) hasBlock(index uint64) bool {
 	return index/64 < uint64(len(s.bitmap)) && s.bitmap[index/64]&(1<<(index%64)) != 0
 }
 
+func (s *spillFile) hasBlocks(blocks blockRange) bool {
+	for index := blocks.first; index < blocks.end; index++ {
+		if !s.hasBlock(index) {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *spillFile) removeBlock(index uint64) {
 	if s.hasBlock(index) {
 		s.bitmap[index/64] &^= 1 << (index % 64)
@@ -94,10 +103,24 @@ func CreateSpillFile(directory string) (*os.File, error) {
 	return file, nil
 }
 
-// readBytes fills p from offset bytes into the block at first.
-func (s *spillFile) readBytes(p []byte, first uint64, offset int) error {
-	if _, err := s.file.ReadAt(p, int64(first*blockSize)+int64(offset)); err != nil {
+// readSpilledBytes fills p from offset bytes into the block at first.
+func readSpilledBytes(file *os.File, p []byte, first uint64, offset int) error {
+	if _, err := file.ReadAt(p, int64(first*blockSize)+int64(offset)); err != nil {
 		return fmt.Errorf("read %d spilled bytes at block %d: %w", len(p), first, err)
+	}
+	return nil
+}
+
+// visitFileBlocks reads blocks from a spill file with one system call.
+func (m *Manager) visitFileBlocks(file *os.File, blocks blockRange, visit blockVisitor) error {
+	buffer := m.acquireBuffer(blocks.getCount() * blockSize)
+	defer m.bufferPool.Put(buffer)
+	run := (*buffer)[:blocks.getCount()*blockSize]
+	if err := readSpilledBytes(file, run, blocks.first, 0); err != nil {
+		return err
+	}
+	for offset := range blocks.getCount() {
+		visit(blocks.first+uint64(offset), run[offset*blockSize:][:blockSize])
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.checksumSeed = delta.GetSeed(v.name)
 	v.namespace = m.acquireNamespace(v.name, recovery)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
-	v.dirtyBlocks.manager, v.encoder.volume = m, v
+	v.dirtyBlocks.manager, v.dirtyBlocks.preuploader.volume, v.encoder.volume = m, v, v
 	v.size.Store(int64(v.overlay.head.Size))
 	v.accountBacklog(0, v.overlay.memorySize)
 	v.checkpointer = startCheckpointer(v)
@@ -165,6 +166,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.mutex.Lock()
 	final, head := v.overlay.checkpoint, v.overlay.head
 	v.accountBacklog(v.overlay.memorySize, 0)
+	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
 	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace, position: head})
 
@@ -204,6 +206,9 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 		return
 	}
 	v.updateCacheLocked(content)
+	if content.chunks != nil {
+		content.spill, v.dirtyBlocks.spill = v.dirtyBlocks.spill.file, spillFile{}
+	}
 	previousSize := v.overlay.memorySize
 	v.overlay.addRecord(position, content)
 	v.size.Store(int64(position.Size))
@@ -217,6 +222,7 @@ func (v *Volume) updateCacheLocked(content commit) {
 		for index := range v.dirtyBlocks.listBlocks() {
 			v.replaceCachedBlock(index, blockcache.UsedOnce)
 		}
+		v.cacheSpilledBlocksLocked()
 	}
 	for index := range content.changes {
 		changed := &content.changes[index]
@@ -228,6 +234,17 @@ func (v *Volume) updateCacheLocked(content commit) {
 		if !isUpdated {
 			v.replaceCachedBlock(changed.Index, blockcache.Written)
 		}
+	}
+}
+
+// cacheSpilledBlocksLocked caches the spilled blocks of a transaction that is too small to displace protected blocks.
+func (v *Volume) cacheSpilledBlocksLocked() {
+	dirty := &v.dirtyBlocks
+	if dirty.getCount() <= v.cache.GetProbationBlockCount() {
+		// After a read error the remaining blocks stay uncached.
+		_ = dirty.visitBlocks(slices.Collect(dirty.spill.listBlocks()), func(index uint64, content []byte) {
+			v.cache.Put(v.getKey(index), content, blockcache.UsedOnce)
+		})
 	}
 }
 
