@@ -26,6 +26,7 @@ Workloads:
   small  insert one indexed 200-byte row and update one row
   wide   update 300 rows on 300 pages
   read   select one row with an empty SQLite page cache
+  cold   select one row with an empty SQLite page cache and an empty block cache
 
 With --rate, latency counts from each transaction's scheduled start. Storage CPU, network
 and disk figures come from the nodes' counters, so they include other clients' work.`,
@@ -40,7 +41,7 @@ and disk figures come from the nodes' counters, so they include other clients' w
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&options.Workload), "workload", string(bench.WorkloadSmall), "small, wide or read")
+	flags.StringVar((*string)(&options.Workload), "workload", string(bench.WorkloadSmall), "small, wide, read or cold")
 	flags.IntVar(&options.DatabaseCount, "databases", 1, "number of databases")
 	flags.IntVar(&options.ProcessCount, "processes", 0, "number of client processes (default one for 16 databases, at most one per core)")
 	flags.IntVar(&options.RowCount, "rows", 10000, "rows of about 200 bytes that each database starts with")

@@ -37,7 +37,7 @@ func runLocalWorkload(t *testing.T, options *Options) *Database {
 }
 
 func TestWorkloadsMatchTheirModel(t *testing.T) {
-	for workload, expectedIncrements := range map[Workload]uint64{WorkloadSmall: 20, WorkloadWide: 20 * wideUpdateCount, WorkloadRead: 0} {
+	for workload, expectedIncrements := range map[Workload]uint64{WorkloadSmall: 20, WorkloadWide: 20 * wideUpdateCount, WorkloadRead: 0, WorkloadCold: 0} {
 		options := createOptions()
 		options.Workload, options.DeleteFraction = workload, 0.5
 		d := runLocalWorkload(t, options)

@@ -65,7 +65,7 @@ type Database struct {
 
 	isCreated bool
 	expected  Digest
-	// accountHashes holds hashRow of each account, for WorkloadRead.
+	// accountHashes holds hashRow of each account, for a read-only workload.
 	accountHashes []uint64
 }
 
@@ -197,7 +197,7 @@ func (d *Database) computeDigest() (Digest, error) {
 		result.AccountCount++
 		result.AccountHashSum += hashRow(accountID, payload)
 		result.addIncrements(accountID, uint64(counter-counterBase))
-		if d.options.Workload == WorkloadRead {
+		if d.options.Workload.isReadOnly() {
 			d.accountHashes = append(d.accountHashes, hashRow(accountID, payload))
 		}
 	}, &accountID, &counter, &payload)

@@ -19,7 +19,11 @@ const (
 	WorkloadWide Workload = "wide"
 	// WorkloadRead selects one row with an empty SQLite page cache.
 	WorkloadRead Workload = "read"
+	// WorkloadCold is WorkloadRead with an empty block cache too.
+	WorkloadCold Workload = "cold"
 )
+
+func (w Workload) isReadOnly() bool { return w == WorkloadRead || w == WorkloadCold }
 
 // Options describes a run.
 type Options struct {
@@ -64,7 +68,7 @@ func (o *Options) Validate() error {
 		isValid  bool
 		expected string
 	}{
-		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload == WorkloadRead, "small, wide or read"},
+		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload.isReadOnly(), "small, wide, read or cold"},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},

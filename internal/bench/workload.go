@@ -53,7 +53,7 @@ func (d *Database) executeStatement(id statementID, arguments ...any) error {
 
 // RunTransaction runs one transaction of the workload. After an error, expected is undefined.
 func (d *Database) RunTransaction() error {
-	if d.options.Workload == WorkloadRead {
+	if d.options.Workload.isReadOnly() {
 		return d.readAccount()
 	}
 	if err := d.executeStatement(beginTransaction); err != nil {
@@ -110,9 +110,13 @@ func (d *Database) writeWide() error {
 	return d.executeStatement(updateAccountSeries, firstID, stride, wideUpdateCount)
 }
 
-// readAccount empties SQLite's page cache first. The caches below the VFS stay warm.
+// readAccount empties SQLite's page cache first, and for WorkloadCold the block cache. The nodes' caches stay warm.
 func (d *Database) readAccount() error {
-	if _, err := d.connection.ExecContext(context.Background(), "PRAGMA shrink_memory"); err != nil {
+	script := "PRAGMA shrink_memory"
+	if d.options.Workload == WorkloadCold {
+		script += "; PRAGMA picket_drop_cache"
+	}
+	if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
 		return err
 	}
 	accountID := d.keys.sampleRowID(d.random)

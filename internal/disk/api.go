@@ -29,6 +29,8 @@ const (
 	// OpenDirect bypasses the page cache, and makes each write durable before it returns.
 	// The offset, size and memory of all I/O must be aligned to the sector size.
 	OpenDirect
+	// OpenCachedOnly opens for reading. The open and each read fail instead of waiting for the disk.
+	OpenCachedOnly
 )
 
 // FileSystem is one directory tree. Paths are relative to its root. A missing

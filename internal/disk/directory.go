@@ -70,6 +70,9 @@ func (d *Directory) resolvePath(path string) string { return filepath.Join(d.pat
 
 // OpenFile implements FileSystem.
 func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
+	if flags&OpenCachedOnly != 0 {
+		return openCachedFile(d.resolvePath(path))
+	}
 	mode := os.O_RDWR
 	if flags&OpenCreate != 0 {
 		mode |= os.O_CREATE

@@ -55,18 +55,29 @@ func (c *Collector) CountPending() int { return c.pendingCount }
 func (c *Collector) ReceiveResponse(ctx context.Context) error {
 	select {
 	case response := <-c.responses:
-		c.pendingCount--
-		if response.Err == nil && c.Check != nil {
-			response.Err = c.Check(&response)
-		}
-		if response.Err == nil {
-			c.Successes = append(c.Successes, response)
-		} else {
-			c.Failures = append(c.Failures, response)
-		}
+		c.fileResponse(response)
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// ReceiveReadyResponses is ReceiveResponse for the responses that have arrived, up to the first success.
+func (c *Collector) ReceiveReadyResponses() {
+	for successCount := len(c.Successes); len(c.responses) > 0 && len(c.Successes) == successCount; {
+		c.fileResponse(<-c.responses)
+	}
+}
+
+func (c *Collector) fileResponse(response Response) {
+	c.pendingCount--
+	if response.Err == nil && c.Check != nil {
+		response.Err = c.Check(&response)
+	}
+	if response.Err == nil {
+		c.Successes = append(c.Successes, response)
+	} else {
+		c.Failures = append(c.Failures, response)
 	}
 }
 

@@ -50,6 +50,13 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(n.probeLock(request))
 	case *wire.GetMap:
 		c.queueReply(&wire.MapUpdate{Update: n.getNewestMap().CreateUpdate(request.Since)}, nil)
+	case *wire.ReadBlocks:
+		// Starting a goroutine wakes another thread, which costs more than a read from the page cache.
+		if blocks := n.shards.ReadCachedBlocks(request); blocks != nil {
+			c.queueReply(blocks, nil)
+		} else {
+			c.replyInBackground(func() (wire.Message, error) { return n.shards.ReadBlocks(request) })
+		}
 	default:
 		c.replyInBackground(func() (wire.Message, error) { return n.handleBlockingRequest(peer, request) })
 	}
@@ -70,8 +77,6 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.fenceShard(request)
 	case *wire.WriteShard:
 		return nil, n.writeShard(request)
-	case *wire.ReadBlocks:
-		return n.shards.ReadBlocks(request)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
 	case *wire.ListShards:

@@ -171,9 +171,16 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 	slices.SortStableFunc(read.nodes, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
 	collector := fanout.NewCollector(len(read.nodes))
 	collector.Check = read.check
+	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
+	signal := transport.NewSignal(c.options.Network)
 	for _, node := range read.nodes {
-		c.sendRequest(view, node, read.lane, read.buildRequest(node), collector.AddRequest(node))
-		if receiveWithin(ctx, collector, read.hedgeDelay); len(collector.Successes) > 0 {
+		completion := collector.AddRequest(node)
+		c.sendRequest(view, node, read.lane, read.buildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			completion.Complete(reply, err)
+			signal.Notify()
+		}))
+		signal.Wait(read.hedgeDelay)
+		if collector.ReceiveReadyResponses(); len(collector.Successes) > 0 || ctx.Err() != nil {
 			break
 		}
 	}

@@ -171,11 +171,14 @@ func (f *file) runPragma(name string) (string, error) {
 	switch strings.ToLower(name) {
 	case "picket_last_error":
 		return describeError(f.lastError), nil
+	case "picket_drop_cache":
+		f.database.volume.DropCache()
+		return "ok", nil
 	case "picket_status":
 		text, err := json.Marshal(f.database.volume.GetStatus())
 		return string(text), err
 	default:
-		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status or picket_last_error", name)
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache or picket_last_error", name)
 	}
 }
 

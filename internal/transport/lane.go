@@ -48,7 +48,7 @@ type laneGroup struct {
 
 func newLaneGroup(lane Lane) *laneGroup {
 	group := &laneGroup{laneLimits: getLaneLimits(lane), maxPollerCount: runtime.GOMAXPROCS(0)}
-	if lane == LaneCommit && group.maxPollerCount >= processorsPerBlockingPoller {
+	if lane != LaneBulk && group.maxPollerCount >= processorsPerBlockingPoller {
 		// Waiting in the kernel saves a second thread's wake-up for every batch.
 		group.blocksThread = true
 		group.maxPollerCount /= processorsPerBlockingPoller

@@ -50,8 +50,9 @@ type Manager struct {
 	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
 	backlogSize, backlogCount atomic.Int64
 
-	mutex         sync.Mutex
-	lastNamespace uint64
+	lastNamespace atomic.Uint64
+
+	mutex sync.Mutex
 	// closedVolumes holds closedVolume values, oldest first.
 	closedVolumes       list.List
 	closedVolumesByName map[string]*list.Element
@@ -116,8 +117,7 @@ func (m *Manager) acquireNamespace(name string, recovery *quorum.Recovery) uint6
 	if closed, isFound := m.removeClosedVolumeLocked(name); isFound && hasNoWritesAfter(recovery, closed.position) {
 		return closed.namespace
 	}
-	m.lastNamespace++
-	return m.lastNamespace
+	return m.lastNamespace.Add(1)
 }
 
 // hasNoWritesAfter reports whether position is in the recovered checksum chain and no later record has a payload.

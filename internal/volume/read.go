@@ -17,6 +17,9 @@ import (
 // maxFetchAttemptCount bounds the attempts of a read that checkpoints keep overtaking.
 const maxFetchAttemptCount = 32
 
+// headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
+const headBlockCount = 4
+
 // segment is the part of a caller's buffer that lies in one block.
 type segment struct {
 	block uint64
@@ -113,9 +116,19 @@ func (v *Volume) readMissing(parts []segment) error {
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.
 	}
-	return v.fetchBlocks(blocks, blockcache.UsedOnce, func(block uint64, content []byte) {
-		parts[block-blocks.first].copyFrom(content)
+	if blocks.first == 0 {
+		blocks.end = max(blocks.end, min(headBlockCount, v.findTransfer(0).end))
+	}
+	err := v.fetchBlocks(blocks, blockcache.UsedOnce, func(block uint64, content []byte) {
+		if index := int(block - blocks.first); index < len(parts) {
+			parts[index].copyFrom(content)
+			parts[index].data = nil
+		}
 	})
+	if !slices.ContainsFunc(parts, func(part segment) bool { return part.data != nil }) {
+		return nil // Any error concerns a block that was not requested.
+	}
+	return err
 }
 
 // findTransfer returns the largest request that includes block. It is aligned, and within one stripe.

@@ -44,7 +44,8 @@ type Volume struct {
 	layout       placement.Layout
 	checksumSeed uint64
 	cache        *blockcache.Cache
-	namespace    uint64
+	// namespace changes only under mutex.
+	namespace atomic.Uint64
 
 	// ctx bounds reads and background work. Close cancels it.
 	ctx          context.Context
@@ -78,7 +79,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
 	v.checksumSeed = delta.GetSeed(v.name)
-	v.namespace = m.acquireNamespace(v.name, recovery)
+	v.namespace.Store(m.acquireNamespace(v.name, recovery))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.dirtyBlocks.manager, v.dirtyBlocks.preuploader.volume, v.encoder.volume = m, v, v
 	v.size.Store(int64(v.overlay.head.Size))
@@ -113,7 +114,7 @@ func (v *Volume) accountBacklog(previousSize, size int64) {
 }
 
 func (v *Volume) getKey(block uint64) blockcache.Key {
-	return blockcache.Key{Namespace: v.namespace, Block: block}
+	return blockcache.Key{Namespace: v.namespace.Load(), Block: block}
 }
 
 func (v *Volume) checkOpen() error {
@@ -125,6 +126,14 @@ func (v *Volume) checkOpen() error {
 
 // GetSize returns the committed size in bytes.
 func (v *Volume) GetSize() int64 { return v.size.Load() }
+
+// DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
+func (v *Volume) DropCache() {
+	namespace := v.manager.lastNamespace.Add(1)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.namespace.Store(namespace)
+}
 
 // CheckLease returns nil if this volume owns the database, so that its reads are current.
 func (v *Volume) CheckLease() error {
@@ -168,7 +177,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.accountBacklog(v.overlay.memorySize, 0)
 	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
-	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace, position: head})
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc

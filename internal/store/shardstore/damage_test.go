@@ -2,6 +2,7 @@ package shardstore_test
 
 import (
 	"io"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -205,4 +206,19 @@ func FuzzShardFile(f *testing.F) {
 			requireError(t, err, wire.StatusCorrupt)
 		}
 	})
+}
+
+func TestCachedReadLeavesInvalidBlocksToTheBlockingRead(t *testing.T) {
+	r, _ := createReplica(t, 48)
+	request := &wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, FirstBlock: 40, BlockCount: 2, MaxVersion: 1}
+	expected, err := r.ReadBlocks(request)
+	requireSuccess(t, err)
+	if actual := r.ReadCachedBlocks(request); !reflect.DeepEqual(actual, expected) {
+		t.Error("ReadCachedBlocks differs from ReadBlocks")
+	}
+	path, blockOffset, _ := r.GetBlockLocation(testKey, 41)
+	requireSuccess(t, r.fileSystem.FlipBit(path, blockOffset))
+	if r.ReadCachedBlocks(request) != nil {
+		t.Error("ReadCachedBlocks returned a range with a corrupt block")
+	}
 }

@@ -86,9 +86,9 @@ type shardFile struct {
 }
 
 // openFile opens the file that expected describes, and verifies its header.
-func (s *Store) openFile(expected *header) (*shardFile, error) {
+func (s *Store) openFile(expected *header, flags disk.OpenFlags) (*shardFile, error) {
 	path := s.getFilePath(GetKey(&expected.ShardState))
-	file, err := s.fileSystem.OpenFile(path, 0)
+	file, err := s.fileSystem.OpenFile(path, flags)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", errInvalidFile, err)
 	} else if err != nil {

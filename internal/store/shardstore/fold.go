@@ -51,11 +51,14 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 	if len(deltas) == 0 {
 		return nil
 	}
-	isNew, open := state.FileExtent == 0, s.openFile
+	isNew := state.FileExtent == 0
+	var file *shardFile
+	var err error
 	if isNew {
-		open = s.createFile
+		file, err = s.createFile(state)
+	} else {
+		file, err = s.openFile(state, 0)
 	}
-	file, err := open(state)
 	if err != nil {
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
 	}
@@ -117,7 +120,7 @@ func (s *Store) checkFlush(err error) error {
 }
 
 func (s *Store) truncateFile(state *header, extent slot) error {
-	file, err := s.openFile(state)
+	file, err := s.openFile(state, 0)
 	if err != nil {
 		return err
 	}

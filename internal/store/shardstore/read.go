@@ -6,34 +6,50 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
 const maxScannedWindowCount = 256
 
+// maxCachedReadBlockCount bounds the CPU time of ReadCachedBlocks.
+const maxCachedReadBlockCount = 4
+
 // readSnapshot calls read with a window on the slots of blocks below the
 // replica's BlockCount. The replica's state does not change during the call.
 func (s *Store) readSnapshot(shard *shard, blocks span, read func(*window, span) error) error {
-	err := func() (err error) {
-		shard.mutex.RLock()
-		defer shard.mutex.RUnlock()
-		var file *shardFile
-		if shard.header.FileExtent > 0 {
-			if file, err = s.openFile(&shard.header); err != nil {
-				return err
-			}
-			defer file.closeFile()
-		}
-		blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
-		buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
-		defer s.returnWindow(buffer)
-		return read(buffer, blocks)
-	}()
+	shard.mutex.RLock()
+	err := s.readSnapshotLocked(shard, blocks, 0, read)
+	shard.mutex.RUnlock()
 	if errors.Is(err, errInvalidFile) {
 		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.resetIfInvalid(shard))
 	}
 	return err
+}
+
+// readCachedSnapshot is readSnapshot that neither waits nor reports damage.
+func (s *Store) readCachedSnapshot(shard *shard, blocks span, read func(*window, span) error) error {
+	if !shard.mutex.TryRLock() {
+		return wire.StatusOverloaded
+	}
+	defer shard.mutex.RUnlock()
+	return s.readSnapshotLocked(shard, blocks, disk.OpenCachedOnly, read)
+}
+
+func (s *Store) readSnapshotLocked(shard *shard, blocks span, flags disk.OpenFlags, read func(*window, span) error) (err error) {
+	var file *shardFile
+	if shard.header.FileExtent > 0 {
+		if file, err = s.openFile(&shard.header, flags); err != nil {
+			return err
+		}
+		defer file.closeFile()
+	}
+	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
+	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
+	defer s.returnWindow(buffer)
+	buffer.isCachedOnly = flags&disk.OpenCachedOnly != 0
+	return read(buffer, blocks)
 }
 
 // getReadableShard returns the shard of key. An absent shard is empty and at version 0.
@@ -47,6 +63,23 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
 // is lost, or beyond the replica's BlockCount, has checksum 0.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
+	return s.readBlocks(request, s.readSnapshot)
+}
+
+// ReadCachedBlocks is ReadBlocks for a caller that must not wait for the disk.
+// It returns nil unless the request is small and every block is valid and in memory.
+func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
+	if request.BlockCount > maxCachedReadBlockCount {
+		return nil
+	}
+	result, err := s.readBlocks(request, s.readCachedSnapshot)
+	if err != nil || slices.Contains(result.Checksums, 0) {
+		return nil
+	}
+	return result
+}
+
+func (s *Store) readBlocks(request *wire.ReadBlocks, readSnapshot func(*shard, span, func(*window, span) error) error) (*wire.BlockRange, error) {
 	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
 	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
 		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
@@ -59,7 +92,7 @@ func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	}
 	var result *wire.BlockRange
 	firstSlot := shard.countSlots(first)
-	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, func(w *window, blocks span) error {
+	err = readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, func(w *window, blocks span) error {
 		state := &shard.header
 		if state.Version < request.MinVersion {
 			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)

@@ -102,7 +102,7 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 	if shard.header.FileExtent == 0 {
 		return nil
 	}
-	file, err := s.openFile(&shard.header)
+	file, err := s.openFile(&shard.header, 0)
 	file.closeFile()
 	if errors.Is(err, errInvalidFile) {
 		return s.resetShard(shard, err)

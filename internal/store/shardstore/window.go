@@ -33,6 +33,8 @@ type window struct {
 	// begun is the highest valid stamp. A higher one means that the log has lost entries.
 	begun   uint64
 	overlay overlay
+	// isCachedOnly says that a block may fail its checksum only because it is not in the page cache.
+	isCachedOnly bool
 
 	span
 	table  [blockSize]byte
@@ -56,7 +58,7 @@ type windowBlock struct {
 
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
 	w := s.windows.Get().(*window)
-	w.shard, w.file, w.begun, w.overlay = shard, file, begun, deltas
+	w.shard, w.file, w.begun, w.overlay, w.isCachedOnly = shard, file, begun, deltas, false
 	return w
 }
 
@@ -116,7 +118,9 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 			block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index)) {
 			block.isLost = true
 			lostCount++
-			s.markDamage(w.shard, blockSlot)
+			if !w.isCachedOnly {
+				s.markDamage(w.shard, blockSlot)
+			}
 		}
 	}
 	return lostCount
