@@ -96,11 +96,16 @@ func CreateSpillFile(directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { _ = file.Close() }() // Nothing has been written.
 	if err := os.Remove(file.Name()); err != nil {
-		_ = file.Close()
 		return nil, err
 	}
-	return file, nil
+	// An application that has closed stdout or stderr would otherwise print into the uncommitted pages.
+	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return os.NewFile(uintptr(descriptor), file.Name()), nil
 }
 
 // readSpilledBytes fills p from offset bytes into the block at first.
