@@ -14,7 +14,8 @@ meanwhile, so no source has a fixed snapshot.
   That is the same state as a half-applied batch, which readers already handle. Passes repeat until the owner's next batch fits.
 - **A lost block travels as a delta without ranges**, carrying the checksum that it ought to have. The receiver's copy
   either matches or becomes lost too, and is patched from another peer. Failing the transfer would let one block that is bad
-  everywhere keep a replica behind for ever.
+  everywhere keep a replica behind for ever. But it travels only if two sources of that version both have lost blocks; see
+  [simulation.md](simulation.md).
 - **Differences get 200 ms to settle**, and an owner's unfinished batch has priority for 2 s. In the test of checkpoints that
   arrive 70 ms late, repair pulls nothing.
 - **Full copies and short repairs have separate workers**, so that a rebuild cannot delay a catch-up.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -20,13 +21,23 @@ const (
 	inFlightDelay = 20 * time.Millisecond
 )
 
+var errLostBlock = errors.New("the source has lost a block")
+
 // repairShard catches up with the first source that works, and then patches lost blocks.
 func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	var failures error
+	isIncomplete := false
 	for _, source := range t.sources {
-		if state, _ := r.store.GetState(t.key); state.Version < source.version {
-			failures = errors.Join(failures, r.catchUp(ctx, t.key, source.node))
+		if state, _ := r.store.GetState(t.key); state.Version >= source.version {
+			continue
 		}
+		// A version that only one replica has may not be checkpointed. Its lost block must then not
+		// replace the older copies, from which the commit log can still build it.
+		err := r.catchUp(ctx, t.key, source.node, isIncomplete && source.version == t.version)
+		if errors.Is(err, errLostBlock) && source.version == t.version {
+			isIncomplete = true
+		}
+		failures = errors.Join(failures, err)
 	}
 	if !r.isBehind(t) {
 		failures = nil
@@ -36,9 +47,9 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.
 // Each pass copies what changed during the previous one.
-func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
 	for range maxPassCount {
-		err := r.transferChanges(ctx, key, source)
+		err := r.transferChanges(ctx, key, source, acceptsLostBlocks)
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			return fmt.Errorf("pull from node %d: %w", source.ID, err)
 		}
@@ -52,9 +63,12 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 	return nil
 }
 
-func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
 	for transfer := r.store.StartTransfer(key); ; {
 		page, err := r.fetchPage(ctx, source, transfer.GetRequest())
+		if err == nil && !acceptsLostBlocks {
+			err = checkNoLostBlock(page)
+		}
 		if err == nil {
 			err = transfer.ApplyPage(page)
 		}
@@ -66,6 +80,16 @@ func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, sour
 			return nil
 		}
 	}
+}
+
+func checkNoLostBlock(page *wire.ChangePage) (err error) {
+	for rest := page.Deltas; len(rest) > 0 && err == nil; {
+		var block delta.Block
+		if block, rest, err = delta.ParseBlock(rest); err == nil && len(block.Ranges) == 0 {
+			err = fmt.Errorf("%w: block %d at version %d", errLostBlock, block.Index, page.State.Version)
+		}
+	}
+	return err
 }
 
 // fetchPage reads a page, after the throttle has paid for the earlier ones. Waiting
