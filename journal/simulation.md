@@ -12,7 +12,7 @@ still randomizes `select`, timers that expire together and map iteration, and it
 |---|---|
 | `GOMAXPROCS=1` and one message at a time with `synctest.Wait` | Not built. `select` and equal timers stay random, and handlers would never overlap |
 | Seed the runtime's generator | Not built. The collector and the allocator draw from it too, and a runtime goroutine that wakes displaces the next goroutine in the run queue |
-| Give the bubble a run queue of its own, through `go test -overlay` | Chosen: 13 inserted statements and 80 lines, in `test/simulation/seeded` |
+| Give the bubble a run queue of its own, through `go test -overlay` | Chosen: 15 inserted statements and 90 lines, in `test/simulation/seeded` |
 
 The patched scheduler picks a random runnable goroutine, and preempts at one in eight mutex acquisitions. So seeds also explore
 check-then-act races, which `GOMAXPROCS=1` alone hides. The collector runs only while every goroutine is blocked. The patches name
@@ -21,6 +21,7 @@ functions of Go 1.26, and the build fails if one is gone.
 Whatever takes a mutex is now part of the schedule. Logging therefore has a handler without one, and `sync.Once` and `sync.Pool` do not
 preempt, since they run only in a process's first seed. `TestReplayIsIdentical` compares a hash of every message and its time between a batch
 and a logged replay of each seed. It caught one mistake: `-messages` added a filter, which took a mutex, and 2 of 8 seeds diverged.
+It later caught another: a context with many children cancels them in the order of a map that hashes their addresses. That map now has a constant hash.
 
 A seed means one run only for the same source code. The seeds below no longer replay; each bug has a directed test instead, where noted.
 
@@ -28,7 +29,7 @@ A seed means one run only for the same source code. The seeds below no longer re
 
 A seed is 30 s of faults and at least 20 s of recovery: about 12,000 calls, 200 commits, 20 opens and 25 faults. It takes 0.26 s of
 CPU, in a flat profile. The largest single item was copying the stacks of the goroutine per message (11%), so the patched runtime starts
-them at 16 KiB. Twelve workers made 30 to 41 seeds/s while the machine's load average was up to 90. Under the race detector only a tenth of
+them at 16 KiB. Twelve workers made 30 to 47 seeds/s while the machine's load average was up to 90. Under the race detector only a tenth of
 the seeds run.
 
 ## Does it find anything?
@@ -59,12 +60,13 @@ asking, after a random failure, what else the same gap allows, and writing that 
 
 | Found by | Bug | Fix |
 |---|---|---|
-| 7% of seeds | A node panicked. Entries freed before their flush let the log release the segment in which the pending batch started | Flush first |
+| 6% of seeds | A node panicked. Entries freed before their flush let the log release the segment in which the pending batch started | Flush first |
 | 3% of seeds | A flipped bit in `identity.json` kept the node down | A checksum; a damaged file is written again |
 | 0.6% of seeds | A deposed monitor's save landed after its successor's load. The successor took the nodes' newer map for proof that its store was lost, and never led again | It reads the store again |
 | 1 of 1,500 seeds, then `NewcomerReadsReplacedMember` | **A commit was lost.** During a swap in a group of three, a rollback of one disk lost a two-copy commit, and a wipe blocked the group, although the replaced member had the data | The newcomer also reads `Group.Replaced` |
 | 1 of 5,000 seeds | The same block, when the newcomer was itself replaced. The first fix kept only one node | `Replaced` is a list |
 | Seed 33,482, then `ReturningMemberCountsOwnDisk` | The same block, when the replaced member was swapped back in. The guess that this would take a million seeds was wrong | Its own disk counts once all others have answered |
+| Seed 228, after 26,000 clean seeds; then `RepairKeepsOlderIntactBlock` | **Blocks were lost on all three replicas, by one bad disk.** A batch reached only the corrupt replica. The others pulled its version, lost blocks included, over the older copies that the log could still have completed | Repair accepts lost blocks only if two sources of that version have some |
 | `LeavingReplicaIsNoSecondCopy` | **A database became unreadable.** A batch had its majority on the leaving replica and one other, the move ended, and the other was wiped. Repair never asked a former holder | It does while that node has shards |
 | `CorruptUncommittedRecord`, `CorruptRecordInSmallGroup` | If the only copy of an uncommitted record was corrupt, opens and merges retried for ever | They do without that member if the others are a quorum |
 | `ChunksFreedUnderOwner` | A checkpoint on a minority that recovery had missed spread by a merge, and freed chunks that the new owner needed. It could neither read nor checkpoint, and did not ask to be reopened | The session fails |
@@ -81,6 +83,8 @@ Both steps are the design, but the first runs took them for bugs.
 - A group waits if it has too few disks: one of three members is lost and another restarts, or a member is lost while another is being added. Starting an
   empty node under the lost ID resolved every such run without loss. Before `Group.Replaced`, 1.4% of seeds needed that in groups that had a newcomer.
 
+With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
+
 ## Wrong checks
 
 The quorum auditor first required a majority to hold each chunk. A voter discards a corrupt chunk, which is safe because chunks are read from any
@@ -91,4 +95,6 @@ member. The auditor now checks chunks only in runs without corruption; reads ver
 - SQLite, TLS and etcd. The monitors share an in-memory store with compare-and-swap, delays, lost replies and two leaders at a time.
 - A pause holds a process's messages and call timeouts, but its other timers still run.
 - `AbandonDisks`, `RestoreMap`, read errors, and two bad disks at once.
+- If only a corrupt replica has the newest version of an ownerless shard, the group stays degraded until the next open. The data is safe in the
+  other two replicas and the log. No seed has reached that state; one that does fails for lack of recovery.
 - Overload: databases are at most 200 KiB, with limits scaled to match.

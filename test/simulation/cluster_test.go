@@ -33,11 +33,13 @@ const (
 
 // settings are the parameters of a cluster.
 type settings struct {
-	NodeCount, RackCount   int
-	Layout                 placement.Layout
-	Lease                  time.Duration
-	Timeouts               monitor.Timeouts
-	SegmentSize            int64
+	NodeCount, RackCount int
+	Layout               placement.Layout
+	Lease                time.Duration
+	Timeouts             monitor.Timeouts
+	SegmentSize          int64
+	// ShardMemoryBudget is shardstore.Options.MemoryBudget.
+	ShardMemoryBudget      int64
 	SectorSize             int
 	DiskLatency            time.Duration
 	NetworkDelay           time.Duration

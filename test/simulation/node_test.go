@@ -69,7 +69,7 @@ func (h *nodeHost) startProcess() {
 		ID: h.id, Address: h.name, Rack: h.rack, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
 		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
 		ReconciliationInterval: h.cluster.ReconciliationInterval,
-		ShardOptions:           shardstore.Options{BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
+		ShardOptions:           shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
 	}
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}

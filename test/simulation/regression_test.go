@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -221,4 +222,41 @@ func TestRegressionLeaseSurvivesFailedContender(t *testing.T) {
 			s.restartOnDisk('A', nil)
 		})
 	})
+}
+
+// Only A has the batch, and then loses its blocks and their checksums. B and C must keep their older copies.
+func TestRegressionRepairKeepsOlderIntactBlock(t *testing.T) {
+	foldAtOnce := func(changed *settings) { changed.ShardMemoryBudget = 1 }
+	runScenarioWith(t, foldAtOnce, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		s.requireSuccess("fill the cache, so that the commit is a delta", owner.verifyContent())
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockBatches := s.blockMessages(selectTypes("BC", &wire.WriteShard{}))
+		owner.requireCommit(1, "delta")
+		time.Sleep(checkpointDelay)
+		owner.client.kill()
+		s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
+			for _, path := range fileSystem.ListFiles() {
+				if strings.HasPrefix(path, "shards/files/") {
+					s.checkSuccess("zero "+path, zeroAfterHeader(fileSystem, path))
+				}
+			}
+		})
+		unblockRepair()
+		time.Sleep(checkpointDelay)
+		unblockBatches()
+		s.verifyOn(memberLetters, owner)
+		s.requireSuccess("close", s.openOn(memberLetters).close())
+		s.requireSuccess("repair", s.waitUntil(func() error { return s.checkStripes(s.model.name, owner.content) }))
+	})
+}
+
+func zeroAfterHeader(fileSystem *memdisk.FileSystem, path string) error {
+	file, err := fileSystem.OpenFile(path, 0)
+	if err != nil {
+		return err
+	}
+	size, err := file.GetSize()
+	return errors.Join(err, file.Truncate(blockSize), file.Truncate(size), file.Close())
 }

@@ -30,6 +30,8 @@ func ListPatches() []harness.Patch {
 		// These two seed the hash functions and the iteration order of maps.
 		{Path: "runtime/rand.go", Function: "bootstrapRand", Statement: "if true { return 0x9e3779b97f4a7c15 }"},
 		{Path: "runtime/rand.go", Function: "rand", Statement: "if isSeeded(getg()) { return seededScheduler.seed }"},
+		// A context cancels its children in the order of a map, which must not hash their addresses.
+		{Path: "runtime/alg.go", Function: "interhash", Statement: `if tab := (*iface)(p).tab; tab != nil && tab.Inter.PkgPath.Name() == "context" { return h }`},
 		{Path: "sync/mutex.go", Function: "Lock", Statement: "yieldSeeded()"},
 		{Path: "sync/rwmutex.go", Function: "RLock", Statement: "yieldSeeded()"},
 		// Lazy initialization runs only in the first bubble of a process, so it must not draw random numbers.
