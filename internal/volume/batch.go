@@ -37,7 +37,7 @@ type cursor struct {
 	chunks []chunkReference
 	// spill is that of the layer, and buffer holds the chunk last rebuilt from it.
 	spill  *os.File
-	buffer []byte
+	buffer *[]byte
 }
 
 // planBatches returns a plan for each shard that the layers above its version change or shrink.
@@ -122,12 +122,11 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
-		buffer := manager.acquireBuffer((manager.limits.TransferBlockCount + 2) * delta.MaxWholeBlockSize)
+		buffer := manager.acquireBuffer()
 		defer manager.bufferPool.Put(buffer)
 		part = *buffer
 	}
-	// A failed batch is planned again, so nothing needs the cursors' chunks afterwards.
-	defer clear(plan.cursors)
+	defer plan.releaseCursors(manager)
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
 	}
@@ -155,6 +154,16 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 		}
 		part = union.Flush(part)
 	}
+}
+
+// releaseCursors frees the chunks that the cursors hold. A failed batch is planned again.
+func (p *batchPlan) releaseCursors(manager *Manager) {
+	for _, released := range p.cursors {
+		if released.buffer != nil {
+			manager.bufferPool.Put(released.buffer)
+		}
+	}
+	p.cursors = nil
 }
 
 // takeNextBlock appends to changes the history of the plan's lowest remaining block, if there is one.

@@ -38,7 +38,7 @@ func (v *Volume) uploadChunks() ([]byte, error) {
 		group.Go(func() (err error) {
 			defer v.manager.uploadSlots.Release(1)
 			defer panics.Capture(&err)
-			reference.id, err = v.uploadChunk(len(blocks), func(visit blockVisitor) error { return v.dirtyBlocks.visitBlocks(blocks, visit) })
+			reference.id, err = v.uploadChunk(func(visit blockVisitor) error { return v.dirtyBlocks.visitBlocks(blocks, visit) })
 			return err
 		})
 		return nil
@@ -91,8 +91,8 @@ func (v *Volume) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) (
 	return dst, err
 }
 
-func (v *Volume) uploadChunk(blockCount int, visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {
-	buffer := v.manager.acquireBuffer(1 + blockCount*delta.MaxWholeBlockSize)
+func (v *Volume) uploadChunk(visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {
+	buffer := v.manager.acquireBuffer()
 	defer v.manager.bufferPool.Put(buffer)
 	payload, err := v.encodeChunk(*buffer, visitBlocks)
 	if err != nil {
@@ -109,13 +109,15 @@ func (v *Volume) rebuildChunk(source *cursor, reference chunkReference) []change
 	if source.spill == nil || blocks.getCount() > v.manager.limits.TransferBlockCount {
 		return nil
 	}
-	var err error
-	source.buffer, err = v.encodeChunk(slices.Grow(source.buffer[:0], 1+blocks.getCount()*delta.MaxWholeBlockSize),
+	if source.buffer == nil {
+		source.buffer = v.manager.acquireBuffer()
+	}
+	payload, err := v.encodeChunk(*source.buffer,
 		func(visit blockVisitor) error { return v.manager.visitFileBlocks(source.spill, blocks, visit) })
-	if err != nil || wire.ComputeChunkChecksum(source.buffer) != reference.id.Checksum {
+	if err != nil || wire.ComputeChunkChecksum(payload) != reference.id.Checksum {
 		return nil
 	}
-	changes, _ := decodeDeltas(source.buffer) // After an error changes is nil, and the download reports it.
+	changes, _ := decodeDeltas(payload) // After an error changes is nil, and the download reports it.
 	return changes
 }
 

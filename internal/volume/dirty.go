@@ -89,14 +89,13 @@ func (d *dirtyBlocks) sortBuffered() {
 // spillBlocks moves the buffered blocks to the spill file, with one write for each run of consecutive blocks.
 func (d *dirtyBlocks) spillBlocks() error {
 	d.sortBuffered()
-	maxRunLength := d.manager.limits.TransferBlockCount
-	buffer := d.manager.acquireBuffer(maxRunLength * blockSize)
-	defer d.manager.bufferPool.Put(buffer)
+	buffer := d.manager.runPool.Get().(*spillRun)
+	defer d.manager.runPool.Put(buffer)
 	defer d.dropBuffered(d.spill.hasBlock)
 	var spilled []blockRange
 	for remaining := d.buffered; len(remaining) > 0; {
-		first, run := remaining[0].index, *buffer
-		for next := first; len(remaining) > 0 && remaining[0].index == next && len(run) < maxRunLength*blockSize; next++ {
+		first, run := remaining[0].index, buffer[:0]
+		for next := first; len(remaining) > 0 && remaining[0].index == next && len(run) < len(buffer); next++ {
 			run, remaining = append(run, remaining[0].content[:]...), remaining[1:]
 		}
 		if err := d.spill.writeBlocks(d.manager.temporaryDirectory, first, run); err != nil {
@@ -166,8 +165,7 @@ func (d *dirtyBlocks) visitBlocks(indexes []uint64, visit blockVisitor) error {
 		if content := d.contents[first]; content != nil {
 			visit(first, content[:])
 		} else {
-			maxCount := min(len(indexes), d.manager.limits.TransferBlockCount)
-			for count < maxCount && indexes[count] == first+uint64(count) && d.spill.hasBlock(indexes[count]) {
+			for count < len(indexes) && indexes[count] == first+uint64(count) && d.spill.hasBlock(indexes[count]) {
 				count++
 			}
 			if err := d.manager.visitFileBlocks(d.spill.file, blockRange{first, first + uint64(count)}, visit); err != nil {

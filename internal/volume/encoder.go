@@ -10,6 +10,8 @@ import (
 const (
 	// payloadCopyCount is the number of copies of a payload in memory while it is sent: its own, and one per replica.
 	payloadCopyCount = 4
+	// largeRecordDivisor leaves room for the garbage of large records, which the collector lets grow as large as the live heap.
+	largeRecordDivisor = 2
 	// maxRetainedBufferSize caps the buffer that a volume keeps between commits.
 	maxRetainedBufferSize = 32 << 10
 )
@@ -46,6 +48,9 @@ func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error
 	if len(e.buffer) == 1 {
 		return nil, true, nil
 	}
+	if cap(e.buffer) > maxRetainedBufferSize && len(e.buffer) > cap(e.buffer)/8*7 {
+		return e.buffer, true, nil // releaseMemory drops the encoder's reference.
+	}
 	return slices.Clone(e.buffer), true, nil
 }
 
@@ -58,7 +63,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 	manager := e.volume.manager
 	maxSize := min(1+e.volume.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
 	e.reservedSize = int64(payloadCopyCount * maxSize)
-	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize {
+	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize/largeRecordDivisor {
 		e.releaseReservation()
 		return false
 	}

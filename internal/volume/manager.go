@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -43,6 +44,7 @@ type Manager struct {
 	getCache     func() (*blockcache.Cache, error)
 	recentChunks chunkCache
 	blockPool    sync.Pool
+	runPool      sync.Pool
 	bufferPool   sync.Pool
 
 	bufferedBlocks                          *semaphore.Weighted
@@ -76,6 +78,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		limits:              limits,
 		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
+		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
 		bufferPool:          sync.Pool{New: func() any { return new([]byte) }},
 		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
@@ -152,10 +155,11 @@ func (m *Manager) removeClosedVolumeLocked(name string) (closed closedVolume, is
 	return m.closedVolumes.Remove(element).(closedVolume), true
 }
 
-// acquireBuffer returns an empty buffer with room for at least size bytes. The caller puts it back in bufferPool.
-func (m *Manager) acquireBuffer(size int) *[]byte {
+// acquireBuffer returns an empty buffer with room for a usual chunk or part. The
+// caller holds a slot, and puts the buffer back in bufferPool.
+func (m *Manager) acquireBuffer() *[]byte {
 	buffer := m.bufferPool.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], size)
+	*buffer = slices.Grow((*buffer)[:0], (m.limits.TransferBlockCount+2)*delta.MaxWholeBlockSize)
 	return buffer
 }
 

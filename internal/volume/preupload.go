@@ -98,7 +98,7 @@ func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFun
 
 func (p *preuploader) uploadChunk(file *os.File, chunk *earlyChunk) (err error) {
 	defer panics.Capture(&err)
-	chunk.id, err = p.volume.uploadChunk(chunk.blocks.getCount(), func(visit blockVisitor) error {
+	chunk.id, err = p.volume.uploadChunk(func(visit blockVisitor) error {
 		return p.volume.manager.visitFileBlocks(file, chunk.blocks, visit)
 	})
 	return err

@@ -6,9 +6,13 @@ import (
 	"iter"
 	"math/bits"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+// spillRun is the buffer of one system call on a spill file. It is small, because every transaction may hold one.
+type spillRun [32 * blockSize]byte
 
 // spillFile holds blocks in an unlinked sparse file, each at its offset in the
 // volume. Its index takes one bit per block of the volume. The zero value is empty.
@@ -116,16 +120,19 @@ func readSpilledBytes(file *os.File, p []byte, first uint64, offset int) error {
 	return nil
 }
 
-// visitFileBlocks reads blocks from a spill file with one system call.
+// visitFileBlocks reads blocks from a spill file.
 func (m *Manager) visitFileBlocks(file *os.File, blocks blockRange, visit blockVisitor) error {
-	buffer := m.acquireBuffer(blocks.getCount() * blockSize)
-	defer m.bufferPool.Put(buffer)
-	run := (*buffer)[:blocks.getCount()*blockSize]
-	if err := readSpilledBytes(file, run, blocks.first, 0); err != nil {
-		return err
-	}
-	for offset := range blocks.getCount() {
-		visit(blocks.first+uint64(offset), run[offset*blockSize:][:blockSize])
+	buffer := m.runPool.Get().(*spillRun)
+	defer m.runPool.Put(buffer)
+	for index := blocks.first; index < blocks.end; {
+		run := buffer[:min((blocks.end-index)*blockSize, uint64(len(buffer)))]
+		if err := readSpilledBytes(file, run, index, 0); err != nil {
+			return err
+		}
+		for content := range slices.Chunk(run, blockSize) {
+			visit(index, content)
+			index++
+		}
 	}
 	return nil
 }

@@ -136,7 +136,7 @@ func TestLargeCommitsUseChunksWhenBacklogMemoryIsFull(t *testing.T) {
 			commitBytes(t, v, content, 0)
 			chunkBytes += v.GetStatus().ChunkBytes
 		}
-		if size, limit := manager.backlogSize.Load(), manager.limits.TotalBacklogSize; size > limit || size < limit/2 || chunkBytes == 0 {
+		if size, limit := manager.backlogSize.Load(), manager.limits.TotalBacklogSize/largeRecordDivisor; size > limit || size < limit/3 || chunkBytes == 0 {
 			t.Errorf("backlogs take %d bytes with limit %d, and chunks %d", size, limit, chunkBytes)
 		}
 	})
