@@ -103,6 +103,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err := commitWithProgress(database, transaction, progress); err != nil {
 		return err
 	}
+	database.DropCache() // The verification must not read the blocks that the commit has cached.
 	if err := verifyContent(ctx, database, size, hash, progress); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
