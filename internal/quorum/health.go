@@ -1,9 +1,10 @@
 package quorum
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/spin"
 )
 
 const (
@@ -21,7 +22,7 @@ type appendHealth struct {
 	// penalty is 0 for a healthy node, and otherwise its latest known latency.
 	penalty atomic.Int64
 
-	mutex            sync.Mutex
+	mutex            spin.Mutex
 	isProbing        bool
 	probeStart       time.Time
 	timelyProbeCount int

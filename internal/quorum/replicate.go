@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/spin"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -77,7 +77,7 @@ type round struct {
 	epoch   uint64
 	start   time.Time
 
-	mutex sync.Mutex
+	mutex spin.Mutex
 	// copies lists the members in order of preference.
 	copies           []memberCopy
 	copyStorage      [placement.MaxMemberCount]memberCopy

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/panics"
+	"github.com/pumice-fleetworks/picket/internal/spin"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -37,7 +37,7 @@ type clientConnection struct {
 	// Only the poller accesses reply.
 	reply wire.Reply
 
-	callsMutex sync.Mutex
+	callsMutex spin.Mutex
 	calls      map[uint64]pendingCall
 	err        error
 	// timer runs checkTimeouts. It is nil once a check has found no pending call.

@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/spin"
 )
 
 // Signal lets a Completion wake the goroutine that waits for it. It behaves
@@ -86,7 +87,7 @@ func (s *futexSignal) Wait(timeout time.Duration) bool {
 // with the threads that are already awake. A wake-up costs the waker up to 20 us
 // in a virtual machine, which would limit one poller to 50,000 commits per second.
 type wakeQueue struct {
-	mutex      sync.Mutex
+	mutex      spin.Mutex
 	batchCount int
 	signals    []*futexSignal
 	nextIndex  int

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/spin"
 )
 
 const (
@@ -43,7 +44,7 @@ type stream struct {
 	// Only the poller accesses reader.
 	reader frameReader
 
-	mutex sync.Mutex
+	mutex spin.Mutex
 	link
 	poller *poller
 	// events is the set that the poller reports for the socket.

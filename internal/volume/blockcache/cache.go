@@ -9,11 +9,11 @@ package blockcache
 
 import (
 	"fmt"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/spin"
 )
 
 const (
@@ -148,7 +148,7 @@ func (c *Cache) Remove(key Key) {
 
 // partition is an independent cache for a part of the key space.
 type partition struct {
-	mutex                sync.Mutex
+	mutex                spin.Mutex
 	memory               []byte
 	stride, capacity     int
 	slots                map[Key]int32
