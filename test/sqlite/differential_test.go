@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mattn/go-sqlite3"
+
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
@@ -141,12 +143,26 @@ func (c *comparison) compareRandomStatements() {
 		c.compare(connectionIndex, c.generator.generateStatement())
 		if c.generator.IntN(100) == 0 {
 			c.changeModes(connectionIndex)
+		} else if c.generator.IntN(200) == 0 {
+			c.enterExclusiveMode(connectionIndex)
 		}
 	}
 }
 
-// changeModes first closes the other connections. A connection that fails to
-// enter exclusive mode keeps locks that depend on the SQLite version.
+// enterExclusiveMode leaves the other connections open. The reads ensure that this one has opened
+// the WAL, if there is one: only a local WAL file is visible to a connection that cannot open it.
+func (c *comparison) enterExclusiveMode(connectionIndex int) {
+	// In SQLite 3.40, a failure to get the exclusive lock of a local file blocks all other connections.
+	if _, version, _ := sqlite3.Version(); version < 3050000 {
+		return
+	}
+	if !strings.HasPrefix(c.compare(connectionIndex, "PRAGMA page_count"), "error") {
+		c.compare(connectionIndex, "PRAGMA locking_mode=EXCLUSIVE")
+		c.compare(connectionIndex, "PRAGMA page_count")
+	}
+}
+
+// changeModes first closes the other connections, so that every change succeeds.
 func (c *comparison) changeModes(connectionIndex int) {
 	c.closeConnections()
 	statements := []string{"PRAGMA journal_mode=" + c.generator.choose("WAL", "DELETE")}
