@@ -1,0 +1,89 @@
+# Assumptions about SQLite, the kernel and etcd
+
+A review by someone who did not write the code. Sources: the amalgamation of SQLite 3.54.1, Debian 12's man pages, and
+etcd 3.7.4. "Source" and "man" mean that the text was read for this review; "reasoned" means from knowledge of it only.
+The source of SQLite 3.40.1 was not read. No power was cut.
+
+## Faults found
+
+Each has a regression test. "Reproduced" means that the test was seen to fail before the fix.
+
+| Assumption | What happens instead | Evidence | Fix |
+|---|---|---|---|
+| The exit destructor can call Go | `exit` in a signal handler waited forever for the commit that it had interrupted | Reproduced, `TestCHostExitsFromSignalHandler` | No release on the signal stack; the lease expires. A per-thread flag would keep the release for an idle host, but not cover an interrupted `malloc` |
+| A new connection calls `xOpen` | With `cache=shared` it joins the failed connection's file, and keeps that alive | Reproduced, `TestPoolReplacesFailedConnections` | The driver forces `cache=private`. For the extension it is only documented |
+| Nobody else writes to a spill file | In a host with a closed stdout it gets that descriptor, where a print changes pages before their checksums exist | Descriptor reproduced, `TestSpillFileAvoidsStandardDescriptors` | Descriptors from 3, as in SQLite |
+| A delete ends with its checkpoint | After a crash the stripes stayed, and a second delete failed | Reproduced, `TestDeleteFinishesAnInterruptedDelete` | A delete opens a missing database whose log is not trimmed |
+| Only SQLite's threads and the volume panic | Pollers, completions, renewals, reacquisition, fences and log readers ended the host | Injected panics in `transport` and `quorum` | Package `panics` |
+| Every snapshot holds a read lock | `sqlite3_snapshot_open` revives one whose frames are folded, and would read newer pages | Source; unit test only, since neither SQLite here has the API | Declined at its shared `WAL_CKPT_LOCK`, which nothing else takes |
+| Nothing fails after a WAL commit frame | `walRewriteChecksums` reads the WAL afterwards, and that checked the lease. In exclusive mode, reads would mix two states until the next write | Source; unit test only | Those reads do not check the lease |
+
+## SQLite: confirmed
+
+| Assumption | Checked in |
+|---|---|
+| `SQLITE_FCNTL_SYNC` arrives at every `synchronous` level, and its error is returned | Source, `sqlite3PagerSync` |
+| The truncation of a shrinking commit follows the sync and precedes `COMMIT_PHASETWO` | Source, `pager_end_transaction` |
+| After a failed rollback SQLite unlocks, which discards the writes. In exclusive mode it replays its open journal, without `xAccess` | Source, `pager_unlock`, `sqlite3PagerSharedLock` |
+| A failed page write ends the whole transaction, in a cache spill and in `ROLLBACK TO` too | Reasoned |
+| `SQLITE_BUSY` comes only from locks, and a commit takes all of them before its first sync | `getResultCode`; `vdbeCommit` reasoned |
+| A commit frame is appended last, never rewritten, and published afterwards. Only uncommitted frames are rewritten | Source, `walFrames` |
+| The WAL header is written exactly when frame numbers restart | Source, `walFrames` |
+| Leaving exclusive mode takes a shared slot before it unlocks the file, which ends `blocksOpens` | Source, `sqlite3WalExclusiveMode` |
+| The WAL is closed before its database, and stays open during the last checkpoint | Source, `sqlite3WalClose` |
+| Leaving WAL mode needs the exclusive lock, even if `xAccess` denies that a WAL exists | Source, `sqlite3PagerCloseWal`; the header write reasoned |
+| A backup between page sizes syncs once, after its own writes | Reasoned |
+
+## SQLite: open
+
+- In exclusive mode, an out-of-memory error in `walIndexAppend` is noticed only at the next write. Reads until then can mix two states.
+- In exclusive mode, a failed journal write followed at once by `journal_mode=MEMORY` closes the journal before its replay.
+  The spilled writes would join the next commit. Reasoned, not reproduced.
+- The driver checks only the main database, so it keeps a pooled connection whose attached Picket database has failed.
+- A panic inside one of the few critical sections without a deferred unlock leaves that mutex locked.
+
+## The differential test's exclusions
+
+The commit "Keep two benign differences out of the differential test" made the test less strict. It added a read before each
+`journal_mode`, and it stopped generating `locking_mode=EXCLUSIVE` beside other connections, which is far more than the
+differences needed. They were not in `docs/sqlite.md`.
+
+With that statement restored, seed 1061 failed: a connection that could not open the WAL answered `journal_mode=DELETE` with
+`delete`, where a local file gives `SQLITE_BUSY`. The cause is `pagerOpenWalIfPresent`, which finds no WAL file. The database stays in WAL mode
+and the next successful read opens the WAL, so no data or durability depends on the answer. The checkpoint counts were not reproduced; they describe a
+local buffer. Both are harmless, and are now documented. Answering `xAccess` would need the file behind a name, which SQLite
+promises only for `xOpen`, and a wrong "exists" would open a WAL on a database in a rollback mode.
+
+The test now enters exclusive mode beside other connections again, between two reads. 330 seeds passed on 3.54.1.
+
+## Memory of a 5 GB transaction
+
+Read, not run. Pages spill to files. What grows with the transaction is one bit per block, a reference per chunk, and in WAL mode 12
+bytes per frame, plus a map entry per pre-image if another connection is open: some tens of MB. But the figure in `sqlite-wal.md`
+is a peak resident size of 419 to 450 MiB without a limit, and with SQLite's temporary files in a tmpfs that a cgroup would charge.
+Nothing sets a Go memory limit. "Runs in a process limited to 512 MB" is plausible with a disk for `TMPDIR`, and not shown.
+
+## Kernel
+
+| Assumption | Checked in | Result |
+|---|---|---|
+| An `O_DSYNC` write is durable with its extents and size, with or without `O_DIRECT` | man, open(2) | Holds |
+| `EINVAL` at open means no direct I/O | man, open(2) | Holds; the fallback keeps `O_DSYNC` |
+| No `fork` during direct I/O from the heap | man, open(2) | Holds; a node starts no process |
+| `fdatasync` covers a changed size | man, fsync(2) | Holds |
+| A new or renamed file needs a directory sync | man, fsync(2) | Done for segments, manifests, shard files, the identity, the map and exports. Removals are repeated at the next start |
+| `fsync` reports a write-back error, and may drop the pages | man, fsync(2) | A fold syncs the descriptor that wrote, an error is fatal, and the repeated fold writes every block again |
+| A write into an allocated range cannot fail for space | man, fallocate(2) | Reasoned: not on btrfs or ZFS, where a full disk stops the node. Without `fallocate` a node does not start |
+| A write leaves other physical sectors intact, and those have at most 4 KiB | Reasoned | A property of the drive; checksums detect a violation |
+| A shard file's truncation is durable | `truncateFile` | It is not synced. A power loss can keep the space until the next trim, but regrown blocks are always written whole |
+| Hole punching | | Not used |
+
+## etcd
+
+| Assumption | Checked in | Result |
+|---|---|---|
+| A transaction without operations is served locally, and one `Get` makes it linearizable | Source, `EtcdServer.Txn`, `IsTxnSerializable` | Holds |
+| `Leader` and `Term` identify a leadership | Source, `setLead`, `setTerm` | `Term` is that of the last applied entry, so it lags after an election. The compare-and-swap keeps that safe |
+| A dead member can be removed under the strict reconfiguration check | Source, `mayRemoveMember` | Holds; other refusals are retried |
+| The range that a whole map deletes excludes its own key, and versions only grow | `SaveMap`, `restoreMap` | Holds |
+| A blank majority may form a new cluster | Reasoned | It gets the old cluster's IDs, so a third monitor that returns with its old disk joins with a foreign log. `docs/operations.md` therefore empties all of them |
