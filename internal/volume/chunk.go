@@ -21,7 +21,9 @@ import (
 // possible it ends at a multiple of transferBlockCount, as read-ahead requests do.
 func (v *Volume) uploadChunks() ([]byte, error) {
 	transferBlockCount := uint64(v.manager.limits.TransferBlockCount)
-	v.dirtyBlocks.preuploader.stopUploads()
+	if err := v.dirtyBlocks.preuploader.stopUploads(); err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(v.ctx)
 	references := make([][]*chunkReference, v.layout.ShardCount)
 	collected := make([][]uint64, v.layout.ShardCount)

@@ -15,7 +15,7 @@ const maxInvalidatedRatio = 4
 
 // preuploader uploads each aligned range of TransferBlockCount spilled blocks
 // while the transaction still runs. The commit indexes the chunks whose blocks
-// have not been written since. A failed upload only leaves its blocks to the commit.
+// have not been written since. An earlier failure only leaves its blocks to the commit.
 //
 // Members keep a chunk that no record indexes until a checkpoint passes its
 // LSN. So only one transaction per LSN uploads early, however many roll back.
@@ -30,6 +30,7 @@ type preuploader struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	uploads          sync.WaitGroup
+	lastError        atomic.Pointer[error]
 }
 
 type earlyChunk struct {
@@ -90,6 +91,7 @@ func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFun
 			}
 			if err := p.uploadChunk(file, chunk); err != nil {
 				v.manager.logger.Debug("early upload failed", "database", v.name, "block", chunk.blocks.first, "error", err)
+				p.lastError.Store(&err)
 				cancel()
 			}
 		})
@@ -129,15 +131,22 @@ func (p *preuploader) findChunk(block uint64) (reference *chunkReference) {
 	return &chunkReference{id: chunk.id, firstBlock: block, lastBlock: chunk.blocks.end - 1}
 }
 
-// stopUploads waits for the uploads in flight, and cancels the others.
-func (p *preuploader) stopUploads() {
-	if p.chunks != nil {
-		p.cancel()
-		p.uploads.Wait()
+// stopUploads waits for the uploads in flight, and cancels the others. It returns
+// the error of one that fails meanwhile, so that a commit waits for only one timeout.
+func (p *preuploader) stopUploads() error {
+	if p.chunks == nil {
+		return nil
 	}
+	p.lastError.Store(nil)
+	p.cancel()
+	p.uploads.Wait()
+	if err := p.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (p *preuploader) reset() {
-	p.stopUploads()
+	_ = p.stopUploads() // The chunks are discarded.
 	p.chunks, p.invalidatedCount = nil, 0
 }
