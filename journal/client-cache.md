@@ -47,3 +47,45 @@ at 824 and 944 MB, with at most 168 MB of live Go heap in a third.
 
 So the budget bounds live data, not the resident size. Messages in transit and the collector's headroom come on top,
 and in this burst the library added 2 to 2.5 times its budget. After the burst the live heap was 18 MB.
+
+Heap profiles of that burst led to three changes: spill buffers of 128 KiB instead of 1 MiB, a transfer slot for every
+batch above 512 KiB, and large records limited to half of the backlog budget. Three alternating runs peaked at
+818 / 905 / 779 MB before and 758 / 753 / 757 MB after, against 291 MB on local files. **The library still adds 1.8 times its
+budget**: 160 MB of cache, up to 150 MB of live heap, and as much again in garbage. `GOGC=25` gave 686 MB where the
+default gave 932, before the first and third change. It is not set, because it multiplies the collections on the commit path.
+
+## A load that fits in the cache
+
+A chunked commit used to leave its spilled blocks uncached, so the next transactions fetched them one by one. It now
+caches them if they fit in the probation queue (40 MiB by default). `sqlite_bench --workload wide --rows 100000`, three
+alternating runs of 2 s at load 65, with the cold-read changes below:
+
+| | p50, ms | p99, ms | Client CPU, ms |
+|---|---|---|---|
+| Before | 4.7 / 10.1 / 9.5 | 108 / 104 / 142 | 7.5 / 8.5 / 11.0 |
+| After | 4.0 / 10.6 / 9.2 | 13 / 30 / 52 | 3.5 / 5.3 / 5.2 |
+| Local file | 30 / 35 / 27 | 64 / 68 / 59 | 9.6 / 9.1 / 8.9 |
+
+The median did not change. Its profile is flat: copying, comparing and hashing 300 blocks.
+
+## Cold point reads
+
+`picket bench --workload cold --rows 100000` empties SQLite's cache and the block cache before each `SELECT`, and counts
+that time too. The nodes' page cache stays warm. At first the statement took four dependent reads: the header, the root, an
+interior page and the leaf. A third of a node's samples were in the Go scheduler and its monitor thread.
+
+| Step, cumulative | p50, ms | Storage CPU, µs | Client CPU, µs |
+|---|---|---|---|
+| Start (load 17-27) | 1.88 / 2.25 / 1.79 | 1,294 / 1,471 / 1,288 | 1,324 / 1,475 / 1,140 |
+| The client waits on a futex (one run) | 1.97 | 1,487 | 1,204 |
+| Blocks 0-3 in one request; the client's control poller waits in the kernel | 1.16 / 1.53 | 942 / 1,144 | 553 / 743 |
+| So does the node's, and it serves cached blocks itself | 0.89 / 0.88 | 559 / 518 | 516 / 550 |
+| Start, in three alternating runs at load 65 | 2.20 / 1.43 / 1.90 | 1,324 / 924 / 1,266 | 1,217 / 758 / 995 |
+| All steps, in those runs | 0.48 / 0.70 / 0.37 | 407 / 596 / 263 | 433 / 491 / 310 |
+
+The futex alone showed no gain in latency. The target of 0.48 ms is met in some runs only, and is not measured on a quiet machine.
+
+The node's poller must never wait for the disk, since it also serves leases. It opens with `RESOLVE_CACHED` and reads with
+`RWF_NOWAIT`. Any failure, a wrong checksum included, passes the request to a goroutine as before.
+
+Wrong guess: `MADV_HUGEPAGE` on the cache would save page faults. The median stayed, and p99 rose from 2.4 to 8.5 ms.

@@ -15,7 +15,7 @@ after it must be as quick as any other.
 - A chunk holds blocks of one shard. The shards of a checkpoint then run independently, and each chunk is read once.
 - Small commits continue during that checkpoint. The next chunked commit waits if more than 64 MiB is outstanding.
 
-## Measurements
+## Measurements of the first version
 
 Debian's Python and SQLite, rows of 1 KB, five nodes and the client on one disk, load average 54-69 from other work.
 1 GB, three alternating runs, in seconds:
@@ -37,8 +37,43 @@ the target of 2. Picket writes the data seven times to this one disk: the spill 
 5 GB was not run, for lack of disk space. Opening after the writer exited without a checkpoint took 0.09 s for 1 GB
 and 0.08 s for 2 GB, against 0.03-0.06 s for a clean database.
 
-## Not built
+## Overlapping the phases
 
-- Uploading chunks while the transaction still runs would overlap the commit column with the insert column. It needs
-  a way to free the chunks of a transaction that rolls back.
-- The checkpoint reads the chunks back from the nodes. Keeping the spill file until then would save that transfer.
+Two changes followed, and were measured together. Each affects its own column.
+
+- **Early upload.** An aligned range of 1 MiB goes out as soon as all of it is in the spill file. The commit indexes the
+  chunks whose blocks were not written again, and uploads the rest. The protocol is unchanged: an unindexed chunk is
+  what a crash during a commit always left, and the next checkpoint frees it. To bound that space, only one transaction
+  per LSN uploads early. A transaction stops once it has overwritten a quarter of its chunks. A rollback waits for the
+  uploads in flight.
+- **Checkpoint from the spill file.** The file stays open until the checkpoint. A chunk is encoded again from it, and
+  used only if it has the chunk's checksum. Scattered chunks, and all chunks after a takeover, are downloaded as before.
+
+One million rows of 1 KB from one recursive `INSERT`, three alternating runs, load average 38-60, in seconds:
+
+| | Insert | Commit | Close | Total over local |
+|---|---|---|---|---|
+| Local file | 5.73 / 5.50 / 5.20 | 0.84 / 0.69 / 0.80 | 0 | |
+| Before | 5.30 / 5.51 / 5.08 | 6.27 / 4.29 / 3.96 | 10.02 / 4.70 / 4.11 | 3.3 / 2.3 / 2.2 |
+| After | 8.68 / 5.64 / 4.63 | 0.16 / 0.20 / 0.14 | 4.44 / 3.63 / 4.27 | 2.0 / 1.5 / 1.5 |
+| Before, nodes on tmpfs | 4.73 / 3.89 / 4.40 | 3.39 / 2.28 / 2.33 | 8.32 / 3.52 / 2.88 | 3.3 / 2.1 / 2.6 |
+| After, nodes on tmpfs | 5.76 / 4.85 / 4.68 | 0.21 / 0.09 / 0.09 | 2.42 / 1.83 / 1.86 | 1.7 / 1.4 / 1.8 |
+
+The tmpfs ratios are against a local file on tmpfs. The uploaded bytes stayed at 973 MiB, and the resident size at 160-174 MB.
+
+`picket db import` of that database, in MiB/s:
+
+| Nodes on | Before | After |
+|---|---|---|
+| tmpfs, load 38-60, three alternating runs | 61 / 119 / 140 | 154 / 161 / 195 |
+| tmpfs, load about 25, one run | 146 | 258 |
+| One shared disk | 90 (98 earlier) | 114 (88 and 100 later) |
+
+On the shared disk the import misses 200 MB/s, and cannot reach it: the device received about 7 GB for each import,
+other work included, and `dd` wrote 840 MB/s to it.
+
+## Tried and dropped
+
+- Verifying an import after its checkpoint, from the stripes, saves 1 GB of disk reads and no time: 83 and 89 MiB/s
+  against 88 and 100.
+- Parts of 3 MiB on top of that gave 107 and 112 MiB/s, but triple the memory of each batch.
