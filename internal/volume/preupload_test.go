@@ -36,6 +36,8 @@ func TestCommitReplacesOnlyOutdatedEarlyChunks(t *testing.T) {
 		if _, err := transaction.WriteAt(content[stripeSize:][:1], stripeSize); err != nil {
 			t.Fatal(err)
 		}
+		v.dirtyBlocks.preuploader.uploads.Wait() // The write may have spilled more blocks.
+		cluster.takeCallCounts()
 		if err := transaction.Truncate(truncatedSize); err != nil {
 			t.Fatal(err)
 		}
