@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -38,12 +40,6 @@ type acknowledgement struct {
 	handledAt          time.Time
 }
 
-// chunkWrite is a request to store a chunk.
-type chunkWrite struct {
-	id   wire.ChunkID
-	time time.Time
-}
-
 type entryKey struct {
 	name       string
 	lsn, epoch uint64
@@ -58,7 +54,8 @@ type observer struct {
 	entryChecksums map[entryKey]uint64
 	// acknowledgements is indexed by node name at the second level.
 	acknowledgements map[recordKey]map[string]acknowledgement
-	chunkWrites      map[recordKey][]chunkWrite
+	sentChunks       map[recordKey][]wire.ChunkID
+	sentPayloads     map[recordKey][]byte
 	// opens holds each database's successful open with the highest epoch.
 	opens          map[string]fence
 	releasedTokens map[uint64]bool
@@ -69,7 +66,8 @@ type observer struct {
 func newObserver(c *cluster) *observer {
 	return &observer{
 		cluster: c, fences: map[fenceKey]fence{}, entryChecksums: map[entryKey]uint64{},
-		acknowledgements: map[recordKey]map[string]acknowledgement{}, chunkWrites: map[recordKey][]chunkWrite{},
+		acknowledgements: map[recordKey]map[string]acknowledgement{},
+		sentChunks:       map[recordKey][]wire.ChunkID{}, sentPayloads: map[recordKey][]byte{},
 		opens: map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
 }
@@ -94,7 +92,9 @@ func (o *observer) observeRequest(message *simnet.Message) {
 		o.releasedTokens[request.Token] = o.releasedTokens[request.Token] || request.ReleasesLease
 	case *wire.WriteChunk:
 		key := recordKey{message.Client, request.Name, request.ID.LSN}
-		o.chunkWrites[key] = append(o.chunkWrites[key], chunkWrite{request.ID, time.Now()})
+		o.sentChunks[key] = append(o.sentChunks[key], request.ID)
+	case *wire.Append:
+		o.sentPayloads[recordKey{message.Client, request.Name, request.Record.LSN}] = request.Record.Payload
 	}
 }
 
@@ -164,13 +164,13 @@ func (o *observer) addOpen(name string, epoch uint64) {
 	}
 }
 
-// listChunks returns the chunks of the commit that began at start. Earlier ones belong to rejected commits.
-func (o *observer) listChunks(key recordKey, start time.Time) (chunks []wire.ChunkID) {
+// listChunks returns the chunks that the record indexes. A client may upload others, and then abandon them.
+func (o *observer) listChunks(key recordKey) (chunks []wire.ChunkID) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for _, write := range o.chunkWrites[key] {
-		if !write.time.Before(start) && !slices.Contains(chunks, write.id) {
-			chunks = append(chunks, write.id)
+	for _, id := range o.sentChunks[key] {
+		if bytes.Contains(o.sentPayloads[key], binary.LittleEndian.AppendUint64(nil, id.Checksum)) && !slices.Contains(chunks, id) {
+			chunks = append(chunks, id)
 		}
 	}
 	return chunks

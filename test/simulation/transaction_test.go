@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
@@ -69,7 +68,7 @@ func (t *transaction) commit(readConcurrently func(content []byte)) error {
 			readConcurrently(t.content)
 		}()
 	}
-	commit, start := history.Commit{Start: c.takeInstant(), State: state}, time.Now()
+	commit := history.Commit{Start: c.takeInstant(), State: state}
 	err := s.runOperation("commit", t.actual.Commit)
 	switch {
 	case err == nil:
@@ -83,7 +82,7 @@ func (t *transaction) commit(readConcurrently func(content []byte)) error {
 		c.addCount("commits", 1)
 		key := recordKey{s.client.name, s.model.name, lsn}
 		c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
-		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key, start)})
+		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key)})
 	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
 		commit.Outcome = history.Rejected
 		c.addCount("rejected commits", 1)
