@@ -79,6 +79,9 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	if err == nil {
 		err = m.copyChunks(ctx, database, union.ListChunksMissingFrom(0))
 	}
+	if err == nil && len(union.ListChunksMissingFrom(0)) > 0 {
+		err = m.copyCheckpoint(ctx, database, sources)
+	}
 	if err != nil {
 		return fmt.Errorf("merge %q: %w", state.Name, err)
 	}
@@ -109,6 +112,16 @@ func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union)
 	}
 	// One database at a time reaches the disk, so that commits never wait behind a long flush.
 	return m.node.locks.WaitDurable(database.GetSequence())
+}
+
+// copyCheckpoint stores a checkpoint that may have freed chunks before copyChunks
+// read them. Without it the node would hold a record whose chunks exist nowhere.
+func (m *merge) copyCheckpoint(ctx context.Context, database *lockstore.Database, sources []commitlog.Source) error {
+	latest, err := commitlog.ReadUnion(ctx, sources)
+	if err != nil {
+		return err
+	}
+	return m.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
 }
 
 // copyChunks skips a chunk that no source has any more, which a checkpoint has freed.

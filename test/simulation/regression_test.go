@@ -260,3 +260,23 @@ func zeroAfterHeader(fileSystem *memdisk.FileSystem, path string) error {
 	size, err := file.GetSize()
 	return errors.Join(err, file.Truncate(blockSize), file.Truncate(size), file.Close())
 }
+
+// A checkpoint frees the chunks between the merge's read of the log and its read of the chunks.
+func TestRegressionMergeLearnsCheckpointThatFreedChunks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockMessages(selectTypes("ADE", &wire.SetCheckpoint{}))
+		unblock := s.blockMessages(selectTypes("BC", &wire.SetCheckpoint{}))
+		owner := s.openOn("ABC")
+		s.requireSuccess("commit", owner.fillBlocks(0, chunkedBlockCount, 'c'))
+		time.Sleep(time.Second)
+		releaseReads, readCount := s.addFilter(simnet.Hold, selector{client: s.getMember('A').name, types: []wire.Message{&wire.ReadChunk{}}})
+		s.restartOnDisk('A', nil)
+		time.Sleep(time.Second)
+		s.requireEqual("the merge is reading a chunk", readCount.Load() > 0, true)
+		unblock()
+		time.Sleep(time.Second)
+		releaseReads()
+		s.requireHealth()
+		s.requireEqual("checkpoint of A", s.readLog('A').Checkpoint.LSN, owner.volume.GetStatus().LSN)
+	})
+}
