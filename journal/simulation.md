@@ -67,6 +67,8 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | 1 of 5,000 seeds | The same block, when the newcomer was itself replaced. The first fix kept only one node | `Replaced` is a list |
 | Seed 33,482, then `ReturningMemberCountsOwnDisk` | The same block, when the replaced member was swapped back in. The guess that this would take a million seeds was wrong | Its own disk counts once all others have answered |
 | Seed 228, after 26,000 clean seeds; then `RepairKeepsOlderIntactBlock` | **Blocks were lost on all three replicas, by one bad disk.** A batch reached only the corrupt replica. The others pulled its version, lost blocks included, over the older copies that the log could still have completed | Repair accepts lost blocks only if two sources of that version have some |
+| Seed 3,093, then `MergeLearnsCheckpointThatFreedChunks` | A checkpoint freed chunks in the middle of a merge, which then kept their record without them | It reads the checkpoints again |
+| Seed 5,026 | A deposed monitor saved a drain that no node heard of, so its successor never acted on it | The leader checks the store every 5 s |
 | `LeavingReplicaIsNoSecondCopy` | **A database became unreadable.** A batch had its majority on the leaving replica and one other, the move ended, and the other was wiped. Repair never asked a former holder | It does while that node has shards |
 | `CorruptUncommittedRecord`, `CorruptRecordInSmallGroup` | If the only copy of an uncommitted record was corrupt, opens and merges retried for ever | They do without that member if the others are a quorum |
 | `ChunksFreedUnderOwner` | A checkpoint on a minority that recovery had missed spread by a merge, and freed chunks that the new owner needed. It could neither read nor checkpoint, and did not ask to be reopened | The session fails |
@@ -89,6 +91,9 @@ With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
 
 The quorum auditor first required a majority to hold each chunk. A voter discards a corrupt chunk, which is safe because chunks are read from any
 member. The auditor now checks chunks only in runs without corruption; reads verify them in all runs.
+
+It also took every chunk sent during a commit for part of it. Once transactions uploaded chunks early and abandoned some, 2 of 15,000 seeds failed. It now
+checks the chunks whose checksums are in the record, which includes the early ones. Both seeds pass with the same schedule.
 
 ## Not covered
 

@@ -105,7 +105,14 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	m.leader = leader
 	m.mutex.Unlock()
 	defer m.resignLeadership()
-	for ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term {
+	for checkTime := time.Now(); ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term; {
+		// The previous leader's last save can follow loadMap, and no node may have seen it.
+		if time.Since(checkTime) >= replanInterval {
+			if err := m.saveMap(ctx, leader.current, leader.current); err != nil {
+				return err
+			}
+			checkTime = time.Now()
+		}
 		if err := m.advanceMap(ctx, leader); err != nil {
 			return err
 		}
@@ -123,6 +130,12 @@ func (m *Monitor) loadMap(ctx context.Context) (*placement.Map, error) {
 		return current, err
 	}
 	return m.options.InitialMap, m.options.Store.SaveMap(ctx, nil, m.options.InitialMap)
+}
+
+func (m *Monitor) saveMap(ctx context.Context, previous, next *placement.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return m.options.Store.SaveMap(ctx, previous, next)
 }
 
 func (m *Monitor) resignLeadership() {
@@ -146,9 +159,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	next := change.buildMap()
 	var err error
 	if next != change.base || len(change.commands) > 0 || change.isMapObsolete {
-		saveContext, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		err = m.options.Store.SaveMap(saveContext, change.base, next)
+		err = m.saveMap(ctx, change.base, next)
 	}
 	if err != nil {
 		for _, command := range change.commands {
