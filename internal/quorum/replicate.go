@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
@@ -87,6 +88,8 @@ type round struct {
 	isFinished    bool
 }
 
+var roundPool = sync.Pool{New: func() any { return new(round) }}
+
 var errRoundSuperseded = errors.New("the generation or the epoch has changed")
 
 // replicateWrite returns once three members have acknowledged w.
@@ -99,7 +102,10 @@ func (s *Session) replicateWrite(w write) error {
 	for {
 		attempt := s.newRound(w, start)
 		err := attempt.runRound(deadline)
-		attempt.finishRound(err == nil)
+		if hasPendingCopy := attempt.finishRound(err == nil); !hasPendingCopy {
+			*attempt = round{}
+			roundPool.Put(attempt)
+		}
 		if !errors.Is(err, errRoundSuperseded) {
 			return err
 		}
@@ -109,7 +115,8 @@ func (s *Session) replicateWrite(w write) error {
 
 func (s *Session) newRound(w write, start time.Time) *round {
 	view := s.client.view.Load()
-	r := &round{write: w, session: s, view: view, group: &view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
+	r := roundPool.Get().(*round)
+	*r = round{write: w, session: s, view: view, group: &view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
 	r.copies = r.copyStorage[:len(r.group.Members)]
 	for index, member := range r.group.Members {
 		r.copies[index] = memberCopy{round: r, member: member, peer: view.getPeer(member.Node)}
@@ -251,12 +258,13 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 }
 
 // finishRound makes later writes avoid each member that a standby has overtaken.
-func (r *round) finishRound(hasQuorum bool) {
+func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isFinished = true
+	hasPendingCopy = slices.ContainsFunc(r.copies, func(c memberCopy) bool { return c.state == copyPending })
 	if !hasQuorum {
-		return
+		return hasPendingCopy
 	}
 	typicalLatency := &r.session.typicalLatency
 	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
@@ -273,6 +281,7 @@ func (r *round) finishRound(hasQuorum bool) {
 			c.peer.appends.recordLateness(time.Since(r.start) - c.sendTime)
 		}
 	}
+	return hasPendingCopy
 }
 
 // Complete implements transport.Completion.

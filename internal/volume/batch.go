@@ -116,15 +116,17 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	defer panics.Capture(&err)
 	manager := v.manager
-	var part []byte
+	buffer := manager.partPool.Get().(*[]byte)
+	part := (*buffer)[:0]
+	defer func() {
+		*buffer = part
+		manager.partPool.Put(buffer)
+	}()
 	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
 		if err := acquireSlot(ctx, manager.batchSlots); err != nil {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
-		buffer := manager.acquireBuffer()
-		defer manager.bufferPool.Put(buffer)
-		part = *buffer
 	}
 	defer plan.releaseCursors(manager)
 	for _, unsorted := range plan.cursors {

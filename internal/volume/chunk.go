@@ -119,7 +119,7 @@ func (v *Volume) rebuildChunk(source *cursor, reference chunkReference) []change
 	if err != nil || wire.ComputeChunkChecksum(payload) != reference.id.Checksum {
 		return nil
 	}
-	changes, _ := decodeDeltas(payload) // After an error changes is nil, and the download reports it.
+	changes, _ := decodeDeltas(payload, nil) // After an error changes is nil, and the download reports it.
 	return changes
 }
 
@@ -131,7 +131,7 @@ func (v *Volume) downloadChunk(ctx context.Context, reference chunkReference) ([
 	}
 	var changes []change
 	if err == nil {
-		changes, err = decodeDeltas(payload)
+		changes, err = decodeDeltas(payload, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the chunk of record %d for blocks %d to %d: %w", reference.id.LSN, reference.firstBlock, reference.lastBlock, err)

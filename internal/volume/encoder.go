@@ -25,7 +25,7 @@ type inlineEncoder struct {
 }
 
 // encodeDeltas returns the payload, unless it is too large for a record or for
-// the memory that is free. The caller calls releaseMemory once it has sent the payload.
+// the memory that is free. The payload is valid until the caller calls releaseMemory.
 func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error) {
 	dirty, limits := &e.volume.dirtyBlocks, &e.volume.manager.limits
 	if dirty.getCount() > limits.BufferedBlockCount {
@@ -48,10 +48,7 @@ func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error
 	if len(e.buffer) == 1 {
 		return nil, true, nil
 	}
-	if cap(e.buffer) > maxRetainedBufferSize && len(e.buffer) > cap(e.buffer)/8*7 {
-		return e.buffer, true, nil // releaseMemory drops the encoder's reference.
-	}
-	return slices.Clone(e.buffer), true, nil
+	return e.buffer, true, nil
 }
 
 // reserveMemory reserves room for the largest payload that the dirty blocks can

@@ -46,6 +46,9 @@ type Manager struct {
 	blockPool    sync.Pool
 	runPool      sync.Pool
 	bufferPool   sync.Pool
+	// partPool holds the buffers of checkpoint batches, which grow as needed.
+	partPool  sync.Pool
+	slabPools slabPools
 
 	bufferedBlocks                          *semaphore.Weighted
 	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
@@ -79,6 +82,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
+		partPool:            sync.Pool{New: func() any { return new([]byte) }},
 		bufferPool:          sync.Pool{New: func() any { return new([]byte) }},
 		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),

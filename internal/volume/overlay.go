@@ -26,6 +26,9 @@ type layer struct {
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
 	spill      *os.File
 	memorySize int64
+
+	changes arena[change]
+	ranges  arena[byte]
 }
 
 // overlay holds the committed records above the checkpoint, also called the backlog.
@@ -40,11 +43,15 @@ type overlay struct {
 
 	memorySize        int64
 	chunkedBlockCount uint64
+
+	pools *slabPools
+	// snapshotCount is the number of snapshots in use. While it is 0, dropped layers are recycled.
+	snapshotCount int
 }
 
 func (o *overlay) isEmpty() bool { return o.head.LSN == o.checkpoint.LSN }
 
-// addRecord adds the record at position, and takes ownership of its content.
+// addRecord adds the record at position, and copies its changes.
 func (o *overlay) addRecord(position wire.Position, content commit) {
 	if content.chunks != nil {
 		o.sealLayers()
@@ -54,7 +61,8 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 	}
 	active := o.activeLayer
 	for index := range content.changes {
-		added := &content.changes[index]
+		added := &active.changes.copyElements(&o.pools.changes, changeSlabCapacity, content.changes[index])[0]
+		added.Ranges = active.ranges.copyElements(&o.pools.ranges, rangeSlabCapacity, added.Ranges...)
 		added.lsn = position.LSN
 		if !added.isWhole {
 			added.previous = active.latestChanges[added.Index]
@@ -87,9 +95,14 @@ func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
 	o.closeSpillFiles(checkpoint.LSN)
 	remaining := o.sealedLayers
 	for ; len(remaining) > 0 && remaining[0].position.LSN <= checkpoint.LSN; remaining = remaining[1:] {
-		o.memorySize -= remaining[0].memorySize
-		if remaining[0].chunks != nil {
-			o.chunkedBlockCount -= remaining[0].chunks.blockCount
+		dropped := remaining[0]
+		o.memorySize -= dropped.memorySize
+		if dropped.chunks != nil {
+			o.chunkedBlockCount -= dropped.chunks.blockCount
+		}
+		if o.snapshotCount == 0 {
+			dropped.changes.releaseSlabs(&o.pools.changes)
+			dropped.ranges.releaseSlabs(&o.pools.ranges)
 		}
 	}
 	o.sealedLayers = append([]*layer(nil), remaining...)
@@ -128,8 +141,9 @@ type snapshot struct {
 	activeChanges []*change
 }
 
-// takeSnapshot pins the overlay. The blocks from the end of the volume on are left out.
+// takeSnapshot pins the overlay until releaseSnapshot. The blocks from the end of the volume on are left out.
 func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
+	o.snapshotCount++
 	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
 	activeChanges := make([]*change, blocks.getCount())
 	if o.activeLayer != nil {
@@ -139,6 +153,8 @@ func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
 	}
 	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}
 }
+
+func (o *overlay) releaseSnapshot() { o.snapshotCount-- }
 
 // history lists the changes that determine a block's content, newest first.
 // Only the last can be whole.

@@ -61,17 +61,17 @@ type commit struct {
 	chunks  *chunkIndex
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *os.File
-	// payloadSize is the number of bytes that changes keep alive.
+	// payloadSize is the number of bytes in changes.
 	payloadSize int
 }
 
-// decodePayload decodes the payload of a record. The result aliases payload.
-func decodePayload(payload []byte, layout placement.Layout) (commit, error) {
+// decodePayload decodes the payload of a record. The result aliases payload, and reuses the memory of scratch.
+func decodePayload(payload []byte, layout placement.Layout, scratch []change) (commit, error) {
 	if len(payload) == 0 {
 		return commit{}, nil
 	}
 	if payload[0] != formatChunkIndex {
-		changes, err := decodeDeltas(payload)
+		changes, err := decodeDeltas(payload, scratch)
 		return commit{changes: changes, payloadSize: len(payload)}, err
 	}
 	var index chunkIndex
@@ -84,13 +84,12 @@ func decodePayload(payload []byte, layout placement.Layout) (commit, error) {
 	return commit{chunks: &index}, nil
 }
 
-// decodeDeltas decodes a payload in formatDeltas. The result aliases payload.
-func decodeDeltas(payload []byte) ([]change, error) {
+// decodeDeltas decodes a payload in formatDeltas. The result aliases payload, and reuses the memory of scratch.
+func decodeDeltas(payload []byte, scratch []change) ([]change, error) {
 	if len(payload) == 0 || payload[0] != formatDeltas {
 		return nil, fmt.Errorf("payload has unknown format %x: a newer version of Picket may have written it", payload[:min(len(payload), 1)])
 	}
-	const usualChangeCount = 5
-	changes := make([]change, 0, usualChangeCount)
+	changes := scratch[:0]
 	for remaining := payload[1:]; len(remaining) > 0; {
 		block, rest, err := delta.ParseBlock(remaining)
 		if err != nil {

@@ -148,6 +148,9 @@ func (v *Volume) fetchBlocks(blocks blockRange, priority blockcache.Priority, re
 		attempt := fetch{volume: v, snapshot: v.overlay.takeSnapshot(blocks), priority: priority, receive: receive, scratch: scratch[:]}
 		v.mutex.Unlock()
 		err := attempt.run(blocks.first)
+		v.mutex.Lock()
+		v.overlay.releaseSnapshot()
+		v.mutex.Unlock()
 		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isOvertaken(err) {
 			return err
 		}

@@ -54,10 +54,11 @@ type Volume struct {
 	checkpointer *checkpointer
 	readAhead    readAhead
 	counters     counters
-	// dirtyBlocks and encoder belong to the current transaction. They are kept for their allocations.
-	dirtyBlocks dirtyBlocks
-	encoder     inlineEncoder
-	transaction *Transaction
+	// dirtyBlocks, encoder and decodedChanges belong to the current transaction. They are kept for their allocations.
+	dirtyBlocks    dirtyBlocks
+	encoder        inlineEncoder
+	decodedChanges [8]change
+	transaction    *Transaction
 
 	// size is overlay.head.Size. It is stored after the cache has a commit's blocks.
 	size atomic.Int64
@@ -73,7 +74,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v := &Volume{manager: m, session: opened, name: opened.GetName(), layout: opened.GetLayout()}
 	var err error
 	if v.cache, err = m.getCache(); err == nil {
-		v.overlay, err = recoverOverlay(recovery, v.layout)
+		v.overlay, err = recoverOverlay(recovery, v.layout, &m.slabPools)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
@@ -88,15 +89,15 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	return v, nil
 }
 
-func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout) (overlay, error) {
-	recovered := overlay{checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
+	recovered := overlay{pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
 	if records := recovery.Records; len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
 		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
 		return recovered, nil
 	}
 	for _, record := range recovery.Records {
-		content, err := decodePayload(record.Payload, layout)
+		content, err := decodePayload(record.Payload, layout, nil)
 		if err != nil {
 			return overlay{}, fmt.Errorf("decode record %d: %w", record.LSN, err)
 		}
@@ -191,9 +192,10 @@ func (v *Volume) Close(ctx context.Context) error {
 }
 
 // appendRecord commits a record that changes the blocks in dirtyBlocks, and
-// makes it visible to reads. It retains record.Payload.
+// makes it visible to reads.
 func (v *Volume) appendRecord(record quorum.Commit) error {
-	content, err := decodePayload(record.Payload, v.layout)
+	defer clear(v.decodedChanges[:])
+	content, err := decodePayload(record.Payload, v.layout, v.decodedChanges[:])
 	if err != nil {
 		return err
 	}

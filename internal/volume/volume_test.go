@@ -329,12 +329,12 @@ func FuzzDecodePayload(f *testing.F) {
 		f.Add(record.Payload)
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		content, err := decodePayload(payload, testLayout)
+		content, err := decodePayload(payload, testLayout, nil)
 		if err != nil {
 			return
 		}
 		target := wire.Position{LSN: 1, Size: MaxSize}
-		var decoded overlay
+		decoded := overlay{pools: &slabPools{}}
 		decoded.addRecord(target, content)
 		plans := planBatches(testLayout, decoded.sealLayers(), make([]uint64, testLayout.ShardCount), target)
 		hasValidBlock := slices.ContainsFunc(content.changes, func(c change) bool { return c.Index < MaxSize/blockSize })
