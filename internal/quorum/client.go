@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -52,6 +54,8 @@ type Options struct {
 type Client struct {
 	options Options
 	view    atomic.Pointer[clusterView]
+	// firstMapLock is held by the caller that fetches the first view.
+	firstMapLock *semaphore.Weighted
 	// hedgeCredit is the budget for hedged appends; see hedgeCost.
 	hedgeCredit atomic.Int64
 
@@ -108,6 +112,7 @@ func NewClient(options Options) *Client {
 	client := &Client{
 		options:        options,
 		random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		firstMapLock:   semaphore.NewWeighted(1),
 		renewalRequest: make(chan struct{}, 1),
 	}
 	client.hedgeCredit.Store(maxHedgeCredit)

@@ -73,8 +73,18 @@ func receiveWithin(ctx context.Context, collector *fanout.Collector, timeout tim
 	_ = collector.ReceiveResponse(ctx) // A timeout only means that the caller sends its next request.
 }
 
-// ensureMap fetches the cluster map unless the client has one.
+// ensureMap fetches the cluster map unless the client has one. Callers take
+// turns, so that a new process that opens many databases fetches it once.
 func (c *Client) ensureMap(ctx context.Context) error {
+	if c.view.Load() != nil {
+		return nil
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	if err := c.firstMapLock.Acquire(waitCtx, 1); err != nil {
+		return fmt.Errorf("%w: waiting for the cluster map from the %d configured servers: %w", ErrUnavailable, len(c.options.Seeds), err)
+	}
+	defer c.firstMapLock.Release(1)
 	if c.view.Load() != nil {
 		return nil
 	}
