@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -27,10 +28,7 @@ func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, resp
 	if m.leader != nil {
 		mapVersion = m.leader.current.Version
 		if m.leader.needsPlan || len(m.leader.commands) > 0 {
-			select {
-			case m.wake <- struct{}{}:
-			default:
-			}
+			channels.Notify(m.wake)
 		}
 	}
 	m.mutex.Unlock()

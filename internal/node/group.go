@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -70,7 +71,7 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 		return fmt.Errorf("%w: group %d is at %d, not %d", wire.StatusStaleGeneration, row.Index, row.Generation, generation)
 	}
 	if generation > row.Generation {
-		notify(n.heartbeatRequest)
+		channels.Notify(n.heartbeatRequest)
 	}
 	return nil
 }

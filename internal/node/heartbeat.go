@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
@@ -38,7 +39,7 @@ func (n *Node) runHeartbeats() {
 				n.options.Logger.Warn("no monitor accepts heartbeats", "error", err)
 			}
 			if failureCount%len(n.options.Monitors) != 0 {
-				notify(n.heartbeatRequest)
+				channels.Notify(n.heartbeatRequest)
 			}
 		}
 		if clock.Sleep(n.ctx, minHeartbeatInterval) != nil {
@@ -108,7 +109,7 @@ func (n *Node) initializeDisk() error {
 		return err
 	}
 	n.isInitialized.Store(true)
-	notify(n.heartbeatRequest)
+	channels.Notify(n.heartbeatRequest)
 	return nil
 }
 
@@ -127,15 +128,15 @@ func (n *Node) installMap(update *placement.Update) error {
 	if self := clusterMap.GetNode(n.options.ID); self != nil && self.BootID == n.bootID {
 		n.isRegistered.Store(true)
 	}
-	notify(n.mapChanged)
-	notify(n.mapBackupRequest)
+	channels.Notify(n.mapChanged)
+	channels.Notify(n.mapBackupRequest)
 	n.repairer.NotifyMapChanged()
 	return nil
 }
 
 // fetchMapFromNode asks a node that has a newer map for it, so that a merge does not depend on this node reaching a monitor.
 func (n *Node) fetchMapFromNode(id placement.NodeID) {
-	notify(n.heartbeatRequest)
+	channels.Notify(n.heartbeatRequest)
 	clusterMap := n.clusterMap.Load()
 	source := clusterMap.GetNode(id)
 	if source == nil || !n.isFetchingMap.CompareAndSwap(false, true) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -47,7 +48,7 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	// After a removal too: the lease may rest on members that have left.
 	g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
 	g.mergedGeneration = row.Generation
-	notify(n.heartbeatRequest)
+	channels.Notify(n.heartbeatRequest)
 	return nil
 }
 

@@ -157,11 +157,3 @@ func (n *Node) startTask(task func()) bool {
 	n.tasks.Go(task)
 	return true
 }
-
-// notify wakes the receiver of a channel of capacity 1 without blocking.
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/disk"
@@ -41,12 +42,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
-		OnFatalError: func(err error) {
-			select {
-			case failures <- err:
-			default:
-			}
-		},
+		OnFatalError:       func(err error) { channels.TrySend(failures, err) },
 	}
 	for _, address := range configuration.Monitors {
 		options.Monitors = append(options.Monitors, transport.Endpoint{Address: address, ServerName: transport.AnyMonitorName})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 )
@@ -41,7 +42,7 @@ func (q *taskQueue) replaceTasks(tasks []task) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waiting = tasks; len(tasks) > 0 {
-		sendSignal(q.signal)
+		channels.Notify(q.signal)
 	}
 }
 
@@ -60,7 +61,7 @@ func (q *taskQueue) startTask() (next task, isFound bool) {
 	next, q.waiting = q.waiting[0], q.waiting[1:]
 	q.running[next.key] = true
 	if len(q.waiting) > 0 {
-		sendSignal(q.signal)
+		channels.Notify(q.signal)
 	}
 	return next, true
 }
@@ -105,7 +106,7 @@ func (r *Repairer) runWorker(ctx context.Context, queue *taskQueue) {
 			r.options.Logger.Info("repair is incomplete", "database", next.key.Name, "shard", next.key.Shard, "error", err)
 		}
 		if isDrained := queue.finishTask(next.key); isDrained && err == nil {
-			sendSignal(r.roundSignal)
+			channels.Notify(r.roundSignal)
 		}
 	}
 }

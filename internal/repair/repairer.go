@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
@@ -123,7 +124,7 @@ func (r *Repairer) Run(ctx context.Context) {
 }
 
 // NotifyMapChanged starts a round soon. It never blocks.
-func (r *Repairer) NotifyMapChanged() { sendSignal(r.roundSignal) }
+func (r *Repairer) NotifyMapChanged() { channels.Notify(r.roundSignal) }
 
 // GetProgress returns the fields of the same names in wire.GroupReport.
 func (r *Repairer) GetProgress(group placement.GroupIndex) (shardGeneration uint64, staleShardCount uint32) {
@@ -145,11 +146,4 @@ func (r *Repairer) GetCounters() []wire.Counter {
 
 func newLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), wire.MaxPayloadSize)
-}
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

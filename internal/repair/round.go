@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
@@ -138,7 +139,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 		progress.goal, progress.goalGeneration = stale, survey.group.Generation
 		checkGoal()
 	} else if progress.shardGeneration < survey.group.Generation && len(survey.listings) == len(survey.peers) {
-		sendSignal(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
+		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
 	progress.staleShardCount = uint32(len(stale))
 	return progress

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -36,7 +37,7 @@ func (s *Store) markDamage(shard *shard, index slot) {
 	}
 	if len(shard.damage) == 0 {
 		s.options.Logger.Error("shard replica has a lost block", "database", shard.key.Name, "block", shard.getBlockIndex(index))
-		sendSignal(s.repairSignal)
+		channels.Notify(s.repairSignal)
 	}
 	shard.damage = slices.Insert(shard.damage, position, span{index, index + 1})
 }

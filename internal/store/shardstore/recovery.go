@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
 )
@@ -129,6 +130,6 @@ func (s *Store) lowerVersion(shard *shard, next header, cause error) error {
 		next.BlockCount = 0
 	}
 	shard.stream = stream{}
-	defer sendSignal(s.repairSignal)
+	defer channels.Notify(s.repairSignal)
 	return s.commitHeader(shard, next, nil, s.log.AppendCopy)
 }

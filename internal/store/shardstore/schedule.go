@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 )
 
@@ -56,7 +57,7 @@ func (s *Store) runTrimmer(ctx context.Context) {
 func (s *Store) waitAfterFailure(ctx context.Context, err error, retrySignal chan struct{}) bool {
 	if err != nil && ctx.Err() == nil {
 		s.options.Logger.Warn("fold failed", "error", err)
-		sendSignal(retrySignal)
+		channels.Notify(retrySignal)
 		return clock.Sleep(ctx, foldRetryDelay) == nil
 	}
 	return ctx.Err() == nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
@@ -126,11 +127,4 @@ type ioLock chan struct{}
 func (l ioLock) acquire() { l <- struct{}{} }
 func (l ioLock) release() { <-l }
 
-func (l ioLock) tryAcquire() bool {
-	select {
-	case l <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
+func (l ioLock) tryAcquire() bool { return channels.TrySend(l, struct{}{}) }

@@ -241,14 +241,6 @@ func (s *Store) validateKey(key Key) error {
 	return nil
 }
 
-// sendSignal wakes the receiver of a channel of capacity 1.
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // wrapDiskError adds wire.StatusDiskFull to an error that reports a full disk.
 func wrapDiskError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) {

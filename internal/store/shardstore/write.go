@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -99,7 +100,7 @@ func (s *Store) checkPartOrder(shard *shard, part *wire.ShardPart) (isApplied bo
 // refuseBehind requests repair up to target and returns the error for a request that needs minVersion.
 func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
 	if shard.refusedTarget.Swap(target) != target {
-		sendSignal(s.repairSignal)
+		channels.Notify(s.repairSignal)
 	}
 	return fmt.Errorf("%w: %v has version %d, below %d", wire.StatusShardBehind, shard.key, shard.header.Version, minVersion)
 }
@@ -162,10 +163,10 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 	err := s.commitHeader(shard, next, added, appendEntry)
 	// The first run starts the folder's idle timer.
 	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
-		sendSignal(s.foldSignal)
+		channels.Notify(s.foldSignal)
 	}
 	if shard.needsTrim() {
-		sendSignal(s.trimSignal)
+		channels.Notify(s.trimSignal)
 	}
 	return err
 }
