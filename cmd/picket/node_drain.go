@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -88,10 +88,8 @@ func waitUntilDrained(command *cobra.Command, client *adminClient, id placement.
 			}
 			previousLine = line
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("the drain continues: %w", context.Cause(ctx))
-		case <-time.After(drainPollInterval):
+		if err := clock.Sleep(ctx, drainPollInterval); err != nil {
+			return fmt.Errorf("the drain continues: %w", err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -136,10 +137,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration, sta
 		if err := startServers(); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return err
 		}
 		cluster, err := status.Collect(ctx, network, admin)
 		if err == nil {
@@ -177,10 +176,8 @@ func (c *Cluster) checkReadiness(cluster *status.Cluster) error {
 // Wait returns when ctx ends, or when no server of a started cluster is running.
 func (c *Cluster) Wait(ctx context.Context) {
 	for slices.ContainsFunc(c.servers, (*server).isRunning) {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, 10*pollInterval) != nil {
 			return
-		case <-time.After(10 * pollInterval):
 		}
 	}
 }

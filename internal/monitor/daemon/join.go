@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -42,12 +43,7 @@ func (d *daemon) startStore(ctx context.Context, network transport.Network) (*et
 	}
 	logLimiter := rate.Sometimes{Interval: joinLogInterval}
 	delay := time.Duration(slices.Index(d.settings.Monitors, self)) * startStagger
-	for {
-		select {
-		case <-ctx.Done():
-			return nil, nil
-		case <-time.After(delay):
-		}
+	for clock.Sleep(ctx, delay) == nil {
 		peers, err := d.requestAdmission(ctx, network)
 		if err == nil {
 			if options.IsJoining = peers != nil; options.IsJoining {
@@ -59,6 +55,7 @@ func (d *daemon) startStore(ctx context.Context, network transport.Network) (*et
 		logLimiter.Do(func() { d.logger.Info("waiting for the other monitors", "reason", err) })
 		delay = joinRetryInterval
 	}
+	return nil, nil
 }
 
 func convertPeer(peer config.MonitorPeer) wire.MonitorPeer {
