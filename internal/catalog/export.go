@@ -10,8 +10,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/pumice-fleetworks/picket/internal/durable"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
-	"github.com/pumice-fleetworks/picket/internal/security"
 	"github.com/pumice-fleetworks/picket/internal/sqlitefile"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
@@ -58,7 +58,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err != nil {
 		return transfer, err
 	}
-	return transfer, security.SyncDirectory(directory)
+	return transfer, durable.SyncDirectory(directory)
 }
 
 func checkDestination(path string, overwrites bool) error {

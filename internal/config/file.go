@@ -11,7 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/pumice-fleetworks/picket/internal/security"
+	"github.com/pumice-fleetworks/picket/internal/durable"
 )
 
 // PathHolder is a configuration with fields that name files or directories.
@@ -88,5 +88,5 @@ func Save(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode configuration %s: %w", path, err)
 	}
-	return security.WriteFile(path, append(content, '\n'), 0o644)
+	return durable.WriteFile(path, append(content, '\n'), 0o644)
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/durable"
 )
 
 // ErrLocked reports a directory that another Directory has open.
@@ -132,7 +134,7 @@ func createDirectory(path string) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDirectory(parent)
+	return durable.SyncDirectory(parent)
 }
 
 // ListDirectory implements FileSystem.
@@ -147,14 +149,8 @@ func (d *Directory) ListDirectory(path string) ([]string, error) {
 }
 
 // SyncDirectory implements FileSystem.
-func (d *Directory) SyncDirectory(path string) error { return syncDirectory(d.resolvePath(path)) }
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+func (d *Directory) SyncDirectory(path string) error {
+	return durable.SyncDirectory(d.resolvePath(path))
 }
 
 // GetSpace implements FileSystem.

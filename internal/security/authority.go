@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/durable"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
@@ -83,7 +84,7 @@ func (a *Authority) Save(directory string) error {
 
 // SaveCertificate writes the public certificate that every member of the cluster trusts.
 func (a *Authority) SaveCertificate(path string) error {
-	return WriteFile(path, a.pair.Certificate, publicFileMode)
+	return durable.WriteFile(path, a.pair.Certificate, publicFileMode)
 }
 
 // IssueCertificate generates a key and a certificate that identifies its holder as peer.
