@@ -32,11 +32,10 @@ func runWithAdminClient(flags *globalFlags, action func(*adminClient) error) err
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := settings.LoadTLS()
+	network, err := settings.NewNetwork()
 	if err != nil {
 		return err
 	}
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: settings.AddressOverrides})
 	defer network.Close()
 	return action(&adminClient{settings: settings, network: network})
 }
@@ -49,7 +48,7 @@ func (c *adminClient) collectStatus(ctx context.Context) (*status.Cluster, error
 func (c *adminClient) callLeader(ctx context.Context, request wire.Message) (*wire.Reply, error) {
 	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil; time.Sleep(leaderRetryInterval) {
 		errs := []error{fmt.Errorf("no monitor has led the cluster for %v", leaderTimeout)}
-		for _, endpoint := range status.ListEndpoints(c.settings.Monitors, transport.AnyMonitorName) {
+		for _, endpoint := range c.settings.ListMonitorEndpoints() {
 			callContext, cancel := context.WithTimeout(ctx, monitorCallTimeout)
 			reply, err := transport.Call(callContext, c.network, endpoint, transport.LaneControl, request)
 			cancel()

@@ -3,11 +3,9 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"strconv"
-	"strings"
-	"unicode"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // EnvironmentVariable holds the default path of the client configuration.
@@ -47,12 +45,21 @@ func (c *Client) Validate() error {
 	return errors.Join(c.Credentials.Validate(), validateAddresses("nodes", c.Nodes...), validateAddresses("monitors", c.Monitors...))
 }
 
-func validateAddresses(fieldName string, addresses ...string) error {
-	for _, address := range addresses {
-		host, port, splitErr := net.SplitHostPort(address)
-		if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) {
-			return fmt.Errorf("%s has the value %q, expected HOST:PORT", fieldName, address)
-		}
+// NewNetwork returns a transport client with the credentials and address overrides of c. The caller closes it.
+func (c *Client) NewNetwork() (*transport.Client, error) {
+	tlsConfig, err := c.LoadTLS()
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: c.AddressOverrides}), nil
+}
+
+// ListNodeEndpoints returns the endpoints of Nodes.
+func (c *Client) ListNodeEndpoints() []transport.Endpoint {
+	return listEndpoints(c.Nodes, transport.AnyNodeName)
+}
+
+// ListMonitorEndpoints returns the endpoints of Monitors.
+func (c *Client) ListMonitorEndpoints() []transport.Endpoint {
+	return listEndpoints(c.Monitors, transport.AnyMonitorName)
 }

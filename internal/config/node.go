@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // Node is the configuration of a storage node.
@@ -29,6 +30,11 @@ func LoadNode(path string) (*Node, error) {
 		node.ListenAddress = node.Address
 	}
 	return node, err
+}
+
+// ListMonitorEndpoints returns the endpoints of Monitors.
+func (n *Node) ListMonitorEndpoints() []transport.Endpoint {
+	return listEndpoints(n.Monitors, transport.AnyMonitorName)
 }
 
 // GetPaths implements PathHolder.

@@ -127,11 +127,10 @@ func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration, sta
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := admin.LoadTLS()
+	network, err := admin.NewNetwork()
 	if err != nil {
 		return err
 	}
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: admin.AddressOverrides})
 	defer network.Close()
 	for deadline := time.Now().Add(timeout); ; {
 		if err := startServers(); err != nil {

@@ -41,11 +41,9 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
+		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },
-	}
-	for _, address := range configuration.Monitors {
-		options.Monitors = append(options.Monitors, transport.Endpoint{Address: address, ServerName: transport.AnyMonitorName})
 	}
 	n, err := Start(options)
 	if err != nil {

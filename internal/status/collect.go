@@ -20,13 +20,13 @@ const requestTimeout = 3 * time.Second
 // Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map.
 func Collect(ctx context.Context, network transport.Network, client *config.Client) (*Cluster, error) {
 	collector := &collector{network: network, reports: Reports{}}
-	monitorEndpoints := ListEndpoints(client.Monitors, transport.AnyMonitorName)
+	monitorEndpoints := client.ListMonitorEndpoints()
 	monitors := make([]Monitor, len(monitorEndpoints))
 	var requests sync.WaitGroup
 	for index, endpoint := range monitorEndpoints {
 		requests.Go(func() { monitors[index] = collector.queryMonitor(ctx, endpoint) })
 	}
-	m, err := fetchMap(ctx, network, append(ListEndpoints(client.Nodes, transport.AnyNodeName), monitorEndpoints...))
+	m, err := fetchMap(ctx, network, append(client.ListNodeEndpoints(), monitorEndpoints...))
 	if err == nil {
 		collector.queryNodes(ctx, m.Nodes)
 	}
@@ -54,15 +54,6 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 		cluster.Health = Degraded
 	}
 	return cluster, ctx.Err()
-}
-
-// ListEndpoints pairs each address with serverName.
-func ListEndpoints(addresses []string, serverName string) []transport.Endpoint {
-	endpoints := make([]transport.Endpoint, len(addresses))
-	for index, address := range addresses {
-		endpoints[index] = transport.Endpoint{Address: address, ServerName: serverName}
-	}
-	return endpoints
 }
 
 // fetchMap returns the first map that one of endpoints sends.
