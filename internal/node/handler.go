@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -96,25 +95,6 @@ func (n *Node) FinishBatch(lane transport.Lane) {
 	} else {
 		n.locks.StartFlush()
 	}
-}
-
-func authorizeRequest(peer *transport.Peer, request wire.Message) error {
-	switch request := request.(type) {
-	case interface{ GetRoute() *wire.Route }:
-		return authorizeName(peer, request.GetRoute().Name)
-	case *wire.ListShards, *wire.ReadChanges:
-		if peer.Role == transport.RoleClient {
-			return fmt.Errorf("%w: a client certificate cannot send %T", wire.StatusDenied, request)
-		}
-	}
-	return nil
-}
-
-func authorizeName(peer *transport.Peer, name string) error {
-	if !strings.HasPrefix(name, peer.NamePrefix) {
-		return fmt.Errorf("%w: the certificate allows only names that start with %q, not %q", wire.StatusDenied, peer.NamePrefix, name)
-	}
-	return nil
 }
 
 func (c *call) queueReply(body wire.Message, err error) {

@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -63,96 +61,4 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint) (*placement.Update, err
 		return nil, err
 	}
 	return &body.Update, nil
-}
-
-func (n *Node) handleMonitorUpdate(update *placement.Update) error {
-	if n.clusterMap.Load() == nil {
-		clusterMap, err := n.mapBackup.ApplyUpdate(update)
-		if err != nil || clusterMap == nil {
-			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
-		}
-		if err := n.openShards(clusterMap.Layout); err != nil {
-			return err
-		}
-		n.clusterMap.Store(clusterMap)
-		n.startTask(func() { n.repairer.Run(n.ctx) })
-		n.startTask(n.runReconciliation)
-	} else if err := n.installMap(update); err != nil {
-		return err
-	}
-	if n.isInitialized.Load() {
-		return nil
-	}
-	return n.initializeDisk()
-}
-
-// initializeDisk makes a node that has never voted a merge source for its
-// initial groups: it equals a member that has missed every message. The monitors
-// record that before the node votes, so that a later empty disk counts as lost data.
-func (n *Node) initializeDisk() error {
-	clusterMap := n.clusterMap.Load()
-	self := clusterMap.GetNode(n.options.ID)
-	if self == nil {
-		return nil
-	}
-	var sequence wal.Sequence
-	for index := range clusterMap.Groups {
-		row := &clusterMap.Groups[index]
-		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
-			var err error
-			if sequence, err = n.setMergedGeneration(row.Index, placement.InitialVersion); err != nil {
-				return err
-			}
-		}
-	}
-	if err := n.locks.WaitDurable(sequence); err != nil {
-		return err
-	}
-	n.isInitialized.Store(true)
-	channels.Notify(n.heartbeatRequest)
-	return nil
-}
-
-// installMap advances the cluster map, which must not be nil.
-func (n *Node) installMap(update *placement.Update) error {
-	if update.Version <= n.clusterMap.Load().Version {
-		return nil
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	clusterMap, err := n.clusterMap.Load().ApplyUpdate(update)
-	if err != nil {
-		return err
-	}
-	n.clusterMap.Store(clusterMap)
-	if self := clusterMap.GetNode(n.options.ID); self != nil && self.BootID == n.bootID {
-		n.isRegistered.Store(true)
-	}
-	channels.Notify(n.mapChanged)
-	channels.Notify(n.mapBackupRequest)
-	n.repairer.NotifyMapChanged()
-	return nil
-}
-
-// fetchMapFromNode asks a node that has a newer map for it, so that a merge does not depend on this node reaching a monitor.
-func (n *Node) fetchMapFromNode(id placement.NodeID) {
-	channels.Notify(n.heartbeatRequest)
-	clusterMap := n.clusterMap.Load()
-	source := clusterMap.GetNode(id)
-	if source == nil || !n.isFetchingMap.CompareAndSwap(false, true) {
-		return
-	}
-	n.startTask(func() {
-		defer n.isFetchingMap.Store(false)
-		ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
-		defer cancel()
-		request := &wire.GetMap{Since: clusterMap.Version}
-		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.LaneControl, request)
-		if err == nil {
-			err = n.installMap(&body.Update)
-		}
-		if err != nil {
-			n.options.Logger.Debug("cannot fetch the cluster map", "node", id, "error", err)
-		}
-	})
 }

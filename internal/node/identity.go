@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 
@@ -39,16 +38,12 @@ func (i identity) computeChecksum() uint64 {
 
 // claimDisk refuses a disk that records anything but expected. It writes expected if the record is missing or damaged.
 func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logger) error {
-	file, err := fileSystem.OpenFile(identityPath, 0)
+	content, err := readFile(fileSystem, identityPath, maxIdentitySize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeIdentity(fileSystem, expected)
 	}
 	if err != nil {
 		return err
-	}
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentitySize))
-	if err := errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read %s: %w", identityPath, err)
 	}
 	var actual identityFile
 	if json.Unmarshal(content, &actual) != nil || actual.Checksum != actual.computeChecksum() {
@@ -67,21 +62,4 @@ func writeIdentity(fileSystem disk.FileSystem, value identity) error {
 		return err
 	}
 	return replaceFile(fileSystem, identityPath, append(content, '\n'))
-}
-
-// replaceFile writes a file in the root of the data directory, atomically and durably.
-func replaceFile(fileSystem disk.FileSystem, path string, content []byte) error {
-	temporaryPath := path + ".tmp"
-	file, err := fileSystem.OpenFile(temporaryPath, disk.OpenCreate)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(content, 0)
-	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", temporaryPath, err)
-	}
-	if err := fileSystem.RenameFile(temporaryPath, path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(".")
 }

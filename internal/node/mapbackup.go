@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"time"
 
@@ -24,15 +23,11 @@ const (
 
 // readMapBackup returns nil if there is no backup.
 func readMapBackup(fileSystem disk.FileSystem) (*placement.Map, error) {
-	file, err := fileSystem.OpenFile(mapBackupPath, 0)
+	content, err := readFile(fileSystem, mapBackupPath, wire.MaxMessageSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, wire.MaxMessageSize))
-	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	return (*placement.Map)(nil).ApplyEncodedUpdate(content)

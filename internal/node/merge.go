@@ -1,24 +1,17 @@
 package node
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
-	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const (
 	// mergeConcurrency is the number of databases that a node merges at a time.
-	mergeConcurrency              = 4
-	defaultReconciliationInterval = time.Minute
+	mergeConcurrency = 4
 	// mergeRequestTimeout bounds one request, after which the merge starts again with the sources that answer.
 	mergeRequestTimeout = 3 * time.Second
 )
@@ -64,131 +57,4 @@ func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awa
 		intactCount++
 	}
 	return n.mergeDatabases(clusterMap, request, firstPages, intactCount, func(*wire.LockState) bool { return true })
-}
-
-// chooseSources returns the responses to request of enough other members.
-func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
-	row := &clusterMap.Groups[request.Group]
-	others := n.listOtherMembers(row)
-	// A newcomer's empty disk is no failure, so it must also survive a source that restarted with
-	// an old disk. It reads only voters, until all have answered or sufficientCount have a copy.
-	sufficientCount := 0
-	if self, _ := row.FindMember(n.options.ID); self.Joined == row.ChangeGeneration {
-		others, sufficientCount = addReplacedMembers(clusterMap, row, others)
-	}
-	collector := n.listRemoteLocks(clusterMap, request, others)
-	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
-	defer cancel()
-	var sources []fanout.Response
-	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
-		sources = selectSources(collector, sufficientCount)
-	}
-	requiredCount := int(row.SourceCount)
-	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 {
-		// The newcomer was swapped out and back in. It has read all other copies, so its own counts.
-		requiredCount--
-	}
-	var awaited []placement.NodeID
-	var err error
-	if len(sources) < requiredCount {
-		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool {
-			return slices.ContainsFunc(collector.Successes, func(response fanout.Response) bool { return response.Node == node })
-		})
-		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
-	}
-	g := &n.groups[row.Index]
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.awaitedNodes = awaited
-	return sources, err
-}
-
-// addReplacedMembers returns the nodes that a newcomer asks, and how many of their
-// copies intersect every quorum although one is old. A single swap leaves one to spare.
-func addReplacedMembers(clusterMap *placement.Map, row *placement.Group, others []placement.NodeID) (nodes []placement.NodeID, sufficientCount int) {
-	nodes = others
-	for _, replaced := range row.Replaced {
-		if !clusterMap.GetNode(replaced.Node).IsUp {
-			return others, len(others)
-		}
-		nodes = append(nodes, replaced.Node)
-	}
-	if len(row.Replaced) == 1 {
-		return nodes, max(len(others), placement.ReplicaCount)
-	}
-	return nodes, len(nodes)
-}
-
-// hasAllAnswers reports whether every node has either listed its locks or said that it is blank.
-func hasAllAnswers(collector *fanout.Collector) bool {
-	isUnknown := func(failure fanout.Response) bool { return !errors.Is(failure.Err, wire.StatusBlank) }
-	return collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, isUnknown)
-}
-
-func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Response {
-	if len(collector.Successes) >= sufficientCount || hasAllAnswers(collector) {
-		return collector.Successes
-	}
-	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
-		return !response.Reply.Body.(*wire.LockList).IsVoter
-	})
-}
-
-func (n *Node) listOtherMembers(row *placement.Group) (others []placement.NodeID) {
-	for _, member := range row.Members {
-		if member.Node != n.options.ID {
-			others = append(others, member.Node)
-		}
-	}
-	return others
-}
-
-func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLocks, nodes []placement.NodeID) *fanout.Collector {
-	collector := fanout.NewCollector(len(nodes))
-	collector.Check = fanout.RequireBody[*wire.LockList]
-	for _, node := range nodes {
-		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(node))
-		n.options.Network.Send(endpoint, transport.LaneControl, request, collector.AddRequest(node))
-	}
-	return collector
-}
-
-// runReconciliation visits each group once in Options.ReconciliationInterval.
-func (n *Node) runReconciliation() {
-	for {
-		var indexes []placement.GroupIndex
-		for _, row := range n.clusterMap.Load().Groups {
-			if _, isMember := row.FindMember(n.options.ID); isMember {
-				indexes = append(indexes, row.Index)
-			}
-		}
-		pause := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval) / time.Duration(len(indexes)+1)
-		if clock.Sleep(n.ctx, pause) != nil {
-			return
-		}
-		for _, index := range indexes {
-			if clock.Sleep(n.ctx, pause) != nil {
-				return
-			}
-			n.startMaintenance(index, true)
-		}
-	}
-}
-
-// reconcileGroup merges the databases that have no owner to repair their logs.
-// That restores the copies of a lost member's records, replaces corrupt ones,
-// and trims a log whose last checkpoint this node has missed.
-func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
-	request := wire.ListLocks{Group: index}
-	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(&clusterMap.Groups[index]))
-	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
-	defer cancel()
-	collector.AwaitAll(ctx)
-	return n.mergeDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
-		var checkpoint wire.Checkpoint
-		if database := n.locks.GetDatabase(state.Name); database != nil {
-			_, checkpoint, _ = database.GetState()
-		}
-		return state.RemainingLease == 0 && checkpoint.LSN < state.Last.LSN
-	})
 }

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/pumice-fleetworks/picket/internal/disk"
+)
+
+// readFile returns up to maxSize bytes of a file in the data directory.
+func readFile(fileSystem disk.FileSystem, path string, maxSize int64) ([]byte, error) {
+	file, err := fileSystem.OpenFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxSize))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return content, nil
+}
+
+// replaceFile writes a file in the root of the data directory, atomically and durably.
+func replaceFile(fileSystem disk.FileSystem, path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.OpenFile(temporaryPath, disk.OpenCreate)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	}
+	if err := fileSystem.RenameFile(temporaryPath, path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(".")
+}
