@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
@@ -133,7 +134,7 @@ func killReplica(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	nodeName := fmt.Sprintf("node-%d", clusterMap.Groups[clusterMap.Layout.GetLockGroup(databaseName)].Members[0].Node-1)
+	nodeName := deployment.GetNodeName(clusterMap.Groups[clusterMap.Layout.GetLockGroup(databaseName)].Members[0].Node)
 	content, err := os.ReadFile(filepath.Join(directory, nodeName+".pid"))
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -73,17 +72,4 @@ func explainError(err error) error {
 		remedy = "; use --skip-check to import it unchanged"
 	}
 	return errors.New(escapeText(strings.ReplaceAll(err.Error(), "\n", "; ")) + remedy)
-}
-
-// escapeText replaces the characters that a terminal could interpret with Go escape sequences.
-func escapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if strconv.IsGraphic(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
 }

@@ -1,18 +1,13 @@
 package main
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/pumice-fleetworks/picket/internal/catalog"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 func newListCommand(flags *databaseFlags) *cobra.Command {
@@ -92,20 +87,4 @@ func formatPlacement(location catalog.Placement) string {
 		text += "; standbys " + joinNodeNames(location.Standbys)
 	}
 	return text
-}
-
-func joinNodeNames(ids []placement.NodeID) string {
-	names := make([]string, len(ids))
-	for index, id := range ids {
-		names[index] = getNodeName(id)
-	}
-	return strings.Join(names, ", ")
-}
-
-// printTable aligns the tab-separated cells of rows.
-func printTable(output io.Writer, rows []string) error {
-	buffer := bufio.NewWriter(output)
-	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
-	_, err := io.WriteString(table, strings.Join(rows, "\n")+"\n")
-	return errors.Join(err, table.Flush(), buffer.Flush())
 }

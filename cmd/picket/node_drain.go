@@ -3,8 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,19 +14,6 @@ import (
 )
 
 const drainPollInterval = 500 * time.Millisecond
-
-// parseNodeID accepts an ID as `picket status` shows it, or node-I, the name in the file names, which is ID I+1.
-func parseNodeID(text string) (placement.NodeID, error) {
-	digits, isName := strings.CutPrefix(text, "node-")
-	id, err := strconv.ParseUint(digits, 10, 31)
-	if isName {
-		id++
-	}
-	if err != nil || id == 0 {
-		return 0, fmt.Errorf("node is %q, expected an ID from `picket status`, such as 1, or a name such as node-0", text)
-	}
-	return placement.NodeID(id), nil
-}
 
 func newNodeDrainCommand(flags *globalFlags) *cobra.Command {
 	var request wire.DrainNode

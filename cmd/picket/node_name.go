@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/deployment"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+// parseNodeID accepts an ID as `picket status` shows it, or node-I, the name in the file names, which is ID I+1.
+func parseNodeID(text string) (placement.NodeID, error) {
+	digits, isName := strings.CutPrefix(text, "node-")
+	id, err := strconv.ParseUint(digits, 10, 31)
+	if isName {
+		id++
+	}
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("node is %q, expected an ID from `picket status`, such as 1, or a name such as node-0", text)
+	}
+	return placement.NodeID(id), nil
+}
+
+func describeNode(id placement.NodeID) string {
+	return fmt.Sprintf("%s (ID %d)", deployment.GetNodeName(id), id)
+}
+
+func joinNodeNames(ids []placement.NodeID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = deployment.GetNodeName(id)
+	}
+	return strings.Join(names, ", ")
+}
