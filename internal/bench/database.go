@@ -10,8 +10,6 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
@@ -22,32 +20,6 @@ const (
 	// preloadRowCount bounds one transaction of the preload, and with it the spill file.
 	preloadRowCount = 1 << 18
 )
-
-// Digest summarizes every value in a database. The sums wrap around.
-type Digest struct {
-	AccountCount, AccountHashSum uint64
-	// CounterHashSum adds the hash of an account's ID for each increment of its counter.
-	CounterSum, CounterHashSum uint64
-	EventCount, EventHashSum   uint64
-}
-
-func hashRow(accountID int64, payload string) uint64 {
-	return xxh3.HashStringSeed(payload, uint64(accountID))
-}
-
-func (d *Digest) addIncrements(accountID int64, count uint64) {
-	d.CounterSum += count
-	d.CounterHashSum += count * hashRow(accountID, "")
-}
-
-func (d *Digest) subtract(other Digest) {
-	d.AccountCount -= other.AccountCount
-	d.AccountHashSum -= other.AccountHashSum
-	d.CounterSum -= other.CounterSum
-	d.CounterHashSum -= other.CounterHashSum
-	d.EventCount -= other.EventCount
-	d.EventHashSum -= other.EventHashSum
-}
 
 // Database is one connection and the content that its transactions must leave.
 // Its statements use context.Background, because the driver starts a goroutine

@@ -4,7 +4,6 @@ package bench
 
 import (
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -91,15 +90,4 @@ func (o *Options) Validate() error {
 		}
 	}
 	return nil
-}
-
-// computeZipfWeights returns the cumulative weights of ranks 1 to count.
-func computeZipfWeights(count int, exponent float64) []float64 {
-	weights := make([]float64, count)
-	sum := 0.0
-	for rank := range weights {
-		sum += math.Pow(float64(rank+1), -exponent)
-		weights[rank] = sum
-	}
-	return weights
 }

@@ -70,3 +70,14 @@ func sleepUntil(ctx context.Context, deadline time.Time) {
 		_ = unix.Nanosleep(&duration, nil) // The loop continues after EINTR.
 	}
 }
+
+// computeZipfWeights returns the cumulative weights of ranks 1 to count.
+func computeZipfWeights(count int, exponent float64) []float64 {
+	weights := make([]float64, count)
+	sum := 0.0
+	for rank := range weights {
+		sum += math.Pow(float64(rank+1), -exponent)
+		weights[rank] = sum
+	}
+	return weights
+}

@@ -1,0 +1,31 @@
+package bench
+
+import (
+	"github.com/zeebo/xxh3"
+)
+
+// Digest summarizes every value in a database. The sums wrap around.
+type Digest struct {
+	AccountCount, AccountHashSum uint64
+	// CounterHashSum adds the hash of an account's ID for each increment of its counter.
+	CounterSum, CounterHashSum uint64
+	EventCount, EventHashSum   uint64
+}
+
+func hashRow(accountID int64, payload string) uint64 {
+	return xxh3.HashStringSeed(payload, uint64(accountID))
+}
+
+func (d *Digest) addIncrements(accountID int64, count uint64) {
+	d.CounterSum += count
+	d.CounterHashSum += count * hashRow(accountID, "")
+}
+
+func (d *Digest) subtract(other Digest) {
+	d.AccountCount -= other.AccountCount
+	d.AccountHashSum -= other.AccountHashSum
+	d.CounterSum -= other.CounterSum
+	d.CounterHashSum -= other.CounterHashSum
+	d.EventCount -= other.EventCount
+	d.EventHashSum -= other.EventHashSum
+}
