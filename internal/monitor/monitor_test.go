@@ -1,4 +1,4 @@
-package monitor
+package monitor_test
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -18,7 +20,7 @@ const heartbeatInterval = 500 * time.Millisecond
 
 // electedStore is a MemoryStore whose leadership the test controls.
 type electedStore struct {
-	MemoryStore
+	monitortest.MemoryStore
 	term atomic.Uint64
 }
 
@@ -33,7 +35,7 @@ func (replyChannel) FlushReplies()                  {}
 type fixture struct {
 	t       testing.TB
 	store   *electedStore
-	monitor *Monitor
+	monitor *monitor.Monitor
 	// bootIDs holds the nodes that send heartbeats.
 	bootIDs map[placement.NodeID]uint64
 }
@@ -50,7 +52,7 @@ func startMonitor(t testing.TB, nodeCount, groupCount int) *fixture {
 		t.Fatal(err)
 	}
 	f.store.term.Store(1)
-	f.monitor = New(Options{Store: f.store, InitialMap: initialMap})
+	f.monitor = monitor.New(monitor.Options{Store: f.store, InitialMap: initialMap})
 	done := make(chan struct{})
 	go func() {
 		f.monitor.Run(t.Context())
@@ -58,7 +60,7 @@ func startMonitor(t testing.TB, nodeCount, groupCount int) *fixture {
 	}()
 	t.Cleanup(func() { <-done })
 	for !f.monitor.GetReport().IsLeader {
-		time.Sleep(tickInterval)
+		time.Sleep(monitor.TickInterval)
 	}
 	return f
 }
@@ -161,7 +163,7 @@ func TestSilentNodeIsDownThenDemotedThenLost(t *testing.T) {
 			{2 * time.Second, fmt.Sprint(true, placement.NodeActive, replicaCount, memberCount)},
 			{10 * time.Second, fmt.Sprint(false, placement.NodeActive, replicaCount, memberCount)},
 			{5 * time.Second, fmt.Sprint(false, placement.NodeActive, 0, memberCount)},
-			{DefaultLostTimeout, fmt.Sprint(false, placement.NodeLost, 0, 0)},
+			{monitor.DefaultLostTimeout, fmt.Sprint(false, placement.NodeLost, 0, 0)},
 		} {
 			f.runFor(step.duration)
 			node := f.getMap().GetNode(2)
@@ -186,11 +188,11 @@ func TestOutageMovesNothingAndRestartsTheTimeouts(t *testing.T) {
 		for id := range placement.NodeID(6) {
 			delete(f.bootIDs, id+1)
 		}
-		f.runFor(2 * DefaultLostTimeout)
+		f.runFor(2 * monitor.DefaultLostTimeout)
 		for id := range placement.NodeID(5) {
 			f.bootIDs[id+1] = 1
 		}
-		f.runFor(DefaultPromoteTimeout - time.Second)
+		f.runFor(monitor.DefaultPromoteTimeout - time.Second)
 		if groups := f.getMap().CreateUpdate(version).Groups; len(groups) > 0 || f.getMap().GetNode(6).State != placement.NodeActive {
 			t.Fatalf("%d groups changed, and node 6 is %+v", len(groups), f.getMap().GetNode(6))
 		}
@@ -206,7 +208,7 @@ func TestNewLeaderGivesAGracePeriod(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.expectStatus(getNodePeer(1), f.createHeartbeat(1), wire.StatusNotLeader)
 		f.store.term.Store(2)
-		time.Sleep(DefaultDownTimeout - time.Second)
+		time.Sleep(monitor.DefaultDownTimeout - time.Second)
 		f.runFor(time.Minute)
 		if actual := f.getMap().Version; actual != version {
 			t.Fatalf("the new leader raised the version from %d to %d", version, actual)
@@ -290,8 +292,8 @@ func TestMonitorsThatLostTheMapWaitForRestore(t *testing.T) {
 		f.expectStatus(getAdminPeer(), restore, wire.StatusOK)
 		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusOK)
 		f.expectStatus(getAdminPeer(), restore, wire.StatusInvalid)
-		if actual := f.getMap().Version; actual <= restoreVersionGap {
-			t.Fatalf("version is %d, expected more than %d", actual, restoreVersionGap)
+		if actual := f.getMap().Version; actual <= monitor.RestoreVersionGap {
+			t.Fatalf("version is %d, expected more than %d", actual, monitor.RestoreVersionGap)
 		}
 	})
 }

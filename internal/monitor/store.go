@@ -3,8 +3,6 @@ package monitor
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
@@ -23,31 +21,4 @@ type MapStore interface {
 	// With next equal to previous it only makes that check, linearizably.
 	// After an error other than ErrVersionConflict it may still take effect.
 	SaveMap(ctx context.Context, previous, next *placement.Map) error
-}
-
-// MemoryStore is the MapStore of a single monitor in a simulation. The zero value is empty.
-type MemoryStore struct {
-	mutex  sync.Mutex
-	latest *placement.Map
-}
-
-// GetLeaderTerm implements MapStore.
-func (*MemoryStore) GetLeaderTerm() uint64 { return 1 }
-
-// LoadMap implements MapStore.
-func (s *MemoryStore) LoadMap(context.Context) (*placement.Map, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.latest, nil
-}
-
-// SaveMap implements MapStore.
-func (s *MemoryStore) SaveMap(_ context.Context, previous, next *placement.Map) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.latest.GetVersion() != previous.GetVersion() {
-		return fmt.Errorf("%w: %d, expected %d", ErrVersionConflict, s.latest.GetVersion(), previous.GetVersion())
-	}
-	s.latest = next
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -23,7 +24,7 @@ const (
 type monitorSet struct {
 	cluster    *cluster
 	initialMap *placement.Map
-	store      monitor.MemoryStore
+	store      monitortest.MemoryStore
 	endpoints  []transport.Endpoint
 	// terms holds the leader term that each monitor believes it has, or 0.
 	terms    [monitorCount]atomic.Uint64

@@ -1,0 +1,6 @@
+package monitor
+
+const (
+	TickInterval      = tickInterval
+	RestoreVersionGap = restoreVersionGap
+)
