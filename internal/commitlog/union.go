@@ -87,8 +87,8 @@ func readPages(ctx context.Context, source Source, request wire.ReadLog, visit f
 	}
 }
 
-// FindEntry returns the index of the entry at lsn in entries, which are in LSN order.
-func FindEntry(entries []wire.LogEntry, lsn uint64) (int, bool) {
+// findEntry returns the index of the entry at lsn in entries, which are in LSN order.
+func findEntry(entries []wire.LogEntry, lsn uint64) (int, bool) {
 	return slices.BinarySearchFunc(entries, lsn, func(entry wire.LogEntry, lsn uint64) int {
 		return cmp.Compare(entry.Record.LSN, lsn)
 	})
@@ -96,7 +96,7 @@ func FindEntry(entries []wire.LogEntry, lsn uint64) (int, bool) {
 
 func (u *Union) advanceCheckpoint(checkpoint wire.Checkpoint) {
 	if checkpoint.LSN > u.Checkpoint.LSN {
-		firstIndex, _ := FindEntry(u.Entries, checkpoint.LSN+1)
+		firstIndex, _ := findEntry(u.Entries, checkpoint.LSN+1)
 		u.Checkpoint, u.Entries = checkpoint, u.Entries[firstIndex:]
 	}
 }
@@ -156,7 +156,7 @@ func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.Rea
 	var requests []wire.ReadLog
 	previousIndex := -2
 	for _, position := range missing {
-		index, isFound := FindEntry(available, position.LSN)
+		index, isFound := findEntry(available, position.LSN)
 		if !isFound || available[index].Record.Position != position {
 			continue
 		}
@@ -171,7 +171,7 @@ func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.Rea
 func (u *Union) copyPayloads(page *wire.LogPage) {
 	u.advanceCheckpoint(page.Checkpoint)
 	for _, entry := range page.Entries {
-		index, isFound := FindEntry(u.Entries, entry.Record.LSN)
+		index, isFound := findEntry(u.Entries, entry.Record.LSN)
 		if isFound && entry.Record.ComputeChecksum() == u.Entries[index].Record.Checksum {
 			u.Entries[index].Record.Payload = entry.Record.Payload
 		}

@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// GroupsPerNode gives the default group count.
-	GroupsPerNode = 32
+	// groupsPerNode gives the default group count.
+	groupsPerNode = 32
 	// maxSeedCount bounds the node addresses in a client configuration.
 	maxSeedCount = 16
 )
 
 // Settings are the choices that do not depend on where the servers run.
 type Settings struct {
-	// InitialMap has no Nodes. A GroupCount of 0 selects GroupsPerNode.
+	// InitialMap has no Nodes. A GroupCount of 0 selects groupsPerNode.
 	InitialMap config.InitialMap
 	Timeouts   config.FailureTimeouts
 }
@@ -47,7 +47,7 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	}
 	var files []configFile
 	initialMap := settings.InitialMap
-	initialMap.GroupCount = cmp.Or(initialMap.GroupCount, uint32(min(GroupsPerNode*len(nodes), placement.MaxGroupCount)))
+	initialMap.GroupCount = cmp.Or(initialMap.GroupCount, uint32(min(groupsPerNode*len(nodes), placement.MaxGroupCount)))
 	for index, node := range nodes {
 		initialMap.Nodes = append(initialMap.Nodes, config.InitialNode{Address: node.GetAddress(0), Rack: node.Rack})
 		files = append(files, describeNode(index, node, client.Monitors))

@@ -43,12 +43,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
 	Interval time.Duration
-	// SettleDelay is the time that a checkpoint in flight gets to reach this replica. The default is 200 ms.
-	SettleDelay time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
 	RepairRate int
-	// ScrubRate limits the bytes per second that the scrubber reads. The default is 8 MiB.
-	ScrubRate int
 	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
 	ScrubPause time.Duration
 }
@@ -82,9 +78,7 @@ type Repairer struct {
 func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Interval = cmp.Or(options.Interval, 3*time.Second)
-	options.SettleDelay = cmp.Or(options.SettleDelay, 200*time.Millisecond)
 	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
-	options.ScrubRate = cmp.Or(options.ScrubRate, 8<<20)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{
 		options:       options,

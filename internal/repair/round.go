@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
@@ -13,6 +14,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
+
+// settleDelay is the time that a checkpoint in flight gets to reach this replica.
+const settleDelay = 200 * time.Millisecond
 
 // groupProgress is the node's progress in a group of which it is a holder.
 type groupProgress struct {
@@ -43,7 +47,7 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
-	if hasDifferences && clock.Sleep(ctx, r.options.SettleDelay) != nil {
+	if hasDifferences && clock.Sleep(ctx, settleDelay) != nil {
 		return shardCount
 	}
 	var tasks []task

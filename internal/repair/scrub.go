@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// scrubRate limits the bytes per second that the scrubber reads.
+	scrubRate = 8 << 20
 	// minScrubCharge accounts for opening the file of a small shard.
 	minScrubCharge = 128 << 10
 	// scrubBurstSize is the charge between two waits. A wake-up costs more CPU time than a small shard.
@@ -33,7 +35,7 @@ type scrubber struct {
 
 // runScrubber verifies every block again and again. The store reports what it finds to the rounds.
 func (r *Repairer) runScrubber(ctx context.Context) {
-	s, random := &scrubber{Repairer: r, limiter: newLimiter(r.options.ScrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
+	s, random := &scrubber{Repairer: r, limiter: newLimiter(scrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
 	for pause := r.options.ScrubPause; clock.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		// A pass takes weeks on a large disk. In a fixed order, restarts would starve the last groups.

@@ -25,8 +25,8 @@ const (
 
 const (
 	authorityLifetime = 30 * 365 * 24 * time.Hour
-	// CertificateLifetime is the time from the issue of a certificate to its expiry.
-	CertificateLifetime = 5 * 365 * 24 * time.Hour
+	// certificateLifetime is the time from the issue of a certificate to its expiry.
+	certificateLifetime = 5 * 365 * 24 * time.Hour
 )
 
 // Authority signs the certificates of one cluster.
@@ -94,7 +94,7 @@ func (a *Authority) IssueCertificate(peer transport.Peer) (KeyPair, error) {
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: string(peer.Role)},
-		NotAfter:    time.Now().Add(CertificateLifetime),
+		NotAfter:    time.Now().Add(certificateLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		DNSNames:    peer.GetServerNames(),
