@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/clock"
 )
 
 const (
@@ -64,9 +65,9 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 	record.SetUpEnd = time.Now()
 	if s.Duration > 0 {
 		_ = sleepUntil(ctx, s.getTime(0)) // visitDatabases records the end of ctx.
-		initialCPUTime := bench.ReadCPUTime()
+		initialCPUTime := clock.ReadCPUTime()
 		a.visitDatabases(ctx, len(a.databases), a.generateLoad)
-		record.CPUTime, record.ResidentBytes = bench.ReadCPUTime()-initialCPUTime, readResidentBytes()
+		record.CPUTime, record.ResidentBytes = clock.ReadCPUTime()-initialCPUTime, readResidentBytes()
 		_ = sleepUntil(ctx, s.getTime(s.Duration+verificationDelay))
 	}
 	if a.role != roleVictim {

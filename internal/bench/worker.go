@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
 	_ "github.com/pumice-fleetworks/picket" // Registers the driver.
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
@@ -109,7 +109,7 @@ func (w *worker) generateLoad(ctx context.Context, request *workerRequest, respo
 	startTime := time.Now().Add(time.Until(request.StartTime)) // Attaches the monotonic clock.
 	measurementStart := startTime.Add(w.options.Warmup)
 	initialCPUTime := make(chan time.Duration, 1)
-	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- ReadCPUTime() })
+	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- clock.ReadCPUTime() })
 	defer timer.Stop()
 	latencies := &Timeline{IntervalLength: w.options.TimelineInterval}
 	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *Database) error {
@@ -119,7 +119,7 @@ func (w *worker) generateLoad(ctx context.Context, request *workerRequest, respo
 	}
 	sleepUntil(ctx, measurementStart.Add(w.options.Duration))
 	startCPUTime := <-initialCPUTime
-	response.CPUTime, response.Intervals = ReadCPUTime()-startCPUTime, latencies.ExportIntervals()
+	response.CPUTime, response.Intervals = clock.ReadCPUTime()-startCPUTime, latencies.ExportIntervals()
 	return nil
 }
 
@@ -144,13 +144,6 @@ func (w *worker) runTransactions(ctx context.Context, d *Database, schedule sche
 		}
 	}
 	return ctx.Err()
-}
-
-// ReadCPUTime returns the user and system time of this process.
-func ReadCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (w *worker) verify(ctx context.Context, _ *workerRequest, _ *workerResponse) error {

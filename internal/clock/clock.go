@@ -1,4 +1,4 @@
-// Package clock provides the monotonic clock on which leases are measured.
+// Package clock provides the monotonic clock on which leases are measured, and other functions of time.
 package clock
 
 import (
@@ -16,11 +16,16 @@ type Clock func() time.Duration
 
 // ReadBootTime is the system Clock. Unlike time.Now, it advances while the
 // machine is suspended.
-func ReadBootTime() time.Duration {
+func ReadBootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+func readClock(clockID uintptr) time.Duration {
 	var value unix.Timespec
 	// The call cannot block, so it bypasses the Go scheduler.
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&value)), 0); errno != 0 {
-		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", errno))
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&value)), 0); errno != 0 {
+		panic(fmt.Sprintf("clock_gettime(%d): %v", clockID, errno))
 	}
 	return time.Duration(value.Nano())
 }

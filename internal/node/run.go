@@ -8,8 +8,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
@@ -72,9 +70,5 @@ func getProcessCounters(server *transport.Server) []wire.Counter {
 	if server != nil {
 		counters = server.GetCounters()
 	}
-	var cpuTime unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) == nil {
-		counters = append(counters, wire.Counter{Name: "cpu_nanoseconds", Value: uint64(cpuTime.Nano())})
-	}
-	return counters
+	return append(counters, wire.Counter{Name: "cpu_nanoseconds", Value: uint64(clock.ReadCPUTime())})
 }
