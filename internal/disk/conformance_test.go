@@ -9,36 +9,31 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 )
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func runOnEachFileSystem(t *testing.T, test func(*testing.T, disk.FileSystem)) {
 	t.Run("memory", func(t *testing.T) { test(t, memdisk.New(memdisk.Options{})) })
 	t.Run("operating system", func(t *testing.T) {
 		directory, err := disk.OpenDirectory(filepath.Join(t.TempDir(), "new", "data"))
-		checkError(t, err)
+		require.NoError(t, err)
 		test(t, directory)
-		checkError(t, directory.Close())
+		require.NoError(t, directory.Close())
 	})
 }
 
 func TestDirectoryOperations(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, fileSystem disk.FileSystem) {
-		checkError(t, errors.Join(fileSystem.CreateDirectory("a/b"), fileSystem.CreateDirectory("a")))
+		require.NoError(t, errors.Join(fileSystem.CreateDirectory("a/b"), fileSystem.CreateDirectory("a")))
 		for _, path := range []string{"a/z", "a/y", "a/x"} {
 			file, err := fileSystem.OpenFile(path, disk.OpenCreate)
-			checkError(t, err)
-			checkError(t, file.Close())
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
 		}
-		checkError(t, errors.Join(fileSystem.RemoveFile("a/y"), fileSystem.RenameFile("a/z", "a/c"), fileSystem.SyncDirectory("a")))
+		require.NoError(t, errors.Join(fileSystem.RemoveFile("a/y"), fileSystem.RenameFile("a/z", "a/c"), fileSystem.SyncDirectory("a")))
 		if names, err := fileSystem.ListDirectory("a"); err != nil || !slices.Equal(names, []string{"b", "c", "x"}) {
 			t.Errorf("ListDirectory = %q, %v, expected b, c and x", names, err)
 		}
@@ -60,17 +55,17 @@ func TestFileOperations(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, fileSystem disk.FileSystem) {
 		sectorSize := fileSystem.GetSectorSize()
 		direct, err := fileSystem.OpenFile("file", disk.OpenCreate|disk.OpenDirect)
-		checkError(t, err)
+		require.NoError(t, err)
 		sector := disk.AllocateAligned(sectorSize)
 		copy(sector, "abcdef")
 		_, err = direct.WriteAt(sector, int64(sectorSize))
-		checkError(t, errors.Join(err, direct.Close()))
+		require.NoError(t, errors.Join(err, direct.Close()))
 
 		expected := make([]byte, 3*sectorSize+1)
 		copy(expected[sectorSize:], "abc")
 		file, err := fileSystem.OpenFile("file", 0)
-		checkError(t, err)
-		checkError(t, errors.Join(file.Truncate(int64(sectorSize+3)), file.Allocate(int64(len(expected))), file.Allocate(1), file.Sync()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(file.Truncate(int64(sectorSize+3)), file.Allocate(int64(len(expected))), file.Allocate(1), file.Sync()))
 		actual := bytes.Repeat([]byte{1}, 4*sectorSize)
 		if size, err := file.ReadAt(actual, 0); !errors.Is(err, io.EOF) || !bytes.Equal(actual[:size], expected) {
 			t.Errorf("ReadAt = %d, %v, expected io.EOF after %d bytes that are zero except for abc", size, err, len(expected))
@@ -78,7 +73,7 @@ func TestFileOperations(t *testing.T) {
 		if size, err := file.GetSize(); err != nil || size != int64(len(expected)) {
 			t.Errorf("GetSize = %d, %v, expected %d", size, err, len(expected))
 		}
-		checkError(t, file.Close())
+		require.NoError(t, file.Close())
 		if _, err := file.ReadAt(actual, 0); !errors.Is(err, fs.ErrClosed) {
 			t.Errorf("ReadAt after Close: %v, expected ErrClosed", err)
 		}
@@ -89,10 +84,10 @@ func TestOpenDirectoryIsExclusive(t *testing.T) {
 	path := t.TempDir()
 	for range 2 {
 		directory, err := disk.OpenDirectory(path)
-		checkError(t, err)
+		require.NoError(t, err)
 		if _, err := disk.OpenDirectory(path); !errors.Is(err, disk.ErrLocked) {
 			t.Errorf("second OpenDirectory: %v, expected ErrLocked", err)
 		}
-		checkError(t, directory.Close())
+		require.NoError(t, directory.Close())
 	}
 }

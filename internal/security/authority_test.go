@@ -7,30 +7,25 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestLoadedAuthoritySignsForTheSameCluster(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "directory")
 	original, err := CreateAuthority()
-	requireSuccess(t, err)
-	requireSuccess(t, original.Save(directory))
+	require.NoError(t, err)
+	require.NoError(t, original.Save(directory))
 	loaded, err := LoadAuthority(directory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	pair, err := loaded.IssueCertificate(transport.Peer{Role: transport.RoleAdmin})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
-	requireSuccess(t, err)
-	requireSuccess(t, certificate.Leaf.CheckSignatureFrom(original.signer.Leaf))
+	require.NoError(t, err)
+	require.NoError(t, certificate.Leaf.CheckSignatureFrom(original.signer.Leaf))
 
-	requireSuccess(t, pair.Save(filepath.Join(directory, AuthorityCertificateName), filepath.Join(directory, AuthorityKeyName)))
+	require.NoError(t, pair.Save(filepath.Join(directory, AuthorityCertificateName), filepath.Join(directory, AuthorityKeyName)))
 	if _, err := LoadAuthority(directory); err == nil || !strings.Contains(err.Error(), "not that of an authority") {
 		t.Errorf("LoadAuthority of an admin certificate returned error %v, expected a rejection", err)
 	}
@@ -39,10 +34,10 @@ func TestLoadedAuthoritySignsForTheSameCluster(t *testing.T) {
 func TestKeyIsPrivateEvenIfItReplacesPublicFile(t *testing.T) {
 	directory := t.TempDir()
 	keyPath := filepath.Join(directory, "key")
-	requireSuccess(t, os.WriteFile(keyPath, nil, 0o644))
-	requireSuccess(t, KeyPair{}.Save(filepath.Join(directory, "certificate"), keyPath))
+	require.NoError(t, os.WriteFile(keyPath, nil, 0o644))
+	require.NoError(t, KeyPair{}.Save(filepath.Join(directory, "certificate"), keyPath))
 	info, err := os.Stat(keyPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if actual := info.Mode().Perm(); actual != 0o600 {
 		t.Errorf("key has mode %o, expected 600", actual)
 	}
@@ -50,7 +45,7 @@ func TestKeyIsPrivateEvenIfItReplacesPublicFile(t *testing.T) {
 
 func TestIssueCertificateRejectsInconsistentPeer(t *testing.T) {
 	authority, err := CreateAuthority()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, peer := range []transport.Peer{
 		{},
 		{Role: "root"},

@@ -11,40 +11,34 @@ import (
 	"time"
 
 	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // createDatabase returns one connection that never waits for a lock, after it has executed statements.
 func createDatabase(t *testing.T, statements string) (writer *sql.DB, path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "source")
 	writer, err := sql.Open("sqlite3", path+"?_busy_timeout=0&_synchronous=OFF")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, writer.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, writer.Close()) })
 	writer.SetMaxOpenConns(1)
 	_, err = writer.Exec("CREATE TABLE item(value); " + statements)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return writer, path
 }
 
 func openSnapshot(t *testing.T, path string) *Snapshot {
 	t.Helper()
 	snapshot, err := OpenSnapshot(t.Context(), path)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, snapshot.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, snapshot.Close()) })
 	return snapshot
 }
 
 func readContent(t *testing.T, snapshot *Snapshot) string {
 	t.Helper()
 	content, err := io.ReadAll(io.NewSectionReader(snapshot, 0, snapshot.Size()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -52,12 +46,12 @@ func TestSnapshotBlocksACommitInRollbackMode(t *testing.T) {
 	writer, path := createDatabase(t, "BEGIN; INSERT INTO item VALUES (1)")
 	snapshot := openSnapshot(t, path)
 	// SQLite closes its own descriptor of the file, which would drop a POSIX lock.
-	requireNoError(t, snapshot.CheckIntegrity(t.Context()))
+	require.NoError(t, snapshot.CheckIntegrity(t.Context()))
 	_, err := writer.Exec("COMMIT")
 	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code != sqlite3.ErrBusy {
 		t.Errorf("COMMIT returned error %v, expected SQLITE_BUSY", err)
 	}
-	requireNoError(t, snapshot.CheckUnmodified())
+	require.NoError(t, snapshot.CheckUnmodified())
 }
 
 func TestSnapshotBlocksACheckpointInWALMode(t *testing.T) {
@@ -65,7 +59,7 @@ func TestSnapshotBlocksACheckpointInWALMode(t *testing.T) {
 	snapshot := openSnapshot(t, path)
 	expected := readContent(t, snapshot)
 	_, err := writer.Exec("INSERT INTO item VALUES (2); PRAGMA wal_checkpoint")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if readContent(t, snapshot) != expected {
 		t.Error("a checkpoint changed the content of the snapshot")
 	}
@@ -84,7 +78,7 @@ func TestSnapshotDetectsWritesThatItCannotBlock(t *testing.T) {
 	for _, suffix := range []string{"", walSuffix, indexSuffix, journalSuffix} {
 		_, path := createDatabase(t, "")
 		snapshot := openSnapshot(t, path)
-		requireNoError(t, os.WriteFile(path+suffix, []byte("content"), 0o644))
+		require.NoError(t, os.WriteFile(path+suffix, []byte("content"), 0o644))
 		if err := snapshot.CheckUnmodified(); !errors.Is(err, ErrModified) {
 			t.Errorf("after a write to the file with suffix %q the error is %v, expected %q", suffix, err, ErrModified)
 		}

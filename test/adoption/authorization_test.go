@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -38,9 +40,9 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 	// A server that presents the client's certificate at the node's address is not accepted as the node.
 	cluster.GetNode(0).Kill()
 	tlsConfig, err := cluster.LoadClientConfig().LoadTLS()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", node.Address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := transport.NewServer(tlsConfig, nil, slog.New(slog.DiscardHandler))
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
@@ -86,7 +88,7 @@ func TestNodesEnforceTheNamePrefix(t *testing.T) {
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
 		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.LaneControl, &wire.Renew{Claims: []wire.Claim{claim}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectEqual(t, "status of the renewal", result.Statuses[0], wire.StatusDenied)
 	}
 	owner.MustExecute(insertRows(11, 11))
@@ -96,9 +98,9 @@ func TestNodesEnforceTheNamePrefix(t *testing.T) {
 func describeDatabase(t *testing.T, cluster *harness.Cluster, name string) wire.LockState {
 	t.Helper()
 	client, err := quorum.Connect(cluster.LoadClientConfig(), slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer client.Close()
 	state, err := client.DescribeDatabase(t.Context(), name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return state
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -29,7 +31,7 @@ func TestNothingIsOverwrittenWithoutTheFlag(t *testing.T) {
 	expectPicketError(t, cluster, "does not exist", "db", "export", "missing", export, "--overwrite")
 	writeFile(t, export+"-wal", "frames of another database")
 	expectPicketError(t, cluster, "SQLite would apply it", "db", "export", "orders", export, "--overwrite")
-	requireNoError(t, os.Remove(export+"-wal"))
+	require.NoError(t, os.Remove(export+"-wal"))
 	expectEqual(t, "equality of the export and the first file", readFile(t, export) == readFile(t, first), true)
 
 	cluster.MustRunPicket("db", "export", "orders", export, "--overwrite")
@@ -43,7 +45,7 @@ func TestLiveOwnerIsShownAndNeverDisplaced(t *testing.T) {
 	owner := cluster.StartClient(harness.Driver, "orders")
 	owner.MustExecute(createTable)
 	host, err := os.Hostname()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	details := queryPicket[catalog.Details](t, cluster, "info", "orders")
 	expectEqual(t, "lease", details.Lease, catalog.Lease{
 		State: catalog.LeaseHeld, Host: host, ProcessID: owner.GetProcessID(), RemainingSeconds: details.Lease.RemainingSeconds,
@@ -68,12 +70,12 @@ func TestDeleteFinishesAnInterruptedDelete(t *testing.T) {
 	cluster := startCluster(t)
 	expectDeleteToReturnSpace(t, cluster, func() {
 		client, err := quorum.Connect(cluster.LoadClientConfig(), nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer client.Close()
 		session, _, err := client.Open(t.Context(), "large", quorum.OpenOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = session.Append(quorum.Commit{Exists: false})
-		requireNoError(t, errors.Join(err, session.Close(t.Context(), nil)))
+		require.NoError(t, errors.Join(err, session.Close(t.Context(), nil)))
 		expectPicketError(t, cluster, "does not exist", "db", "export", "large", filepath.Join(t.TempDir(), "export"))
 	})
 }
@@ -126,7 +128,7 @@ func TestProgressBarAppearsOnlyOnATerminal(t *testing.T) {
 		command := cluster.NewCommand(path, arguments...)
 		command.Dir = t.TempDir()
 		output, err := command.CombinedOutput()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return string(output)
 	}
 	commandLine := harness.BuildPicket(t) + " db export orders export"

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -72,12 +74,12 @@ func startFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManifest
 	directory := t.TempDir()
 	runTar(t, "--extract", "--file", path, "--directory", directory)
 	manifest, err := config.Load[fixtureManifest](filepath.Join(directory, manifestName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster := harness.StartCluster(t, manifest.ClusterFlags...)
 	cluster.Stop()
 	for _, server := range listServers(cluster) {
 		server.Wipe()
-		requireNoError(t, os.Rename(filepath.Join(directory, server.Name), server.GetPath("")))
+		require.NoError(t, os.Rename(filepath.Join(directory, server.Name), server.GetPath("")))
 	}
 	// The first certificate identifies the cluster, also after it has expired.
 	authorityPath := cluster.LoadClientConfig().AuthorityFile
@@ -131,7 +133,7 @@ func TestWriteFixture(t *testing.T) {
 		server.Kill()
 		arguments = append(arguments, server.Name)
 	}
-	requireNoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
+	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
 	// Most of a log segment is preallocated zeros.
 	runCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
 	runTar(t, arguments...)
@@ -148,7 +150,7 @@ func commitWithoutCheckpoint(t *testing.T, cluster *harness.Cluster, name string
 		})
 	}
 	clientConfig, err := config.LoadClient(configPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientConfig.MemoryBudgetMiB = 1
 	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name, ConfigPath: cluster.SaveClientConfig(clientConfig)})
 	client.MustExecute(statements...)

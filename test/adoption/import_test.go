@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	_ "github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/catalog"
@@ -28,13 +29,13 @@ const sourceRowCount = 2000
 func describeDirectory(t *testing.T, directory string) map[string]string {
 	t.Helper()
 	entries, err := os.ReadDir(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := os.Stat(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	files := map[string]string{".": info.ModTime().String()}
 	for _, entry := range entries {
 		info, err := entry.Info()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		files[entry.Name()] = info.ModTime().String() + readFile(t, filepath.Join(directory, entry.Name()))
 	}
 	return files
@@ -49,7 +50,7 @@ func createCrashedSource(t *testing.T, path string, suffixes []string, statement
 	}
 	runSQLite(t, filepath.Join(workDirectory, "live"), statements...)
 	for _, suffix := range suffixes {
-		requireNoError(t, os.WriteFile(path+suffix, []byte(readFile(t, filepath.Join(workDirectory, "crashed"+suffix))), 0o444))
+		require.NoError(t, os.WriteFile(path+suffix, []byte(readFile(t, filepath.Join(workDirectory, "crashed"+suffix))), 0o444))
 	}
 }
 
@@ -76,7 +77,7 @@ func TestImportAcceptsEveryValidFileAndModifiesNone(t *testing.T) {
 			path := filepath.Join(directory, "données d'été ?#%41.db")
 			createCrashedSource(t, path, append(source.suffixes, ""), source.statements)
 			linkPath := filepath.Join(t.TempDir(), "link")
-			requireNoError(t, os.Symlink(path, linkPath))
+			require.NoError(t, os.Symlink(path, linkPath))
 			original := describeDirectory(t, directory)
 			cluster.MustRunPicket("db", "import", linkPath, name)
 			expectEqual(t, "equality of the source before and after", maps.Equal(describeDirectory(t, directory), original), true)
@@ -121,7 +122,7 @@ func TestImportNamesTheCauseOfARejection(t *testing.T) {
 		expectPicketError(t, cluster, expected, "db", "import", invalidPath)
 	}
 	pipePath := filepath.Join(directory, "pipe")
-	requireNoError(t, syscall.Mkfifo(pipePath, 0o600))
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 	expectPicketError(t, cluster, "expected a regular file", "db", "import", pipePath)
 	expectPicketError(t, cluster, "no such file", "db", "import", filepath.Join(directory, "missing"))
 	expectPicketError(t, cluster, "control character", "db", "import", validPath, "a\x1bb")
@@ -137,7 +138,7 @@ func TestImportOfALiveSourceIsConsistent(t *testing.T) {
 		path := filepath.Join(t.TempDir(), journalMode)
 		runSQLite(t, path, "PRAGMA journal_mode="+journalMode, createTable, insertRows(1, sourceRowCount), "UPDATE item SET text = printf('%0200d', 0)")
 		database, err := sql.Open("sqlite3", path+"?_synchronous=OFF&_busy_timeout=120000")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		ctx, stopWriter := context.WithCancel(t.Context())
 		var writer errgroup.Group
 		writer.Go(func() (err error) {
@@ -154,8 +155,8 @@ func TestImportOfALiveSourceIsConsistent(t *testing.T) {
 			expectEqual(t, journalMode+" import", actual, fmt.Sprintf("ok\n%d|1", sourceRowCount))
 		}
 		stopWriter()
-		requireNoError(t, writer.Wait())
-		requireNoError(t, database.Close())
+		require.NoError(t, writer.Wait())
+		require.NoError(t, database.Close())
 	}
 }
 
@@ -175,9 +176,9 @@ func TestKilledImportChangesNothing(t *testing.T) {
 			})
 		}
 		command := cluster.NewCommand(harness.BuildPicket(t), "db", "import", largePath, name, "--overwrite", "--config", configPath)
-		requireNoError(t, command.Start())
+		require.NoError(t, command.Start())
 		waitUntilHeld(t, proxies[0])
-		requireNoError(t, command.Process.Kill())
+		require.NoError(t, command.Process.Kill())
 		expectError(t, command.Wait(), "killed")
 	}
 	expectPicketError(t, cluster, "does not exist", "db", "info", "new")
@@ -200,7 +201,7 @@ func TestDirectoryImportContinuesAfterAFailureAndResumes(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	directory := t.TempDir()
-	requireNoError(t, os.Mkdir(filepath.Join(directory, "eu"), 0o755))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "eu"), 0o755))
 	const fileCount = 20
 	for index := range fileCount {
 		statements := []string{"PRAGMA journal_mode=WAL", createTable, insertRows(1, index+1)}

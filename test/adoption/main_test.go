@@ -8,19 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 func startCluster(t *testing.T) *harness.Cluster {
 	t.Helper()
 	return harness.StartCluster(t, "--nodes", "3", "--monitors", "1", "--groups", "8")
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func expectError(t *testing.T, err error, expected string) {
@@ -58,19 +53,19 @@ func runSQLite(t *testing.T, path string, statements ...string) string {
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
 func writeFile(t *testing.T, path, content string) {
 	t.Helper()
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
 }
 
 // queryPicket returns the output of a `picket db` subcommand with --json.
 func queryPicket[T any](t *testing.T, cluster *harness.Cluster, arguments ...string) (result T) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal(cluster.MustRunPicket(append([]string{"db", "--json"}, arguments...)...), &result))
+	require.NoError(t, json.Unmarshal(cluster.MustRunPicket(append([]string{"db", "--json"}, arguments...)...), &result))
 	return result
 }
 

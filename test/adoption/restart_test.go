@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -33,7 +34,7 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 		})
 	}
 	for _, server := range slices.Concat(cluster.ListMonitors(), cluster.ListNodes()) {
-		requireNoError(t, syscall.Kill(server.GetProcessID(), syscall.SIGTERM))
+		require.NoError(t, syscall.Kill(server.GetProcessID(), syscall.SIGTERM))
 		harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 			if processID, err := server.FindProcess(); err == nil {
 				return fmt.Errorf("%s still runs as process %d", server.Name, processID)
@@ -47,7 +48,7 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 		})
 	}
 	stopWriters()
-	requireNoError(t, writers.Wait())
+	require.NoError(t, writers.Wait())
 	for index, client := range clients {
 		client.MustClose()
 		expectEqual(t, "content", client.MustExecute(selectRows), formatRows(rowCounts[index]))

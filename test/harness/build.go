@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
 )
 
 // GetRootDirectory returns the root of the source tree.
@@ -81,7 +82,7 @@ func buildOnce(t testing.TB, name string, arguments ...string) string {
 		defer func() { _ = lock.Close() }()
 		return runGoBuild(outputPath, arguments...)
 	}))
-	requireSuccess(t, build.(func() error)())
+	require.NoError(t, build.(func() error)())
 	return outputPath
 }
 
@@ -109,7 +110,7 @@ type Patch struct {
 func BuildPatchedProgram(t testing.TB, packagePath string, patches ...Patch) string {
 	t.Helper()
 	outputPath := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	requireSuccess(t, runGoBuild(outputPath, "-overlay", WriteOverlay(t, patches...), packagePath))
+	require.NoError(t, runGoBuild(outputPath, "-overlay", WriteOverlay(t, patches...), packagePath))
 	return outputPath
 }
 
@@ -129,16 +130,16 @@ func WriteOverlay(t testing.TB, patches ...Patch) string {
 			inputPath = originalPath
 		}
 		source, err := os.ReadFile(inputPath)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		source, err = patch.apply(source)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		replacements[originalPath] = filepath.Join(directory, fmt.Sprintf("patch-%d.go", index))
-		requireSuccess(t, os.WriteFile(replacements[originalPath], source, 0o644))
+		require.NoError(t, os.WriteFile(replacements[originalPath], source, 0o644))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	overlayPath := filepath.Join(directory, "overlay.json")
-	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o644))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
 	return overlayPath
 }
 

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -61,16 +63,16 @@ func (c *Cluster) StartClientWithOptions(options ClientOptions) *Client {
 		command = c.NewCommand(BuildProgram(c.t, ClientPackage), options.Database)
 	}
 	logFile, err := os.CreateTemp(c.Directory, "client-*.log")
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	defer func() { _ = logFile.Close() }()
 	command.Stderr, command.Dir = logFile, logFile.Name()+".tmp"
-	requireSuccess(c.t, os.Mkdir(command.Dir, 0o755))
+	require.NoError(c.t, os.Mkdir(command.Dir, 0o755))
 	command.Env = append(command.Env, "TMPDIR="+command.Dir)
 	if options.ConfigPath != "" {
 		command.Env = append(command.Env, "PICKET_CONFIG="+options.ConfigPath)
 	}
 	client, err := sqlclient.Start(command)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(client.Kill)
 	return &Client{client, c.t, command}
 }
@@ -96,7 +98,7 @@ func (c *Client) ExpectOutput(statement, expected string) {
 // MustClose is Close for a connection that must close without an error.
 func (c *Client) MustClose() {
 	c.t.Helper()
-	requireSuccess(c.t, c.Close())
+	require.NoError(c.t, c.Close())
 }
 
 // GetProcessID returns the process ID.
@@ -111,5 +113,5 @@ func (c *Client) Pause() {
 // Resume sends SIGCONT.
 func (c *Client) Resume() {
 	c.t.Helper()
-	requireSuccess(c.t, c.command.Process.Signal(syscall.SIGCONT))
+	require.NoError(c.t, c.command.Process.Signal(syscall.SIGCONT))
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 //go:embed watchdog.sh
@@ -45,7 +47,7 @@ func StartCluster(t testing.TB, flags ...string) *Cluster {
 func StartClusterWithProgram(t testing.TB, picketPath string, flags ...string) *Cluster {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "picket-test-") //nolint:usetesting // The watchdog removes it, also if the test binary is killed.
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	cluster := &Cluster{
 		Directory:        directory,
 		ClientConfigPath: filepath.Join(directory, "client.json"),
@@ -64,8 +66,8 @@ func startWatchdog(t testing.TB, directory string) {
 	// Its own session keeps the watchdog from receiving the signal that ends the test binary.
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, err := watchdog.StdinPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, watchdog.Start())
+	require.NoError(t, err)
+	require.NoError(t, watchdog.Start())
 	t.Cleanup(func() {
 		_ = input.Close()
 		if err := watchdog.Wait(); err != nil {
@@ -132,7 +134,7 @@ func (c *Cluster) RunPicket(arguments ...string) ([]byte, error) {
 func (c *Cluster) MustRunPicket(arguments ...string) []byte {
 	c.t.Helper()
 	output, err := c.RunPicket(arguments...)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	return output
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestClusterEndsWithKilledTestBinary(t *testing.T) {
@@ -23,13 +25,13 @@ func TestClusterEndsWithKilledTestBinary(t *testing.T) {
 	child := NewCommand(t, os.Args[0], "-test.run", t.Name())
 	child.Env = append(os.Environ(), childVariable+"=1")
 	output, err := child.StdoutPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, child.Start())
+	require.NoError(t, err)
+	require.NoError(t, child.Start())
 	var directory string
 	var nodeID, monitorID int
 	_, err = fmt.Fscan(output, &directory, &nodeID, &monitorID)
-	requireSuccess(t, err)
-	requireSuccess(t, child.Process.Kill())
+	require.NoError(t, err)
+	require.NoError(t, child.Process.Kill())
 	_ = child.Wait() // The error only repeats the signal.
 	WaitUntil(t, DefaultTimeout, func() error {
 		if _, err := os.Stat(directory); err == nil {
@@ -48,30 +50,30 @@ func TestProxyHoldsAndDelaysBytes(t *testing.T) {
 	listener := listenOnLoopback(t)
 	proxy := StartProxy(t, listener.Addr().String())
 	client, err := net.Dial("tcp", proxy.Address)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	server, err := listener.Accept()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer func() { _ = server.Close() }()
 
 	const delay = 50 * time.Millisecond
 	proxy.Replies.SetDelay(delay)
 	proxy.Requests.Hold()
 	_, err = io.WriteString(client, "request")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	startTime := time.Now()
 	_, err = io.WriteString(server, "reply\n")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if reply, err := bufio.NewReader(client).ReadString('\n'); reply != "reply\n" || time.Since(startTime) < delay {
 		t.Errorf("read %q (%v) after %v, expected the reply after %v", reply, err, time.Since(startTime), delay)
 	}
-	requireSuccess(t, client.Close())
-	requireSuccess(t, server.SetReadDeadline(time.Now().Add(delay)))
+	require.NoError(t, client.Close())
+	require.NoError(t, server.SetReadDeadline(time.Now().Add(delay)))
 	if size, err := server.Read(make([]byte, 1)); !os.IsTimeout(err) {
 		t.Errorf("read %d bytes (%v) while the proxy holds them, expected a timeout", size, err)
 	}
 
 	proxy.Requests.Release()
-	requireSuccess(t, server.SetReadDeadline(time.Now().Add(DefaultTimeout)))
+	require.NoError(t, server.SetReadDeadline(time.Now().Add(DefaultTimeout)))
 	if request, err := io.ReadAll(server); string(request) != "request" || err != nil {
 		t.Errorf("read %q (%v) after the release, expected the request", request, err)
 	}

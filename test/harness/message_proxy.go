@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -41,7 +43,7 @@ func (c *Cluster) StartMessageProxies() (proxies []*MessageProxy, configPath str
 	network := c.ConnectNetwork(c.ClientConfigPath)
 	configPath = c.overrideNodeAddresses(func(node *config.Node) string {
 		tlsConfig, err := node.LoadTLS()
-		requireSuccess(c.t, err)
+		require.NoError(c.t, err)
 		proxy := &MessageProxy{network: network, endpoint: getEndpoint(node)}
 		proxies = append(proxies, proxy)
 		server, listener := transport.NewServer(tlsConfig, proxy, slog.New(slog.DiscardHandler)), listenOnLoopback(c.t)

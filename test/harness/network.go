@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -17,7 +19,7 @@ import (
 func (c *Cluster) LoadClientConfig() *config.Client {
 	c.t.Helper()
 	clientConfig, err := config.LoadClient(c.ClientConfigPath)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	return clientConfig
 }
 
@@ -25,9 +27,9 @@ func (c *Cluster) LoadClientConfig() *config.Client {
 func (c *Cluster) SaveClientConfig(clientConfig *config.Client) string {
 	c.t.Helper()
 	file, err := os.CreateTemp(c.Directory, "client-*.json")
-	requireSuccess(c.t, err)
-	requireSuccess(c.t, file.Close())
-	requireSuccess(c.t, config.Save(file.Name(), clientConfig))
+	require.NoError(c.t, err)
+	require.NoError(c.t, file.Close())
+	require.NoError(c.t, config.Save(file.Name(), clientConfig))
 	return file.Name()
 }
 
@@ -57,9 +59,9 @@ func (c *Cluster) overrideNodeAddresses(startProxy func(*config.Node) (address s
 func (c *Cluster) ConnectNetwork(configPath string) *transport.Client {
 	c.t.Helper()
 	clientConfig, err := config.LoadClient(configPath)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	tlsConfig, err := clientConfig.LoadTLS()
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
 	c.t.Cleanup(func() { network.Close() })
 	return network
@@ -69,7 +71,7 @@ func (c *Cluster) ConnectNetwork(configPath string) *transport.Client {
 func (s *Server) LoadNodeConfig() *config.Node {
 	s.cluster.t.Helper()
 	nodeConfig, err := config.LoadNode(s.GetPath(".json"))
-	requireSuccess(s.cluster.t, err)
+	require.NoError(s.cluster.t, err)
 	return nodeConfig
 }
 
@@ -94,7 +96,7 @@ func Fetch[T wire.Message](node *Server, request wire.Message) T {
 func (s *Server) FetchMap() *placement.Map {
 	s.cluster.t.Helper()
 	clusterMap, err := (*placement.Map)(nil).ApplyUpdate(&Fetch[*wire.MapUpdate](s, &wire.GetMap{}).Update)
-	requireSuccess(s.cluster.t, err)
+	require.NoError(s.cluster.t, err)
 	return clusterMap
 }
 
@@ -129,15 +131,15 @@ func (s *Server) collectGarbage() (heapSize int64) {
 	t := s.cluster.t
 	t.Helper()
 	response, err := http.Get("http://" + s.LoadNodeConfig().MetricsAddress + "/debug/pprof/heap?gc=1&debug=1")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer func() { _ = response.Body.Close() }()
 	profile, err := io.ReadAll(response.Body)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	match := heapSizePattern.FindSubmatch(profile)
 	if match == nil {
 		t.Fatalf("the heap profile of %s (%s) has no HeapAlloc", s.Name, response.Status)
 	}
 	size, err := strconv.ParseInt(string(match[1]), 10, 64)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return size
 }

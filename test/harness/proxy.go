@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // proxyQueueLength bounds the reads of proxyReadSize bytes that one connection holds.
@@ -139,7 +141,7 @@ func (p *Proxy) serveConnection(client *net.TCPConn, serverAddress string) {
 func listenOnLoopback(t testing.TB) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }

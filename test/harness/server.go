@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
 )
 
 // Server is a node or a monitor of a Cluster. Cluster.Start restarts it.
@@ -48,7 +49,7 @@ func (s *Server) FindProcess() (int, error) {
 func (s *Server) GetProcessID() int {
 	s.cluster.t.Helper()
 	processID, err := s.FindProcess()
-	requireSuccess(s.cluster.t, err)
+	require.NoError(s.cluster.t, err)
 	return processID
 }
 
@@ -67,20 +68,20 @@ func (s *Server) Pause() {
 // Resume sends SIGCONT.
 func (s *Server) Resume() {
 	s.cluster.t.Helper()
-	requireSuccess(s.cluster.t, syscall.Kill(s.GetProcessID(), syscall.SIGCONT))
+	require.NoError(s.cluster.t, syscall.Kill(s.GetProcessID(), syscall.SIGCONT))
 }
 
 // Wipe removes the data directory of a server that is not running.
 func (s *Server) Wipe() {
 	s.cluster.t.Helper()
-	requireSuccess(s.cluster.t, os.RemoveAll(s.GetPath("")))
+	require.NoError(s.cluster.t, os.RemoveAll(s.GetPath("")))
 }
 
 // GetDiskUsage returns the bytes that the server's data directory has allocated.
 func (s *Server) GetDiskUsage() int64 {
 	s.cluster.t.Helper()
 	var usedBytes int64
-	requireSuccess(s.cluster.t, filepath.WalkDir(s.GetPath(""), func(path string, _ fs.DirEntry, _ error) error {
+	require.NoError(s.cluster.t, filepath.WalkDir(s.GetPath(""), func(path string, _ fs.DirEntry, _ error) error {
 		var status syscall.Stat_t
 		if syscall.Lstat(path, &status) == nil { // The server deletes files concurrently.
 			usedBytes += status.Blocks * 512
@@ -94,16 +95,16 @@ func (s *Server) GetDiskUsage() int64 {
 func GetResidentMemory(t testing.TB, processID int) int64 {
 	t.Helper()
 	process, err := procfs.NewProc(processID)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	status, err := process.Stat()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return int64(status.ResidentMemory())
 }
 
 // signalProcess sends signal and waits until each remaining thread is in one of the states of proc_pid_stat(5).
 func signalProcess(t testing.TB, processID int, signal syscall.Signal, states string) {
 	t.Helper()
-	requireSuccess(t, syscall.Kill(processID, signal))
+	require.NoError(t, syscall.Kill(processID, signal))
 	WaitUntil(t, DefaultTimeout, func() error {
 		threads, _ := procfs.AllThreads(processID) // A process that has been reaped has no threads.
 		for _, thread := range threads {

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -34,7 +36,7 @@ func runPicket(t *testing.T, arguments ...string) (string, error) {
 func mustRunPicket(t *testing.T, arguments ...string) {
 	t.Helper()
 	_, err := runPicket(t, arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestForegroundClusterStopsOnInterrupt(t *testing.T) {
@@ -42,19 +44,19 @@ func TestForegroundClusterStopsOnInterrupt(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "données d'essai")
 	command := harness.NewCommand(t, harness.BuildPicket(t), "cluster", "up", "--dir", directory, "--nodes", "3", "--monitors", "1")
 	output, err := command.StdoutPipe()
-	requireNoError(t, errors.Join(err, command.Start()))
+	require.NoError(t, errors.Join(err, command.Start()))
 	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 		t.Log(lines.Text())
 	}
 	clientPath := filepath.Join(directory, "client.json")
 	mustRunPicket(t, "status", "--config", clientPath)
-	requireNoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
+	require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
 	client, err := config.LoadClient(clientPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, address := range append(client.Nodes, client.Monitors...) {
 		listener, err := net.Listen("tcp", address)
-		requireNoError(t, err)
-		requireNoError(t, listener.Close())
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
 	}
 }
 
@@ -62,10 +64,10 @@ func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
 	unrelated := harness.NewCommand(t, "sleep", "600")
-	requireNoError(t, unrelated.Start())
+	require.NoError(t, unrelated.Start())
 	reuseProcessID := func() {
 		cluster.GetNode(0).Kill()
-		requireNoError(t, os.WriteFile(cluster.GetNode(0).GetPath(".pid"), fmt.Append(nil, unrelated.Process.Pid), 0o644))
+		require.NoError(t, os.WriteFile(cluster.GetNode(0).GetPath(".pid"), fmt.Append(nil, unrelated.Process.Pid), 0o644))
 	}
 	survivorID := cluster.GetNode(1).GetProcessID()
 	reuseProcessID()
@@ -76,7 +78,7 @@ func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	reuseProcessID()
 	cluster.GetNode(1).Pause()
 	cluster.Stop()
-	requireNoError(t, unrelated.Process.Signal(syscall.SIGUSR1))
+	require.NoError(t, unrelated.Process.Signal(syscall.SIGUSR1))
 	if err := unrelated.Wait(); unrelated.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGUSR1 {
 		t.Fatalf("the unrelated process ended with %v", err)
 	}
@@ -113,7 +115,7 @@ func TestMistakesGetAClearError(t *testing.T) {
 	}
 	cluster.Stop()
 	expectFailure(t, cluster, 1, "no node or monitor sent the cluster map", "status")
-	requireNoError(t, os.WriteFile(cluster.GetNode(1).GetPath(".json"), []byte(`{"typo": 1}`), 0o644))
+	require.NoError(t, os.WriteFile(cluster.GetNode(1).GetPath(".json"), []byte(`{"typo": 1}`), 0o644))
 	expectFailure(t, cluster, 1, `unknown field "typo"`, "cluster", "up", "--detach", "--dir", cluster.Directory)
 }
 
@@ -124,23 +126,23 @@ func TestInitializedFilesRunOnSeparateMachines(t *testing.T) {
 	port := 20000 + rand.N(1000)
 	describeServer := func(host int) string { return fmt.Sprintf("%s%d:%d,rack=rack-%[2]d", subnet, host, port) }
 	nodeList := filepath.Join(t.TempDir(), "nodes.txt")
-	requireNoError(t, os.WriteFile(nodeList, []byte("# comment\n"+describeServer(2)+"\n\n"+describeServer(3)+"\n"), 0o644))
+	require.NoError(t, os.WriteFile(nodeList, []byte("# comment\n"+describeServer(2)+"\n\n"+describeServer(3)+"\n"), 0o644))
 	mustRunPicket(t, "cluster", "init", "--dir", directory, "--node", describeServer(1), "--node", "@"+nodeList, "--monitor", describeServer(9))
 	mustRunPicket(t, "cluster", "add-node", "--dir", directory, describeServer(4))
 	mustRunPicket(t, "cluster", "add-client", "--dir", directory, "billing", "--prefix", "billing/")
 	mustRunPicket(t, "cluster", "renew", "--dir", directory, "billing")
 	installFiles := func(name string) string {
 		machine := t.TempDir()
-		requireNoError(t, os.Mkdir(filepath.Join(machine, "certificates"), 0o755))
+		require.NoError(t, os.Mkdir(filepath.Join(machine, "certificates"), 0o755))
 		for _, path := range []string{name + ".json", "certificates/authority.crt", "certificates/" + name + ".crt", "certificates/" + name + ".key"} {
-			requireNoError(t, os.Link(filepath.Join(directory, path), filepath.Join(machine, path)))
+			require.NoError(t, os.Link(filepath.Join(directory, path), filepath.Join(machine, path)))
 		}
 		return filepath.Join(machine, name+".json")
 	}
 	for _, name := range []string{"monitor-0", "node-0", "node-1", "node-2", "node-3"} {
 		role, _, _ := strings.Cut(name, "-")
 		server := harness.NewCommand(t, harness.BuildPicket(t), role, "--config", installFiles(name))
-		requireNoError(t, server.Start())
+		require.NoError(t, server.Start())
 		t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
 	}
 	billingPath := installFiles("billing")
@@ -152,7 +154,7 @@ func TestInitializedFilesRunOnSeparateMachines(t *testing.T) {
 		return err
 	})
 	billing, err := config.LoadClient(billingPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if peer, err := billing.LoadPeer(); err != nil || peer != (transport.Peer{Role: transport.RoleClient, NamePrefix: "billing/"}) {
 		t.Errorf("the renewed certificate is for %+v, error %v", peer, err)
 	}
@@ -174,18 +176,18 @@ func TestMetricsServeTheAlertRulesAndHealthFollowsTheQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
 	monitor, err := config.Load[config.Monitor](cluster.GetMonitor(0).GetPath(".json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	nodeAddress := cluster.GetNode(0).LoadNodeConfig().MetricsAddress
 	var pages []string
 	for _, address := range []string{nodeAddress, monitor.MetricsAddress} {
 		for _, path := range []string{"/health", "/debug/pprof/heap", "/metrics"} {
 			page, err := fetchPage(address, path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			pages = append(pages, page)
 		}
 	}
 	rules, err := os.ReadFile(filepath.Join(harness.GetRootDirectory(), "deploy", "alerts.yml"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`picket_\w+(\{\w+="\w+"\})?`).FindAllString(string(rules), -1) {
 		if !strings.Contains(strings.Join(pages, "\n"), "\n"+name) {
 			t.Errorf("the alert rules use %s, which no server exports", name)

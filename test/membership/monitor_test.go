@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -36,14 +38,14 @@ func TestMonitorMovesToANewAddress(t *testing.T) {
 	cluster.Stop()
 	cluster.GetMonitor(1).Wipe()
 	oldHost, _, err := net.SplitHostPort(cluster.LoadClientConfig().Monitors[1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newHost := fmt.Sprintf("127.0.%d.%d", 1+rand.N(255), 1+rand.N(254))
 	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "*.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), oldHost+":", newHost+":")), 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), oldHost+":", newHost+":")), 0o644))
 	}
 	cluster.Start()
 	// The quorum now needs the new member, and must not count its predecessor.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -58,7 +60,7 @@ func TestAddedNodeEndsTwoCopyMode(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	expectFailure(t, cluster, 2, "16 groups commit on two copies", "status")
 	// Without its configuration, `cluster up` does not restart the node.
-	requireNoError(t, os.Remove(cluster.GetNode(0).GetPath(".json")))
+	require.NoError(t, os.Remove(cluster.GetNode(0).GetPath(".json")))
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return current.Nodes[0].State == status.NodeLost })
 	cluster.Start("--nodes", "4")
 	waitForStatus(t, cluster, isHealthy)

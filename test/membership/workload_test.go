@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -39,13 +40,6 @@ type workload struct {
 	// maxLatencies holds each writer's slowest commit.
 	maxLatencies [databaseCount]time.Duration
 	stopWriters  func() error
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // runWithManager gives action a new client, which has nothing cached.
@@ -164,7 +158,7 @@ func (w *workload) waitForCommits() {
 
 func (w *workload) visitDatabases(action func(database *volume.Volume, index int) error) {
 	w.t.Helper()
-	requireNoError(w.t, w.runWithManager(func(manager *volume.Manager) error {
+	require.NoError(w.t, w.runWithManager(func(manager *volume.Manager) error {
 		var visitors errgroup.Group
 		for index := range databaseCount {
 			visitors.Go(func() error {
@@ -185,7 +179,7 @@ func (w *workload) verifyDatabases() {
 func (w *workload) finish() {
 	w.t.Helper()
 	w.waitForCommits()
-	requireNoError(w.t, w.stopWriters())
+	require.NoError(w.t, w.stopWriters())
 	w.t.Logf("%d commits, the slowest of each writer took %v", w.commitCount.Load(), w.maxLatencies[:busyDatabaseCount])
 	w.verifyDatabases()
 	waitForThreeCopies(w.t, w.cluster)

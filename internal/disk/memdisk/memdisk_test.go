@@ -11,15 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 )
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // writeSectors fills one sector of path for each character of sectors.
 func writeSectors(fileSystem *FileSystem, path string, flags disk.OpenFlags, sectors string) (disk.File, error) {
@@ -41,7 +36,7 @@ func describeDisk(t *testing.T, fileSystem *FileSystem) string {
 	var descriptions []string
 	for _, path := range fileSystem.ListFiles() {
 		file, err := fileSystem.OpenFile(path, 0)
-		checkError(t, err)
+		require.NoError(t, err)
 		description := []byte(path + "=")
 		for offset, sector := int64(0), make([]byte, 1); ; offset += disk.MinSectorSize {
 			if _, err := file.ReadAt(sector, offset); err != nil {
@@ -58,8 +53,8 @@ func createSyncedDisk(t *testing.T) *FileSystem {
 	t.Helper()
 	fileSystem := New(Options{})
 	file, err := writeSectors(fileSystem, "f", 0, "aa")
-	checkError(t, err)
-	checkError(t, errors.Join(file.Sync(), fileSystem.SyncDirectory(".")))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.Sync(), fileSystem.SyncDirectory(".")))
 	return fileSystem
 }
 
@@ -83,7 +78,7 @@ func TestCrashProducesExactlyTheLegalStates(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := createSyncedDisk(t)
-			checkError(t, test.change(fileSystem))
+			require.NoError(t, test.change(fileSystem))
 			// A killed process leaves its changes as they were: visible and unsynced.
 			fileSystem = fileSystem.Kill()
 			states := make(map[string]bool)
@@ -100,9 +95,9 @@ func TestCrashProducesExactlyTheLegalStates(t *testing.T) {
 func TestCopiesAreIndependent(t *testing.T) {
 	fileSystem := createSyncedDisk(t)
 	file, err := writeSectors(fileSystem, "f", 0, "b")
-	checkError(t, err)
+	require.NoError(t, err)
 	durable, clone := fileSystem.CloneDurable(), fileSystem.Clone()
-	checkError(t, fileSystem.FlipBit("f", 0))
+	require.NoError(t, fileSystem.FlipBit("f", 0))
 	actual := []string{describeDisk(t, durable), describeDisk(t, clone), describeDisk(t, fileSystem.Kill())}
 	if expected := []string{"f=aa", "f=ba", "f=ca"}; !slices.Equal(actual, expected) {
 		t.Errorf("copies are %q, expected %q", actual, expected)
@@ -119,9 +114,9 @@ func TestFullDiskRefusesGrowthUntilAFileIsRemoved(t *testing.T) {
 	if _, err := writeSectors(fileSystem, "g", 0, "b"); overwriteErr != nil || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("overwrite: %v, new file: %v, expected nil and ENOSPC", overwriteErr, err)
 	}
-	checkError(t, fileSystem.RemoveFile("f"))
+	require.NoError(t, fileSystem.RemoveFile("f"))
 	_, err := writeSectors(fileSystem, "g", 0, "b")
-	checkError(t, err)
+	require.NoError(t, err)
 }
 
 func TestDirectWriteNeedsAlignmentAndTakesTheLatency(t *testing.T) {
@@ -130,7 +125,7 @@ func TestDirectWriteNeedsAlignmentAndTakesTheLatency(t *testing.T) {
 		fileSystem.SetLatency(time.Second)
 		startTime := time.Now()
 		file, err := writeSectors(fileSystem, "f", disk.OpenDirect, "a")
-		checkError(t, err)
+		require.NoError(t, err)
 		if _, err := file.WriteAt(disk.AllocateAligned(pageSize), 1); !errors.Is(err, syscall.EINVAL) || time.Since(startTime) != time.Second {
 			t.Errorf("unaligned write: %v after %v, expected EINVAL after 1s", err, time.Since(startTime))
 		}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -53,13 +55,6 @@ func (n *lightNode) run(ctx context.Context, network transport.Network) {
 	}
 }
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 // startFleet runs one monitor and scaleNodeCount light nodes until the benchmark ends.
 func startFleet(b *testing.B) []*lightNode {
 	directory, host := deployment.Directory(b.TempDir()), fmt.Sprintf("127.1.%d.%d", rand.N(256), 1+rand.N(254))
@@ -67,12 +62,12 @@ func startFleet(b *testing.B) []*lightNode {
 	for index := range servers {
 		servers[index] = deployment.Server{Host: host, Port: 10000 + index, Rack: fmt.Sprint(index % 25)}
 	}
-	requireNoError(b, directory.Create(deployment.Settings{
+	require.NoError(b, directory.Create(deployment.Settings{
 		InitialMap: config.InitialMap{Lease: config.Duration(time.Second), StripeSize: placement.BlockSize, ShardCount: 1},
 		Timeouts:   config.FailureTimeouts{DownTimeout: config.Duration(3 * time.Second), PromoteTimeout: 1 << 60, LostTimeout: 1 << 60},
 	}, servers, []deployment.Server{{Host: host, Port: deployment.DefaultMonitorPort}}))
 	settings, err := config.Load[config.Monitor](directory.GetConfigPath("monitor-0"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var tasks sync.WaitGroup
 	b.Cleanup(tasks.Wait)
 	tasks.Go(func() {
@@ -85,9 +80,9 @@ func startFleet(b *testing.B) []*lightNode {
 	for index := range nodes {
 		nodes[index] = &lightNode{}
 		nodes[index].settings, err = config.LoadNode(directory.GetConfigPath(deployment.GetServerName(transport.RoleNode, index)))
-		requireNoError(b, err)
+		require.NoError(b, err)
 		tlsConfig, err := nodes[index].settings.LoadTLS()
-		requireNoError(b, err)
+		require.NoError(b, err)
 		tasks.Go(func() {
 			network := transport.NewClient(tlsConfig, transport.ClientOptions{})
 			defer network.Close()

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
@@ -22,29 +23,22 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func issueCredentials(t *testing.T, authority *security.Authority, peer transport.Peer) config.Credentials {
 	directory := t.TempDir()
 	credentials := config.Credentials{
 		AuthorityFile: filepath.Join(directory, "authority"), CertificateFile: filepath.Join(directory, "certificate"), KeyFile: filepath.Join(directory, "key"),
 	}
-	requireNoError(t, credentials.Issue(authority, peer))
+	require.NoError(t, credentials.Issue(authority, peer))
 	return credentials
 }
 
 func createOptions(t *testing.T) (Options, *security.Authority) {
 	authority, err := security.CreateAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// Outgoing connections bind 127.0.0.1, so they do not take this port.
 	listener, err := net.Listen("tcp", "127.0.0.2:0")
-	requireNoError(t, err)
-	requireNoError(t, listener.Close())
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
 	self := wire.MonitorPeer{Name: "monitor-0", PeerAddress: listener.Addr().String()}
 	return Options{
 		Directory: t.TempDir(), Credentials: issueCredentials(t, authority, transport.Peer{Role: transport.RoleMonitor}),
@@ -54,7 +48,7 @@ func createOptions(t *testing.T) (Options, *security.Authority) {
 
 func startStore(t *testing.T, options Options) *Store {
 	store, err := Start(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	<-store.etcd.Server.ReadyNotify()
 	return store
 }
@@ -62,7 +56,7 @@ func startStore(t *testing.T, options Options) *Store {
 func createMap(t testing.TB, nodeCount int) *placement.Map {
 	layout := placement.Layout{GroupCount: uint32(32 * nodeCount), StripeBlockCount: 1, ShardCount: 1}
 	m, err := placement.CreateMap(layout, time.Second, make([]placement.Node, nodeCount))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return m
 }
 
@@ -70,7 +64,7 @@ func TestLargeMapSurvivesUpdatesAndRestart(t *testing.T) {
 	options, _ := createOptions(t)
 	store := startStore(t, options)
 	current := createMap(t, 1000)
-	requireNoError(t, store.SaveMap(t.Context(), nil, current))
+	require.NoError(t, store.SaveMap(t.Context(), nil, current))
 	const versionCount = 30
 	for version := range placement.NodeID(versionCount) {
 		nodes := map[placement.NodeID]bool{}
@@ -79,11 +73,11 @@ func TestLargeMapSurvivesUpdatesAndRestart(t *testing.T) {
 		}
 		editor := placement.NewEditor(current)
 		editor.RaiseGenerations(nodes)
-		requireNoError(t, store.SaveMap(t.Context(), current, editor.GetMap()))
+		require.NoError(t, store.SaveMap(t.Context(), current, editor.GetMap()))
 		current = editor.GetMap()
 	}
 	entries, err := store.client.Get(t.Context(), entryPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if entries.Count >= versionCount/2 {
 		t.Errorf("%d entries remain after %d versions", entries.Count, versionCount)
 	}
@@ -93,7 +87,7 @@ func TestLargeMapSurvivesUpdatesAndRestart(t *testing.T) {
 	store = startStore(t, options)
 	defer store.Close()
 	actual, err := store.LoadMap(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(actual, current) {
 		t.Fatalf("loaded version %d differs from saved version %d", actual.GetVersion(), current.Version)
 	}
@@ -138,7 +132,7 @@ func TestPeerPortAcceptsOnlyMonitors(t *testing.T) {
 		{Role: transport.RoleMonitor}, {Role: transport.RoleAdmin}, {Role: transport.RoleClient}, {Role: transport.RoleNode, Node: 1},
 	} {
 		tlsConfig, err := issueCredentials(t, authority, peer).LoadTLS()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if err := fetchMembers(options.Self.PeerAddress, tlsConfig); (err == nil) != (peer.Role == transport.RoleMonitor) {
 			t.Errorf("role %s: got error %v", peer.Role, err)
 		}

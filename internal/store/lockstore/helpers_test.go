@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -15,17 +17,10 @@ import (
 
 const testSegmentSize = 16 << 10
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t testing.TB, fileSystem disk.FileSystem) *Store {
 	t.Helper()
 	store, err := Open(fileSystem, "locks", Options{SegmentSize: testSegmentSize})
-	checkError(t, err)
+	require.NoError(t, err)
 	// Close fails after a simulated crash. Tests that depend on its result call it themselves.
 	t.Cleanup(func() { _ = store.Close() })
 	return store
@@ -61,16 +56,16 @@ func createCheckpoint(lsn uint64) wire.Checkpoint {
 func createCommitter(t testing.TB, store *Store) func(wal.Sequence, error) {
 	return func(sequence wal.Sequence, err error) {
 		t.Helper()
-		checkError(t, err)
-		checkError(t, store.WaitDurable(sequence))
-		checkError(t, store.WaitForSpace(testSegmentSize))
+		require.NoError(t, err)
+		require.NoError(t, store.WaitDurable(sequence))
+		require.NoError(t, store.WaitForSpace(testSegmentSize))
 	}
 }
 
 func readWholeLog(t testing.TB, database *Database, omitsPayloads bool) *wire.LogPage {
 	t.Helper()
 	page, err := database.ReadLog(0, math.MaxUint64, omitsPayloads)
-	checkError(t, err)
+	require.NoError(t, err)
 	if !page.IsLastPage {
 		t.Fatalf("the log of %q has more than one page", database.GetName())
 	}

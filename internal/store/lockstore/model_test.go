@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -72,7 +74,7 @@ func readModel(t *testing.T, store *Store) (result model) {
 		}
 		for _, id := range readWholeLog(t, database, true).Chunks {
 			payload, err := database.ReadChunk(id)
-			checkError(t, err)
+			require.NoError(t, err)
 			state.Chunks[wire.ChunkID{LSN: id.LSN, Checksum: wire.ComputeChunkChecksum(payload)}] = true
 		}
 	}
@@ -208,7 +210,7 @@ func TestStateSurvivesRepeatedCrashesAndCompaction(t *testing.T) {
 		// Any entry that replay has failed to free is still live after this.
 		store := openStore(t, fileSystem)
 		for group := range placement.GroupIndex(modelGroupCount) {
-			checkError(t, store.DropGroup(group))
+			require.NoError(t, store.DropGroup(group))
 		}
 		if liveBytes := store.commitLog.GetStatistics().LiveBytes + store.chunkLog.GetStatistics().LiveBytes; liveBytes != 0 {
 			t.Errorf("%d live bytes in an empty store", liveBytes)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
@@ -22,13 +24,13 @@ func TestReadLogPagesThroughTheRequestedRange(t *testing.T) {
 	database, commit := store.CreateDatabase("a", 0), createCommitter(t, store)
 	sizes := map[uint64]int{1: 10, 2: maxPageSize * 2 / 3, 3: maxPageSize + 1, 5: 0, 6: 10, 7: 10}
 	for lsn, size := range sizes {
-		checkError(t, store.WaitForSpace(size))
+		require.NoError(t, store.WaitForSpace(size))
 		commit(database.PutRecord(4, createRecord(lsn, 1, size)))
 	}
 	var pages [][]uint64
 	for firstLSN, isLastPage := uint64(2), false; !isLastPage; {
 		page, err := database.ReadLog(firstLSN, 6, false)
-		checkError(t, err)
+		require.NoError(t, err)
 		var lsns []uint64
 		for _, actual := range page.Entries {
 			lsn := actual.Record.LSN
@@ -51,7 +53,7 @@ func TestReadLogReportsOnlyADurableCheckpoint(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	database := openStore(t, fileSystem).CreateDatabase("a", 0)
 	_, err := database.SetCheckpoint(createCheckpoint(9))
-	checkError(t, err)
+	require.NoError(t, err)
 	expected := readWholeLog(t, database, true).Checkpoint
 	if _, actual, last := openStore(t, fileSystem.CloneDurable()).GetDatabase("a").GetState(); !reflect.DeepEqual(actual, expected) || last.LSN != 9 {
 		t.Errorf("durable checkpoint is %+v and last position %+v, expected %+v", actual, last, expected)
@@ -63,7 +65,7 @@ func TestDropGroupRemovesOnlyItsDatabases(t *testing.T) {
 	dropped := store.CreateDatabase("b", 1)
 	expected := []*Database{store.CreateDatabase("z", 2), store.CreateDatabase("a", 2)}
 	slices.Reverse(expected)
-	checkError(t, store.DropGroup(1))
+	require.NoError(t, store.DropGroup(1))
 	if actual := slices.Concat(store.ListDatabases(1), store.ListDatabases(2)); !slices.Equal(actual, expected) {
 		t.Errorf("databases are %v, expected %v", actual, expected)
 	}
@@ -85,7 +87,7 @@ func cycleLogs(t *testing.T, store *Store) {
 	_, _, last := database.GetState()
 	for lsn := last.LSN + 1; lsn < last.LSN+200; lsn++ {
 		record := createRecord(lsn, 1, 4000)
-		checkError(t, database.PutChunk(wire.ChunkID{LSN: lsn}, record.Payload))
+		require.NoError(t, database.PutChunk(wire.ChunkID{LSN: lsn}, record.Payload))
 		commit(database.PutRecord(1, record))
 		commit(database.SetCheckpoint(createCheckpoint(lsn)))
 	}
@@ -97,7 +99,7 @@ func createIdleDatabase(t *testing.T, store *Store) (database *Database, record 
 	database, record, chunkID, chunk = store.CreateDatabase("idle", 0), createRecord(1, 1, 500), wire.ChunkID{LSN: 2}, createPayload(7, 500)
 	commit := createCommitter(t, store)
 	commit(database.PutRecord(1, record))
-	checkError(t, database.PutChunk(chunkID, chunk))
+	require.NoError(t, database.PutChunk(chunkID, chunk))
 	commit(store.SetMergedGeneration(0, 5))
 	return database, record, chunkID, chunk
 }
@@ -144,11 +146,11 @@ func corruptPayload(t *testing.T, fileSystem *memdisk.FileSystem, payload []byte
 	t.Helper()
 	for _, path := range fileSystem.ListFiles() {
 		file, err := fileSystem.OpenFile(path, 0)
-		checkError(t, err)
+		require.NoError(t, err)
 		content := make([]byte, testSegmentSize)
 		size, _ := file.ReadAt(content, 0)
 		if offset := bytes.Index(content[:size], payload); offset >= 0 {
-			checkError(t, fileSystem.FlipBit(path, int64(offset)))
+			require.NoError(t, fileSystem.FlipBit(path, int64(offset)))
 			return
 		}
 	}
@@ -162,13 +164,13 @@ func TestDamageMakesEveryGroupBlankOnce(t *testing.T) {
 				fileSystem := memdisk.New(memdisk.Options{})
 				store := openStore(t, fileSystem)
 				_, record, _, chunk := createIdleDatabase(t, store)
-				checkError(t, store.Close())
+				require.NoError(t, store.Close())
 				if payload := map[string][]byte{"record": record.Payload, "chunk": chunk}[target]; payload != nil {
 					corruptPayload(t, fileSystem, payload)
 				}
 				for _, path := range fileSystem.ListFiles() {
 					if target == "chunk log" && strings.HasPrefix(path, "locks/chunks/") {
-						checkError(t, fileSystem.RemoveFile(path))
+						require.NoError(t, fileSystem.RemoveFile(path))
 					}
 				}
 				for _, expected := range []uint64{0, 0, 6} {
@@ -220,7 +222,7 @@ func TestCorruptChunkIsNotServedAndCanBeReplaced(t *testing.T) {
 			t.Errorf("ReadChunk: %v, expected %v", err, expected)
 		}
 	}
-	checkError(t, database.PutChunk(id, chunk))
+	require.NoError(t, database.PutChunk(id, chunk))
 	if actual, err := database.ReadChunk(id); err != nil || !bytes.Equal(actual, chunk) {
 		t.Errorf("ReadChunk after PutChunk returned wrong data or the error %v", err)
 	}
@@ -248,7 +250,7 @@ func TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint(t *testing.T) {
 		_, lockErr := database.SetLock(wire.Lock{Epoch: 2})
 		_, barrierErr := database.PutRecord(2, createRecord(lsn, 2, 0))
 		sequence, checkpointErr := database.SetCheckpoint(createCheckpoint(lsn))
-		checkError(t, errors.Join(lockErr, barrierErr, checkpointErr, store.WaitDurable(sequence)))
+		require.NoError(t, errors.Join(lockErr, barrierErr, checkpointErr, store.WaitDurable(sequence)))
 		waitUntilIdle()
 		cycleLogs(t, store)
 	})
@@ -272,9 +274,9 @@ func FuzzDecodeEntry(f *testing.F) {
 // BenchmarkPutRecord measures batches of 32 records on the disk of TMPDIR, with checkpoints.
 func BenchmarkPutRecord(b *testing.B) {
 	directory, err := disk.OpenDirectory(b.TempDir())
-	checkError(b, err)
+	require.NoError(b, err)
 	store, err := Open(directory, "locks", Options{})
-	checkError(b, err)
+	require.NoError(b, err)
 	database, commit, record := store.CreateDatabase("a", 0), createCommitter(b, store), createRecord(1, 1, 1600)
 	b.ReportAllocs()
 	for ; b.Loop(); record.LSN++ {
@@ -288,5 +290,5 @@ func BenchmarkPutRecord(b *testing.B) {
 			commit(database.GetSequence(), store.WaitForSpace(64<<10))
 		}
 	}
-	checkError(b, errors.Join(store.Close(), directory.Close()))
+	require.NoError(b, errors.Join(store.Close(), directory.Close()))
 }

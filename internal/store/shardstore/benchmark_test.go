@@ -7,12 +7,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -33,12 +34,12 @@ var benchmarkLayout = placement.Layout{GroupCount: 64, StripeBlockCount: 1024, S
 
 func openDiskStore(b *testing.B, path string, options shardstore.Options) (store *shardstore.Store, closeStore func()) {
 	directory, err := disk.OpenDirectory(path)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	store, err = shardstore.Open(directory, "shards", options)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	return store, func() {
-		requireSuccess(b, store.Close())
-		requireSuccess(b, directory.Close())
+		require.NoError(b, store.Close())
+		require.NoError(b, directory.Close())
 	}
 }
 
@@ -111,7 +112,7 @@ func runWriters(b *testing.B, writers []*shardWriter, run func(*shardWriter) err
 	for _, writer := range writers {
 		goroutines.Go(func() error { return run(writer) })
 	}
-	requireSuccess(b, goroutines.Wait())
+	require.NoError(b, goroutines.Wait())
 }
 
 func loadShards(b *testing.B, store *shardstore.Store, shardCount int, blockCount uint64) (writers []*shardWriter) {
@@ -123,15 +124,13 @@ func loadShards(b *testing.B, store *shardstore.Store, shardCount int, blockCoun
 }
 
 // getUsage returns the CPU time of the process and the bytes that store has written.
-func getUsage(b *testing.B, store *shardstore.Store) (cpuTime time.Duration, writtenSize uint64) {
-	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+func getUsage(store *shardstore.Store) (cpuTime time.Duration, writtenSize uint64) {
 	for _, counter := range store.GetCounters() {
 		if strings.HasSuffix(counter.Name, "_written_bytes") {
 			writtenSize += counter.Value
 		}
 	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), writtenSize
+	return clock.ReadCPUTime(), writtenSize
 }
 
 // BenchmarkCheckpoint reports one replica's cost per commit in the steady state,
@@ -149,11 +148,11 @@ func BenchmarkCheckpoint(b *testing.B) {
 					})
 				}
 				writeCommits(min(b.N, int(budgetMiB<<11)))
-				startTime, startSize := getUsage(b, store)
+				startTime, startSize := getUsage(store)
 				b.ResetTimer()
 				writeCommits(b.N)
 				b.StopTimer()
-				endTime, endSize := getUsage(b, store)
+				endTime, endSize := getUsage(store)
 				b.ReportMetric(float64((endTime-startTime).Microseconds())/float64(b.N), "cpu-µs/commit")
 				b.ReportMetric(float64(endSize-startSize)/float64(b.N), "disk-B/commit")
 				measureReads(b, store, writers)
@@ -208,7 +207,7 @@ func BenchmarkRestart(b *testing.B) {
 	store, closeStore := openDiskStore(b, path, options)
 	writers := loadShards(b, store, shardCount, 1)
 	runWriters(b, writers, func(w *shardWriter) error { return w.writeBlocks(store, []uint64{stripeCount - 1}, 0, stripeCount) })
-	requireSuccess(b, store.FoldAll())
+	require.NoError(b, store.FoldAll())
 	for range 8 {
 		runWriters(b, writers, func(w *shardWriter) error { return w.writeBlocks(store, []uint64{0}, 0, stripeCount) })
 	}

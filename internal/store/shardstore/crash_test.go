@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -54,9 +56,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				t.Fatalf("crash at operation %d: version %d, expected at least %d", crashIndex, version, acknowledged)
 			}
 			r.requireLostBlocks(history)
-			requireSuccess(t, history.WriteBatch(r.Store, acknowledged))
-			requireSuccess(t, r.FoldAll())
-			requireSuccess(t, history.VerifyCurrent(r.Store))
+			require.NoError(t, history.WriteBatch(r.Store, acknowledged))
+			require.NoError(t, r.FoldAll())
+			require.NoError(t, history.VerifyCurrent(r.Store))
 		})
 	}
 }
@@ -107,7 +109,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 			index := random.IntN(len(steps))
 			hasNext, err := steps[index]()
 			if !errors.Is(err, wire.StatusShardBehind) && !errors.Is(err, wire.StatusShardAhead) && !errors.Is(err, wire.StatusOutOfSequence) {
-				requireSuccess(t, err)
+				require.NoError(t, err)
 			}
 			if !hasNext || err != nil {
 				steps = append(steps[:index], steps[index+1:]...)
@@ -117,7 +119,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 	}
 	history.CommitRandomly(120)
 	for _, target := range replicas {
-		requireSuccess(t, history.WriteBatch(target.Store, target.getState().Version))
-		requireSuccess(t, history.VerifyCurrent(target.Store))
+		require.NoError(t, history.WriteBatch(target.Store, target.getState().Version))
+		require.NoError(t, history.VerifyCurrent(target.Store))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
@@ -22,7 +24,7 @@ func commitToAll(t *testing.T, history *shardtest.History, changedBlock int, rep
 	t.Helper()
 	history.Commit(history.GetBlockCount(), changedBlock)
 	for _, r := range replicas {
-		requireSuccess(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+		require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
 	}
 }
 
@@ -42,10 +44,10 @@ func TestFlippedBitLosesBlockUntilPatched(t *testing.T) {
 			r, peer, history := createPair(t, 48)
 			path, blockOffset, tableOffset := r.GetBlockLocation(testKey, 40)
 			offsets := map[string]int64{"content": blockOffset + 4095, "checksum": tableOffset, "stamp": tableOffset + 8}
-			requireSuccess(t, r.fileSystem.FlipBit(path, offsets[field]))
+			require.NoError(t, r.fileSystem.FlipBit(path, offsets[field]))
 			r.requireLostBlocks(history, 40)
-			requireSuccess(t, r.patchFrom(peer))
-			requireSuccess(t, history.VerifyCurrent(r.Store))
+			require.NoError(t, r.patchFrom(peer))
+			require.NoError(t, history.VerifyCurrent(r.Store))
 		})
 	}
 }
@@ -53,15 +55,15 @@ func TestFlippedBitLosesBlockUntilPatched(t *testing.T) {
 func TestDeltaOverCorruptBlockStaysLost(t *testing.T) {
 	r, peer, history := createPair(t, 48)
 	path, blockOffset, _ := r.GetBlockLocation(testKey, 40)
-	requireSuccess(t, r.fileSystem.FlipBit(path, blockOffset+4095))
+	require.NoError(t, r.fileSystem.FlipBit(path, blockOffset+4095))
 	commitToAll(t, history, 40, r)
 	r.requireLostBlocks(history, 40)
-	requireSuccess(t, r.FoldAll())
+	require.NoError(t, r.FoldAll())
 	r.requireLostBlocks(history, 40)
-	requireError(t, r.patchFrom(peer), wire.StatusShardBehind)
-	requireSuccess(t, history.WriteBatch(peer.Store, 1))
-	requireSuccess(t, r.patchFrom(peer))
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.ErrorIs(t, r.patchFrom(peer), wire.StatusShardBehind)
+	require.NoError(t, history.WriteBatch(peer.Store, 1))
+	require.NoError(t, r.patchFrom(peer))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestTruncatedFileIsPatchedToItsEnd(t *testing.T) {
@@ -69,11 +71,11 @@ func TestTruncatedFileIsPatchedToItsEnd(t *testing.T) {
 	path, blockOffset, _ := r.GetBlockLocation(testKey, 40)
 	useFile(t, r.fileSystem, path, func(file disk.File) error { return file.Truncate(blockOffset) })
 	_, _, err := r.VerifyBlocks(testKey, 0)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	peer.options.PageBlockCount = 0
 	peer.restartOn(peer.fileSystem.Kill())
-	requireSuccess(t, r.patchFrom(peer))
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.NoError(t, r.patchFrom(peer))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestInvalidFileResetsVersion(t *testing.T) {
@@ -83,30 +85,30 @@ func TestInvalidFileResetsVersion(t *testing.T) {
 				r, peer, history := createPair(t, 48)
 				path, _, _ := r.GetBlockLocation(testKey, 12)
 				commitToAll(t, history, 12, r, peer)
-				requireSuccess(t, r.FoldAll())
+				require.NoError(t, r.FoldAll())
 				commitToAll(t, history, 13, r, peer)
 				switch fault {
 				case "deleted":
-					requireSuccess(t, r.fileSystem.RemoveFile(path))
+					require.NoError(t, r.fileSystem.RemoveFile(path))
 				case "stale":
 					copyFile(t, peer.fileSystem, r.fileSystem, path)
 				case "header":
-					requireSuccess(t, r.fileSystem.FlipBit(path, 10))
+					require.NoError(t, r.fileSystem.FlipBit(path, 10))
 				}
 				switch detector {
 				case "fold":
-					requireSuccess(t, r.FoldAll())
+					require.NoError(t, r.FoldAll())
 				case "restart":
 					r.restartOn(r.fileSystem.Kill())
 				}
 				if _, err := history.VerifyReplica(r.Store); err != nil {
-					requireError(t, err, wire.StatusCorrupt)
+					require.ErrorIs(t, err, wire.StatusCorrupt)
 				}
 				if state := r.getState(); state.Version != 0 || state.Epoch != 1 {
 					t.Fatalf("state = %+v, expected version 0 and epoch 1", state)
 				}
-				requireSuccess(t, r.pullFrom(peer))
-				requireSuccess(t, history.VerifyCurrent(r.Store))
+				require.NoError(t, r.pullFrom(peer))
+				require.NoError(t, history.VerifyCurrent(r.Store))
 			})
 		}
 	}
@@ -117,7 +119,7 @@ func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
 	for index := range 40 {
 		commitToAll(t, history, 12+index%12, original, peer)
 		if index == 20 {
-			requireSuccess(t, original.FoldAll())
+			require.NoError(t, original.FoldAll())
 		}
 	}
 	loweredCount := 0
@@ -129,12 +131,12 @@ func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
 			}
 			r := openReplica(t, fileSystem, lateFoldOptions)
 			_, err := history.VerifyReplica(r.Store)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 			if r.getState().Version < history.GetLSN() {
 				loweredCount++
-				requireSuccess(t, r.pullFrom(peer))
+				require.NoError(t, r.pullFrom(peer))
 			}
-			requireSuccess(t, history.VerifyCurrent(r.Store))
+			require.NoError(t, history.VerifyCurrent(r.Store))
 		}
 	}
 	if loweredCount == 0 {
@@ -146,10 +148,10 @@ func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
 func TestRunsOfDroppedReplicaNeverReplaceLostRuns(t *testing.T) {
 	r, history := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
 	history.Commit(24)
-	requireSuccess(t, history.WriteBatch(r.Store, 0))
-	requireSuccess(t, r.DropShard(testKey, history.GetLSN()))
+	require.NoError(t, history.WriteBatch(r.Store, 0))
+	require.NoError(t, r.DropShard(testKey, history.GetLSN()))
 	history.Commit(24, 12)
-	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	require.NoError(t, history.WriteBatch(r.Store, 0))
 	commitToAll(t, history, 13, r)
 	loweredCount := 0
 	for offset := int64(0); offset < 128<<10; offset += disk.MinSectorSize {
@@ -160,7 +162,7 @@ func TestRunsOfDroppedReplicaNeverReplaceLostRuns(t *testing.T) {
 		})
 		damaged := openReplica(t, fileSystem, lateFoldOptions)
 		_, err := history.VerifyReplica(damaged.Store)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		loweredCount += int(damaged.getCounter("shard_lowered_versions"))
 	}
 	if loweredCount == 0 {
@@ -171,7 +173,7 @@ func TestRunsOfDroppedReplicaNeverReplaceLostRuns(t *testing.T) {
 func TestLogOlderThanFileLosesNewerBlocks(t *testing.T) {
 	r, peer, history := createPair(t, 48)
 	commitToAll(t, history, 13, peer)
-	requireSuccess(t, peer.FoldAll())
+	require.NoError(t, peer.FoldAll())
 	path, _, _ := r.GetBlockLocation(testKey, 13)
 	copyFile(t, peer.fileSystem, r.fileSystem, path)
 	r.requireLostBlocks(history, 13)
@@ -181,7 +183,7 @@ func TestPatchFromNewerPeerRaisesBegun(t *testing.T) {
 	r, peer, history := createPair(t, 48)
 	commitToAll(t, history, 13, peer)
 	r.ReportCorruption(testKey.Name, 13)
-	requireSuccess(t, r.patchFrom(peer))
+	require.NoError(t, r.patchFrom(peer))
 	if state := r.getState(); state.Version != 1 || state.Begun != 2 {
 		t.Errorf("state = %+v, expected version 1 and begun 2", state)
 	}
@@ -196,14 +198,14 @@ func FuzzShardFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint16, data []byte) {
 		r, history := openReplica(t, memdisk.New(memdisk.Options{}), earlyFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
 		history.Commit(24)
-		requireSuccess(t, history.WriteBatch(r.Store, 0))
+		require.NoError(t, history.WriteBatch(r.Store, 0))
 		path, _, _ := r.GetBlockLocation(testKey, 12)
 		useFile(t, r.fileSystem, path, func(file disk.File) error {
 			_, err := file.WriteAt(data, int64(offset))
 			return err
 		})
 		if _, err := history.VerifyReplica(r.Store); err != nil {
-			requireError(t, err, wire.StatusCorrupt)
+			require.ErrorIs(t, err, wire.StatusCorrupt)
 		}
 	})
 }
@@ -212,12 +214,12 @@ func TestCachedReadLeavesInvalidBlocksToTheBlockingRead(t *testing.T) {
 	r, _ := createReplica(t, 48)
 	request := &wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, FirstBlock: 40, BlockCount: 2, MaxVersion: 1}
 	expected, err := r.ReadBlocks(request)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if actual := r.ReadCachedBlocks(request); !reflect.DeepEqual(actual, expected) {
 		t.Error("ReadCachedBlocks differs from ReadBlocks")
 	}
 	path, blockOffset, _ := r.GetBlockLocation(testKey, 41)
-	requireSuccess(t, r.fileSystem.FlipBit(path, blockOffset))
+	require.NoError(t, r.fileSystem.FlipBit(path, blockOffset))
 	if r.ReadCachedBlocks(request) != nil {
 		t.Error("ReadCachedBlocks returned a range with a corrupt block")
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -47,14 +49,14 @@ func createReplica(t *testing.T, blockCount int) (*replica, *shardtest.History) 
 	t.Helper()
 	r, history := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
 	history.Commit(blockCount)
-	requireSuccess(t, history.WriteBatch(r.Store, 0))
+	require.NoError(t, history.WriteBatch(r.Store, 0))
 	return r, history
 }
 
 func (r *replica) openStore(fileSystem *memdisk.FileSystem) {
 	r.t.Helper()
 	store, err := shardstore.Open(fileSystem, "shards", r.options)
-	requireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	r.Store, r.fileSystem = store, fileSystem
 }
 
@@ -124,18 +126,6 @@ func (r *replica) patchFrom(source *replica) error {
 func useFile(t *testing.T, fileSystem disk.FileSystem, path string, use func(disk.File) error) {
 	t.Helper()
 	file, err := fileSystem.OpenFile(path, disk.OpenCreate)
-	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(use(file), file.Close()))
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	requireError(t, err, nil)
-}
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(use(file), file.Close()))
 }

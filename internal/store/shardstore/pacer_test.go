@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 )
 
@@ -41,15 +43,15 @@ func TestFoldPaceFollowsMemoryPressure(t *testing.T) {
 					}
 					return nil
 				})
-				requireSuccess(t, history.WriteParts(r.Store, parts...))
+				require.NoError(t, history.WriteParts(r.Store, parts...))
 				start := time.Now()
-				requireSuccess(t, r.FoldAll())
+				require.NoError(t, r.FoldAll())
 				share := float64(flushCount.Load()) * float64(time.Millisecond) / float64(time.Since(start))
 				if flushCount.Load() < 10 || share < test.minShare || share > test.maxShare {
 					t.Errorf("%d flushes took a share of %.3f, expected at least 10 and a share in [%g, %g]",
 						flushCount.Load(), share, test.minShare, test.maxShare)
 				}
-				requireSuccess(t, history.VerifyCurrent(r.Store))
+				require.NoError(t, history.VerifyCurrent(r.Store))
 			})
 		})
 	}

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -18,14 +20,14 @@ import (
 
 func TestFenceRejectsLowerEpochAfterCrash(t *testing.T) {
 	r, history := createReplica(t, 48)
-	requireSuccess(t, r.Fence(testKey.Name, testKey.Shard, 5))
+	require.NoError(t, r.Fence(testKey.Name, testKey.Shard, 5))
 	r.restartOn(r.fileSystem.CloneDurable())
 	history.Commit(48, 12)
-	requireError(t, history.WriteBatch(r.Store, 1), wire.StatusStaleEpoch)
-	requireError(t, r.Fence(testKey.Name, testKey.Shard, 4), wire.StatusStaleEpoch)
-	requireSuccess(t, r.WritePart(testKey.Name, testKey.Shard, 6, history.CreateBatch(1, 1)[0]))
-	requireError(t, r.Fence(testKey.Name, testKey.Shard, 5), wire.StatusStaleEpoch)
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.ErrorIs(t, history.WriteBatch(r.Store, 1), wire.StatusStaleEpoch)
+	require.ErrorIs(t, r.Fence(testKey.Name, testKey.Shard, 4), wire.StatusStaleEpoch)
+	require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 6, history.CreateBatch(1, 1)[0]))
+	require.ErrorIs(t, r.Fence(testKey.Name, testKey.Shard, 5), wire.StatusStaleEpoch)
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestPartsApplyOnlyInOrder(t *testing.T) {
@@ -50,26 +52,26 @@ func TestPartsApplyOnlyInOrder(t *testing.T) {
 		{older[0], nil}, {newer[3], nil},
 	} {
 		t.Logf("step %d", index)
-		requireError(t, history.WriteParts(r.Store, step.part), step.expected)
+		require.ErrorIs(t, history.WriteParts(r.Store, step.part), step.expected)
 		r.requireLostBlocks(history)
 	}
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestReadChecksVersions(t *testing.T) {
 	r, history := createReplica(t, 48)
 	history.Commit(48, 12, 13)
-	requireSuccess(t, history.WriteParts(r.Store, history.CreateBatch(1, 1)[0]))
+	require.NoError(t, history.WriteParts(r.Store, history.CreateBatch(1, 1)[0]))
 	readBlock := func(name string, minVersion, maxVersion uint64) error {
 		_, err := r.ReadBlocks(&wire.ReadBlocks{
 			Route: wire.Route{Name: name}, FirstBlock: 12, BlockCount: 1, MinVersion: minVersion, MaxVersion: maxVersion,
 		})
 		return err
 	}
-	requireSuccess(t, readBlock(testKey.Name, 1, 2))
-	requireError(t, readBlock(testKey.Name, 2, 2), wire.StatusShardBehind)
-	requireError(t, readBlock(testKey.Name, 1, 1), wire.StatusShardAhead)
-	requireError(t, readBlock("absent", 1, 1), wire.StatusShardBehind)
+	require.NoError(t, readBlock(testKey.Name, 1, 2))
+	require.ErrorIs(t, readBlock(testKey.Name, 2, 2), wire.StatusShardBehind)
+	require.ErrorIs(t, readBlock(testKey.Name, 1, 1), wire.StatusShardAhead)
+	require.ErrorIs(t, readBlock("absent", 1, 1), wire.StatusShardBehind)
 }
 
 func TestInvalidRequestsAreRejected(t *testing.T) {
@@ -90,16 +92,16 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		{Target: 1 << 50},
 		{Base: 3, Target: 2},
 	} {
-		requireError(t, history.WriteParts(r.Store, &part), wire.StatusInvalid)
+		require.ErrorIs(t, history.WriteParts(r.Store, &part), wire.StatusInvalid)
 	}
 	for _, read := range []wire.ReadBlocks{{}, {FirstBlock: 23, BlockCount: 2}, {FirstBlock: 1<<64 - 1, BlockCount: 2}} {
 		read.Name = testKey.Name
 		_, err := r.ReadBlocks(&read)
-		requireError(t, err, wire.StatusInvalid)
+		require.ErrorIs(t, err, wire.StatusInvalid)
 	}
-	requireError(t, r.Fence(testKey.Name, 2, 1), wire.StatusInvalid)
-	requireError(t, r.Fence("", 0, 1), wire.StatusInvalid)
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.ErrorIs(t, r.Fence(testKey.Name, 2, 1), wire.StatusInvalid)
+	require.ErrorIs(t, r.Fence("", 0, 1), wire.StatusInvalid)
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestBulkLoadSkipsLog(t *testing.T) {
@@ -108,7 +110,7 @@ func TestBulkLoadSkipsLog(t *testing.T) {
 		t.Errorf("%d bytes are in the log, expected 0", size)
 	}
 	r.restartOn(r.fileSystem.CloneDurable())
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestFoldWritesBlockOnceForManyDeltas(t *testing.T) {
@@ -116,23 +118,23 @@ func TestFoldWritesBlockOnceForManyDeltas(t *testing.T) {
 	initialSize := r.getCounter("shard_file_written_bytes")
 	for range 100 {
 		history.Commit(48, 12)
-		requireSuccess(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+		require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
 	}
-	requireSuccess(t, r.FoldAll())
+	require.NoError(t, r.FoldAll())
 	if size, expected := r.getCounter("shard_file_written_bytes")-initialSize, uint64(3*placement.BlockSize); size != expected {
 		t.Errorf("fold wrote %d bytes, expected %d for the block, the table and the header", size, expected)
 	}
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestLongRunBoundsLogAndMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := openReplica(t, memdisk.New(memdisk.Options{}), earlyFoldOptions)
-		requireSuccess(t, r.Fence("idle", 0, 7))
+		require.NoError(t, r.Fence("idle", 0, 7))
 		history := shardtest.NewHistory(testKey, testLayout, 1)
 		for range 3000 {
 			history.Commit(48, 12, 13, 14, 15, 36, 37, 38, 39)
-			requireSuccess(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+			require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
 			synctest.Wait()
 		}
 		if used, unfolded := r.fileSystem.GetUsedBytes(), r.getCounter("shard_unfolded_bytes"); used > 1<<20 || unfolded > 16<<10 {
@@ -143,8 +145,8 @@ func TestLongRunBoundsLogAndMemory(t *testing.T) {
 			t.Errorf("an idle store has %d unfolded bytes, expected 0", unfolded)
 		}
 		r.restartOn(r.fileSystem.Crash())
-		requireError(t, r.Fence("idle", 0, 6), wire.StatusStaleEpoch)
-		requireSuccess(t, history.VerifyCurrent(r.Store))
+		require.ErrorIs(t, r.Fence("idle", 0, 6), wire.StatusStaleEpoch)
+		require.NoError(t, history.VerifyCurrent(r.Store))
 	})
 }
 
@@ -156,19 +158,19 @@ func TestFullDiskAcceptsFenceAndDelete(t *testing.T) {
 		r.fileSystem.SetCapacity(fullSize)
 		other := shardtest.NewHistory(shardstore.Key{Name: "other"}, testLayout, 2)
 		other.Commit(240)
-		requireError(t, other.WriteBatch(r.Store, 0), wire.StatusDiskFull)
-		requireSuccess(t, r.Fence("third", 0, 9))
+		require.ErrorIs(t, other.WriteBatch(r.Store, 0), wire.StatusDiskFull)
+		require.NoError(t, r.Fence("third", 0, 9))
 		for _, blockCount := range []int{1200, 0} {
 			history.Commit(blockCount)
-			requireSuccess(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+			require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
 			synctest.Wait()
 			if freed, expected := fullSize-r.fileSystem.GetUsedBytes(), uint64(2400-blockCount)/2*placement.BlockSize; freed < expected {
 				t.Errorf("shrinking to %d blocks freed %d bytes, expected %d", blockCount, freed, expected)
 			}
-			requireSuccess(t, history.VerifyCurrent(r.Store))
+			require.NoError(t, history.VerifyCurrent(r.Store))
 		}
-		requireSuccess(t, other.WriteBatch(r.Store, 0))
-		requireSuccess(t, other.VerifyCurrent(r.Store))
+		require.NoError(t, other.WriteBatch(r.Store, 0))
+		require.NoError(t, other.VerifyCurrent(r.Store))
 	})
 }
 
@@ -186,13 +188,13 @@ func TestStalledFoldPushesBack(t *testing.T) {
 			return nil
 		})
 		history.Commit(48)
-		requireSuccess(t, history.WriteBatch(r.Store, 0))
+		require.NoError(t, history.WriteBatch(r.Store, 0))
 		history.Commit(48, 12)
-		requireError(t, history.WriteBatch(r.Store, 1), wire.StatusOverloaded)
-		requireSuccess(t, r.Fence(testKey.Name, 0, 2))
+		require.ErrorIs(t, history.WriteBatch(r.Store, 1), wire.StatusOverloaded)
+		require.NoError(t, r.Fence(testKey.Name, 0, 2))
 		close(resume)
-		requireSuccess(t, history.WriteBatch(r.Store, 1))
-		requireSuccess(t, history.VerifyCurrent(r.Store))
+		require.NoError(t, history.WriteBatch(r.Store, 1))
+		require.NoError(t, history.VerifyCurrent(r.Store))
 	})
 }
 
@@ -217,7 +219,7 @@ func TestReadsAreSnapshotsDuringWritesAndFolds(t *testing.T) {
 		t.Error(err)
 	}
 	goroutines.Wait()
-	requireSuccess(t, history.VerifyCurrent(r.Store))
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
 func TestListShardsFiltersByGroup(t *testing.T) {
@@ -225,7 +227,7 @@ func TestListShardsFiltersByGroup(t *testing.T) {
 	var expected []wire.ShardState
 	for index := range 20 {
 		state := wire.ShardState{Name: fmt.Sprintf("database-%02d", index), Epoch: uint64(index + 1)}
-		requireSuccess(t, r.Fence(state.Name, 0, state.Epoch))
+		require.NoError(t, r.Fence(state.Name, 0, state.Epoch))
 		if testLayout.GetShardGroup(state.Name, 0) == 2 {
 			expected = append(expected, state)
 		}
