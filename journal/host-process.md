@@ -8,7 +8,7 @@ below, but adds two process switches to each commit and a second thing to run. I
 | Hazard | Evidence | Handling |
 |---|---|---|
 | Workers forked before loading share `math/rand`'s seed, which Go takes from `AT_RANDOM` | A parent could not open a database after its child: the nodes saw one owner token. Two live workers would have taken each other's lease | Tokens are seeded from `crypto/rand` |
-| A child forked after loading has no runtime threads | The design's measurement: it hangs | `pthread_atfork` sets a flag, and the C glue returns `SQLITE_IOERR` |
+| A child forked after loading has no runtime threads | A prototype hung | `pthread_atfork` sets a flag, and the C glue returns `SQLITE_IOERR` |
 | A handler without `SA_ONSTACK` runs on a goroutine's small stack | Without the handling, `testdata/host.c` dies | Each open adds the flag to existing handlers. Blocking signals around callbacks would cost two system calls each |
 | Go's threads take a signal that the host blocks for `sigwait` | Without the handling, SIGTERM ends the process | Two constructors block all signals while the runtime starts |
 | `atexit` handlers of the host may still use a database | `testdata/host.c` commits from one | Leases are released in a destructor, which runs later |

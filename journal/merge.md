@@ -23,7 +23,7 @@ can name a node that the client has never heard of.
 **A node accepts a generation above its own.** Otherwise each restart would stall commits until every member had the new
 map. The request names the generation at which the receiver joined, which shows that it has not left and rejoined since.
 
-**A newcomer reads voters only, or else every member.** Counting a newcomer's empty disk as "the one bad disk" was a wrong
+**A new member reads voters only, or else every member.** Counting a new member's empty disk as "the one bad disk" was a wrong
 first guess. With a record on A, B and E, a drain of E and a restart of A from an old disk, F can merge from A, C and D, and
 then A from C, D and F. One disk has failed and the record is on B alone.
 

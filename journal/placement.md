@@ -3,8 +3,8 @@
 ## Problem
 
 Each group needs five members over the racks, with three replicas in different racks and even load. The merge
-protocol allows one member change per group at a time, and a replica move copies 260 GB at the customer's
-size, so every unnecessary move is expensive.
+protocol allows one member change per group at a time, and a replica move copies 260 GB at the target
+scale, so every unnecessary move is expensive.
 
 ## Options
 
@@ -49,6 +49,6 @@ and then requires convergence; 3,000 histories passed.
 
 ## A fault that the simulation found
 
-During a swap the newcomer's disk is empty, and the old member did not answer merges. One more bad disk in that
+During a swap the new member's disk is empty, and the old member did not answer merges. One more bad disk in that
 window left the group waiting, although the old member still had the data. `Group.Replaced` now keeps it as a
 source, and a draining node is not reported as drained while it is one.

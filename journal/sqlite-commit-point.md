@@ -11,7 +11,7 @@ with attached databases. Sources: `pager.c` and `vdbeaux.c` of 3.54.1, and tests
 `xAccess` answers "missing" for every journal and WAL, `xDelete` does nothing, and a journal is a private buffer of
 its handle. There is no file namespace, so a database may be called `a-wal`, and a journal cannot outlive an ownership.
 
-**A shrinking commit is two commits.** The design said to take the size from the database header at the sync. That
+**A shrinking commit is two commits.** The first plan was to take the size from the database header at the sync. That
 is wrong with an attached database: SQLite does not journal the pages that it is going to truncate, and it rolls back
 after our sync if a later database fails. The truncated pages would come back as zeros. The truncation is therefore
 its own commit at `SQLITE_FCNTL_COMMIT_PHASETWO`. A crash between the two leaves unused pages at the end, as on a

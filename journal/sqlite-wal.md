@@ -3,7 +3,7 @@
 ## Problem
 
 A WAL commit must be durable when its commit frame is written, so the volume is ahead of the main file that older
-readers expect. The design keeps each page's pre-image until SQLite backfills it. With SQLite's checkpoint every 1,000
+readers expect. The first plan kept each page's pre-image until SQLite backfills it. With SQLite's checkpoint every 1,000
 frames that is up to 4 MB of frames and 4 MB of pre-images per database: 1 GB for 133 databases, or a system call per
 page once it spills.
 

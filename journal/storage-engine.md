@@ -14,7 +14,7 @@ commit over all databases. Chunks and shard deltas have a log each, so a commit 
 
 ## Why there is no Pebble
 
-The design named Pebble for metadata. It was not built or measured; these are the reasons.
+The first plan used Pebble for metadata. It was not built or measured; these are the reasons.
 
 - The epoch check has to be ordered atomically with the record. With lock objects in a second store, a fence and the
   records around it would be in two logs with two flushes and no common order.

@@ -60,5 +60,5 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *deployment.Settings) {
 	flags.DurationVar((*time.Duration)(&timeouts.PromoteTimeout), "promote-timeout", monitor.DefaultPromoteTimeout,
 		"silence after which standbys copy a node's stripes")
 	flags.DurationVar((*time.Duration)(&timeouts.LostTimeout), "lost-timeout", monitor.DefaultLostTimeout,
-		"silence after which other nodes take a node's place in its groups")
+		"silence after which other nodes replace a node in its groups")
 }

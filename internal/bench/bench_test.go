@@ -107,7 +107,7 @@ func TestReportMergesWorkersAndOmitsRestartedNodes(t *testing.T) {
 		}}
 	}
 	usage := usageSample{createNodeReport(1, 3000), createNodeReport(3, 5), nil}.
-		subtract(usageSample{createNodeReport(1, 1000), createNodeReport(2, 1000), createNodeReport(4, 1000)})
+		subtractSample(usageSample{createNodeReport(1, 1000), createNodeReport(2, 1000), createNodeReport(4, 1000)})
 	report, err := createReport(options, responses, usage, 4*time.Second)
 	if err != nil {
 		t.Fatal(err)

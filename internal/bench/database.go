@@ -68,13 +68,13 @@ func (d *Database) ReadStatus() (status volume.Status, err error) {
 
 // Attach opens a filled database without reading its rows. The expected content then starts at zero.
 func (d *Database) Attach() error {
-	if err := d.open(); err != nil {
+	if err := d.openConnection(); err != nil {
 		return err
 	}
 	return d.prepareStatements()
 }
 
-func (d *Database) open() (err error) {
+func (d *Database) openConnection() (err error) {
 	if d.pool, err = sql.Open(d.driverName, d.dataSourceName); err != nil {
 		return err
 	}
@@ -100,12 +100,12 @@ func (d *Database) Close() error {
 	return errors.Join(errs...)
 }
 
-// reopen finishes the checkpoints and drops the caches.
-func (d *Database) reopen() error {
+// reopenConnection finishes the checkpoints and drops the caches.
+func (d *Database) reopenConnection() error {
 	if err := d.Close(); err != nil {
 		return err
 	}
-	return d.open()
+	return d.openConnection()
 }
 
 func (d *Database) expectResult(query, expected string) error {
@@ -121,11 +121,11 @@ func (d *Database) expectResult(query, expected string) error {
 
 // SetUp opens the database, fills it unless it is reused, and prepares the statements.
 func (d *Database) SetUp() (err error) {
-	if err := d.open(); err != nil {
+	if err := d.openConnection(); err != nil {
 		return err
 	}
 	if !d.options.Reuses {
-		if err := d.preload(); err != nil {
+		if err := d.preloadRows(); err != nil {
 			return err
 		}
 	}
@@ -138,7 +138,7 @@ func (d *Database) SetUp() (err error) {
 	return d.prepareStatements()
 }
 
-func (d *Database) preload() error {
+func (d *Database) preloadRows() error {
 	// A database that this run did not fill must not be deleted afterwards.
 	if err := d.expectResult("SELECT count(*) FROM sqlite_schema", "0"); err != nil {
 		return fmt.Errorf("the database must be empty without --reuse: %w", err)
@@ -157,7 +157,7 @@ func (d *Database) preload() error {
 		}
 		script = "BEGIN IMMEDIATE;"
 	}
-	return d.reopen()
+	return d.reopenConnection()
 }
 
 func (d *Database) computeDigest() (Digest, error) {
@@ -198,14 +198,14 @@ func (d *Database) scanRows(query string, visitRow func(), destinations ...any) 
 // ReadDifference reopens the database, so that the pages come from the cluster, checks its
 // integrity, and returns its content minus the expected. After Attach that is the content at the open.
 func (d *Database) ReadDifference() (Digest, error) {
-	if err := d.reopen(); err != nil {
+	if err := d.reopenConnection(); err != nil {
 		return Digest{}, err
 	}
 	difference, err := d.computeDigest()
 	if err != nil {
 		return Digest{}, err
 	}
-	difference.subtract(d.expected)
+	difference.subtractDigest(d.expected)
 	return difference, d.expectResult("PRAGMA integrity_check", "ok")
 }
 

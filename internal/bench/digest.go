@@ -21,7 +21,7 @@ func (d *Digest) addIncrements(accountID int64, count uint64) {
 	d.CounterHashSum += count * hashRow(accountID, "")
 }
 
-func (d *Digest) subtract(other Digest) {
+func (d *Digest) subtractDigest(other Digest) {
 	d.AccountCount -= other.AccountCount
 	d.AccountHashSum -= other.AccountHashSum
 	d.CounterSum -= other.CounterSum

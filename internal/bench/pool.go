@@ -42,7 +42,7 @@ func (p *workerPool) callAll(ctx context.Context, request workerRequest) ([]work
 	var group errgroup.Group
 	for index, process := range *p {
 		group.Go(func() error {
-			err := process.call(request, index, &responses[index])
+			err := process.sendRequest(request, index, &responses[index])
 			if err != nil {
 				cancel(err)
 			}
@@ -55,7 +55,7 @@ func (p *workerPool) callAll(ctx context.Context, request workerRequest) ([]work
 	return responses, nil
 }
 
-func (w *workerProcess) call(request workerRequest, index int, response *workerResponse) error {
+func (w *workerProcess) sendRequest(request workerRequest, index int, response *workerResponse) error {
 	request.WorkerIndex = index
 	if err := w.requests.Encode(request); err != nil {
 		return fmt.Errorf("write to worker %d: %w", index, err)
@@ -75,8 +75,8 @@ func (p *workerPool) closeInputs() {
 	}
 }
 
-// stop waits until the workers have cleaned up.
-func (p *workerPool) stop() error {
+// stopWorkers waits until the workers have cleaned up.
+func (p *workerPool) stopWorkers() error {
 	p.closeInputs()
 	var errs []error
 	for index, process := range *p {

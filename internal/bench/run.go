@@ -27,7 +27,7 @@ func Run(ctx context.Context, options Options, newWorkerCommand func() *exec.Cmd
 		return nil, err
 	}
 	var workers workerPool
-	defer func() { err = errors.Join(err, workers.stop()) }()
+	defer func() { err = errors.Join(err, workers.stopWorkers()) }()
 	for range options.ProcessCount {
 		if err := workers.startWorker(newWorkerCommand()); err != nil {
 			return nil, err
@@ -50,7 +50,7 @@ func Run(ctx context.Context, options Options, newWorkerCommand func() *exec.Cmd
 		return nil, err
 	}
 	elapsed := time.Since(measurementStart)
-	usage := sampleUsage(ctx, client.GetNetwork(), clusterMap).subtract(<-initialSample)
+	usage := sampleUsage(ctx, client.GetNetwork(), clusterMap).subtractSample(<-initialSample)
 	if report, err = createReport(&options, responses, usage, elapsed); err != nil {
 		return nil, err
 	}

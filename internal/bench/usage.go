@@ -35,7 +35,7 @@ func sampleUsage(ctx context.Context, network transport.Network, clusterMap *pla
 	return sample
 }
 
-func (s usageSample) subtract(initial usageSample) storageUsage {
+func (s usageSample) subtractSample(initial usageSample) storageUsage {
 	usage := storageUsage{nodeCount: len(s)}
 	for index, report := range s {
 		if report == nil || initial[index] == nil || report.BootID != initial[index].BootID {

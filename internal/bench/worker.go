@@ -60,7 +60,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		}
 	}()
 	w, encoder := &worker{}, gob.NewEncoder(output)
-	for _, runPhase := range []func(context.Context, *workerRequest, *workerResponse) error{w.setUp, w.generateLoad, w.verify} {
+	for _, runPhase := range []func(context.Context, *workerRequest, *workerResponse) error{w.setUp, w.generateLoad, w.verifyDatabases} {
 		select {
 		case <-ctx.Done():
 			return w.cleanUp()
@@ -146,7 +146,7 @@ func (w *worker) runTransactions(ctx context.Context, d *Database, schedule sche
 	return ctx.Err()
 }
 
-func (w *worker) verify(ctx context.Context, _ *workerRequest, _ *workerResponse) error {
+func (w *worker) verifyDatabases(ctx context.Context, _ *workerRequest, _ *workerResponse) error {
 	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.Verify() })
 }
 

@@ -34,7 +34,7 @@ type Codec struct {
 // codecPool saves an allocation per message: a Codec escapes through the Value interface.
 var codecPool = sync.Pool{New: func() any { return new(Codec) }}
 
-func (c *Codec) release() {
+func (c *Codec) returnToPool() {
 	*c = Codec{}
 	codecPool.Put(c)
 }
@@ -42,7 +42,7 @@ func (c *Codec) release() {
 // AppendValue appends the encoding of value to buffer. It does not modify value.
 func AppendValue(buffer []byte, value Value) []byte {
 	c := codecPool.Get().(*Codec)
-	defer c.release()
+	defer c.returnToPool()
 	c.buffer = buffer
 	value.CodeFields(c)
 	return c.buffer
@@ -51,7 +51,7 @@ func AppendValue(buffer []byte, value Value) []byte {
 // DecodeValue decodes all of data into value. Byte slices in value alias data.
 func DecodeValue(data []byte, value Value) error {
 	c := codecPool.Get().(*Codec)
-	defer c.release()
+	defer c.returnToPool()
 	c.buffer, c.isDecoding = data, true
 	value.CodeFields(c)
 	if len(c.buffer) > 0 {

@@ -51,11 +51,11 @@ func (c *Collector) AddRequest(node placement.NodeID) transport.Completion {
 // CountPending returns the number of requests whose response has not been received.
 func (c *Collector) CountPending() int { return c.pendingCount }
 
-// ReceiveResponse waits for one response and files it under Successes or Failures.
+// ReceiveResponse waits for one response and adds it to Successes or Failures.
 func (c *Collector) ReceiveResponse(ctx context.Context) error {
 	select {
 	case response := <-c.responses:
-		c.fileResponse(response)
+		c.recordResponse(response)
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -65,11 +65,11 @@ func (c *Collector) ReceiveResponse(ctx context.Context) error {
 // ReceiveReadyResponses is ReceiveResponse for the responses that have arrived, up to the first success.
 func (c *Collector) ReceiveReadyResponses() {
 	for successCount := len(c.Successes); len(c.responses) > 0 && len(c.Successes) == successCount; {
-		c.fileResponse(<-c.responses)
+		c.recordResponse(<-c.responses)
 	}
 }
 
-func (c *Collector) fileResponse(response Response) {
+func (c *Collector) recordResponse(response Response) {
 	c.pendingCount--
 	if response.Err == nil && c.Check != nil {
 		response.Err = c.Check(&response)

@@ -103,14 +103,14 @@ func (c *Cluster) Start(ctx context.Context, options Options) error {
 			if restartCounts[server]++; restartCounts[server] > maxRestartCount {
 				return server.describeExit()
 			}
-			if err := server.start(executable, options.IsDetached); err != nil {
+			if err := server.startProcess(executable, options.IsDetached); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	return c.runExclusively(ctx, func() error {
-		if err := errors.Join(c.configure(options), c.listServers()); err != nil {
+		if err := errors.Join(c.writeConfiguration(options), c.listServers()); err != nil {
 			return err
 		}
 		err := c.waitUntilReady(ctx, options.ReadyTimeout, startServers)
@@ -197,7 +197,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 func stopServers(servers []*server) error {
 	var stops errgroup.Group
 	for _, server := range servers {
-		stops.Go(server.stop)
+		stops.Go(server.stopProcess)
 	}
 	return stops.Wait()
 }

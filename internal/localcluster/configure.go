@@ -54,8 +54,8 @@ func createServers(count, rackCount int) (servers []deployment.Server, err error
 	return servers, nil
 }
 
-// configure writes the files of a new cluster, or adds nodes to the existing one.
-func (c *Cluster) configure(options Options) error {
+// writeConfiguration writes the files of a new cluster, or adds nodes to the existing one.
+func (c *Cluster) writeConfiguration(options Options) error {
 	if c.directory.HasConfig(deployment.AdminName) {
 		return c.addNodes(options)
 	}

@@ -74,7 +74,7 @@ func (s *server) isRunBy(pid int) bool {
 	return actualErr == nil && expectedErr == nil && os.SameFile(actual, expected)
 }
 
-func (s *server) start(executable string, isDetached bool) error {
+func (s *server) startProcess(executable string, isDetached bool) error {
 	log, err := os.OpenFile(s.getPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -119,8 +119,8 @@ func (s *server) describeExit() error {
 	return fmt.Errorf("%s has exited; %s ends with:\n%s", s.getName(), s.getPath(".log"), tail)
 }
 
-// stop ends the server's process, if there is one, and removes the pid file.
-func (s *server) stop() error {
+// stopProcess ends the server's process, if there is one, and removes the pid file.
+func (s *server) stopProcess() error {
 	if process := s.findProcess(); process != nil {
 		if !signalAndWait(process, syscall.SIGTERM) && !signalAndWait(process, syscall.SIGKILL) {
 			return fmt.Errorf("%s (pid %d) is still running %v after SIGKILL", s.getName(), process.Pid, stopTimeout)

@@ -79,7 +79,7 @@ func (f *fixture) sendRequest(peer transport.Peer, request wire.Message) replyCh
 func (f *fixture) expectStatus(peer transport.Peer, request wire.Message, expected wire.Status) {
 	f.t.Helper()
 	if reply := <-f.sendRequest(peer, request); reply.Status != expected {
-		f.t.Fatalf("%T from %+v: got %v (%s), expected %v", request, peer, reply.Status, reply.Detail, expected)
+		f.t.Fatalf("%T from %+v: result is %v (%s), expected %v", request, peer, reply.Status, reply.Detail, expected)
 	}
 }
 

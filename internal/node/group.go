@@ -13,7 +13,7 @@ import (
 
 // group is this process's state for one placement group.
 //
-// mutex makes the check of a request atomic with its place in the log. A
+// mutex makes the check of a request atomic with its position in the log. A
 // request reads the cluster map under it, so a merge that takes it after seeing
 // a generation also sees every write that an older generation admitted.
 type group struct {

@@ -56,7 +56,7 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 
 func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error {
 	database := m.node.locks.CreateDatabase(state.Name, m.groupIndex)
-	if err := m.mutate(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state.Lock) }); err != nil {
+	if err := m.runMutator(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state.Lock) }); err != nil {
 		return err
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
@@ -100,12 +100,12 @@ func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote w
 }
 
 func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union) error {
-	if err := m.mutate(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
+	if err := m.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
 		return err
 	}
 	for index := range union.Entries {
 		entry := &union.Entries[index]
-		err := m.mutate(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
+		err := m.runMutator(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
 		if err != nil {
 			return err
 		}
@@ -152,8 +152,8 @@ func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint tran
 	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.LaneBulk, request)
 }
 
-// mutate calls mutator under the group's mutex, waiting for log space if necessary.
-func (m *merge) mutate(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
+// runMutator calls mutator under the group's mutex, waiting for log space if necessary.
+func (m *merge) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
 	g := &m.node.groups[m.groupIndex]
 	_, err := m.node.retryMutator(payloadSize, func() (wal.Sequence, error) {
 		g.mutex.Lock()

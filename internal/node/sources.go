@@ -15,7 +15,7 @@ import (
 func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
 	row := &clusterMap.Groups[request.Group]
 	others := n.listOtherMembers(row)
-	// A newcomer's empty disk is no failure, so it must also survive a source that restarted with
+	// A new member's empty disk is no failure, so it must also survive a source that restarted with
 	// an old disk. It reads only voters, until all have answered or sufficientCount have a copy.
 	sufficientCount := 0
 	if self, _ := row.FindMember(n.options.ID); self.Joined == row.ChangeGeneration {
@@ -30,7 +30,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	}
 	requiredCount := int(row.SourceCount)
 	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 {
-		// The newcomer was swapped out and back in. It has read all other copies, so its own counts.
+		// The new member was swapped out and back in. It has read all other copies, so its own counts.
 		requiredCount--
 	}
 	var awaited []placement.NodeID
@@ -48,7 +48,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	return sources, err
 }
 
-// addReplacedMembers returns the nodes that a newcomer asks, and how many of their
+// addReplacedMembers returns the nodes that a new member asks, and how many of their
 // copies intersect every quorum although one is old. A single swap leaves one to spare.
 func addReplacedMembers(clusterMap *placement.Map, row *placement.Group, others []placement.NodeID) (nodes []placement.NodeID, sufficientCount int) {
 	nodes = others

@@ -43,7 +43,7 @@ type Group struct {
 	// members, or 0. Every member merges at that generation or a later one.
 	ChangeGeneration uint64
 	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
-	// a newcomer was swapped again. They keep their data and answer the newcomer's merge.
+	// a new member was swapped again. They keep their data and answer the new member's merge.
 	Replaced []Member
 	// SourceCount is the number of other members that a merge must read; see CountMergeSources.
 	SourceCount uint8

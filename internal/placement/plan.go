@@ -113,14 +113,14 @@ func (p *planner) countVoters(group *Group, excludedIndex int) int {
 }
 
 // listUnmerged returns the members for which the group's change still waits:
-// the newcomer, or after a removal all that have not merged since.
+// the new member, or after a removal all that have not merged since.
 func (p *planner) listUnmerged(group *Group) []Member {
 	if group.ChangeGeneration == 0 {
 		return nil
 	}
-	hasNewcomer := slices.ContainsFunc(group.Members, func(member Member) bool { return member.Joined == group.ChangeGeneration })
+	hasNewMember := slices.ContainsFunc(group.Members, func(member Member) bool { return member.Joined == group.ChangeGeneration })
 	return slices.DeleteFunc(slices.Clone(group.Members), func(member Member) bool {
-		return hasNewcomer && member.Joined != group.ChangeGeneration ||
+		return hasNewMember && member.Joined != group.ChangeGeneration ||
 			p.observer.GetProgress(group, member).MergedGeneration >= group.ChangeGeneration
 	})
 }
@@ -173,7 +173,7 @@ func (p *planner) canChangeMember(group *Group, index int) bool {
 	}
 	requiredCount := int(CountMergeSources(max(len(group.Members), index+1)))
 	if index < len(group.Members) && p.isUp(group.Members[index]) {
-		// Commits must continue while the newcomer merges.
+		// Commits must continue while the new member merges.
 		requiredCount = min(len(group.Members)-1, ReplicaCount)
 	}
 	return p.countVoters(group, index) >= requiredCount

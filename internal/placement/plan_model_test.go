@@ -115,9 +115,9 @@ func (m *model) findViolation(previous, next *Group) string {
 	added, removed := subtractMembers(next.Members, previous.Members), subtractMembers(previous.Members, next.Members)
 	demoted := subtractMembers(previous.Members[:ReplicaCount], next.Members[:ReplicaCount])
 	isMemberChange := len(added)+len(removed) > 0
-	hasNewcomer := slices.ContainsFunc(previous.Members, func(member Member) bool { return member.Joined == previous.ChangeGeneration })
+	hasNewMember := slices.ContainsFunc(previous.Members, func(member Member) bool { return member.Joined == previous.ChangeGeneration })
 	isUnmerged := func(member Member) bool {
-		return (!hasNewcomer || member.Joined == previous.ChangeGeneration) &&
+		return (!hasNewMember || member.Joined == previous.ChangeGeneration) &&
 			m.GetProgress(previous, member).MergedGeneration < previous.ChangeGeneration
 	}
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }

@@ -12,20 +12,20 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 		for _, member := range group.Members {
 			awaitedNodes = append(awaitedNodes, observer.GetProgress(&group, member).AwaitedNodes...)
 		}
-		survivorCount, isReplacementUp := len(group.Members), false
+		remainingCount, isReplacementUp := len(group.Members), false
 		for _, member := range group.Members {
 			if slices.Contains(nodes, member.Node) && slices.Contains(awaitedNodes, member.Node) {
-				survivorCount--
+				remainingCount--
 				isReplacementUp = isReplacementUp || editor.current.GetNode(member.Node).IsUp
 			}
 		}
-		// An abandoned node that returns with an empty disk must read every survivor,
+		// An abandoned node that returns with an empty disk must read every remaining member,
 		// and then serves as their source. Only a majority can continue without it.
-		sourceCount := survivorCount
-		if survivorCount >= group.CountMajority() && !isReplacementUp {
+		sourceCount := remainingCount
+		if remainingCount >= group.CountMajority() && !isReplacementUp {
 			sourceCount--
 		}
-		if survivorCount < len(group.Members) && sourceCount < int(group.SourceCount) {
+		if remainingCount < len(group.Members) && sourceCount < int(group.SourceCount) {
 			group.SourceCount = uint8(sourceCount)
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)

@@ -153,7 +153,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 func (r *Repairer) dropHandedOverShards(clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
 	for index := range replicaVersions {
-		// In a newer map the replica may have given its place to this node.
+		// In a newer map the replica may have given its role to this node.
 		answer := survey.findListing(survey.group.Members[index].Node)
 		if answer == nil || answer.mapVersion > clusterMap.Version {
 			return

@@ -83,7 +83,7 @@ func TestEvaluate(t *testing.T) {
 			actual := Evaluate(s.m, reports)
 			testCase.expectedGroups.Total = 1
 			if actual.Health != testCase.expectedHealth || actual.Groups != testCase.expectedGroups || actual.GetNode(3).State != testCase.expectedState {
-				t.Errorf("got %s, %+v and node %s; expected %s, %+v and node %s", actual.Health, actual.Groups, actual.GetNode(3).State,
+				t.Errorf("status is %s, %+v and node %s; expected %s, %+v and node %s", actual.Health, actual.Groups, actual.GetNode(3).State,
 					testCase.expectedHealth, testCase.expectedGroups, testCase.expectedState)
 			}
 		})

@@ -43,7 +43,7 @@ func expectFailure(t *testing.T, cluster *harness.Cluster, exitCode int, text st
 	_, err := cluster.RunPicket(arguments...)
 	exitError, hasExited := errors.AsType[*exec.ExitError](err)
 	if !hasExited || exitError.ExitCode() != exitCode || !strings.Contains(err.Error(), text) {
-		t.Fatalf("picket %q: got %v, expected exit status %d and %q", arguments, err, exitCode, text)
+		t.Fatalf("picket %q: result is %v, expected exit status %d and %q", arguments, err, exitCode, text)
 	}
 }
 

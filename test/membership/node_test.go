@@ -141,7 +141,7 @@ func waitForAbandonPreview(t *testing.T, cluster *harness.Cluster) {
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		_, err := cluster.RunPicket("node", "abandon", "2", "3")
 		if !strings.Contains(fmt.Sprint(err), "16 groups wait for these disks. Continuing without them can LOSE") {
-			return fmt.Errorf("expected a warning about 16 groups, got: %w", err)
+			return fmt.Errorf("expected a warning about 16 groups, but: %w", err)
 		}
 		return nil
 	})

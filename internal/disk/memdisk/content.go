@@ -20,7 +20,7 @@ type content struct {
 	pages map[int64]*page
 }
 
-func (c *content) clone() content { return content{size: c.size, pages: maps.Clone(c.pages)} }
+func (c *content) cloneContent() content { return content{size: c.size, pages: maps.Clone(c.pages)} }
 
 func (c *content) getPage(index int64) (result page) {
 	if stored := c.pages[index]; stored != nil {
@@ -64,7 +64,7 @@ func (c *content) writeAt(data []byte, offset int64) {
 	}
 }
 
-func (c *content) resize(size int64) {
+func (c *content) setSize(size int64) {
 	if size < c.size {
 		c.writeAt(make([]byte, int64(getAllocatedSize(size))-size), size)
 		maps.DeleteFunc(c.pages, func(index int64, _ *page) bool { return index*pageSize >= size })
@@ -85,8 +85,8 @@ func newInode() *inode {
 	return &inode{current: content{pages: make(map[int64]*page)}, durable: content{pages: make(map[int64]*page)}, dirtyPages: make(map[int64]bool)}
 }
 
-// forEachPage calls visit with the index of each page that overlaps [start, end).
-func forEachPage(start, end int64, visit func(index int64)) {
+// visitPages calls visit with the index of each page that overlaps [start, end).
+func visitPages(start, end int64, visit func(index int64)) {
 	for index := start / pageSize; index*pageSize < end; index++ {
 		visit(index)
 	}
@@ -136,17 +136,17 @@ func (c *copier) copyInode(source *inode) *inode {
 	if result := c.inodes[source]; result != nil {
 		return result
 	}
-	result := &inode{durable: source.durable.clone(), dirtyPages: make(map[int64]bool)}
+	result := &inode{durable: source.durable.cloneContent(), dirtyPages: make(map[int64]bool)}
 	c.inodes[source] = result
 	switch c.mode {
 	case survivalUnsynced:
-		result.current, result.dirtyPages = source.current.clone(), maps.Clone(source.dirtyPages)
+		result.current, result.dirtyPages = source.current.cloneContent(), maps.Clone(source.dirtyPages)
 		return result
 	case survivalRandom:
 		c.keepRandomSectors(&result.durable, source)
 	case survivalNone:
 	}
-	result.current = result.durable.clone()
+	result.current = result.durable.cloneContent()
 	return result
 }
 
@@ -167,5 +167,5 @@ func (c *copier) keepRandomSectors(result *content, source *inode) {
 			}
 		}
 	}
-	result.resize(size)
+	result.setSize(size)
 }

@@ -59,12 +59,12 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 			return err
 		}
 		node.current.writeAt(data, offset)
-		forEachPage(offset, end, node.markDirty)
+		visitPages(offset, end, node.markDirty)
 		return nil
 	})
 	if err == nil && f.isDirect {
 		err = f.runOperation(OperationSync, func(node *inode) error {
-			forEachPage(offset, end, node.syncPage)
+			visitPages(offset, end, node.syncPage)
 			node.durable.size = max(node.durable.size, min(int64(getAllocatedSize(end)), node.current.size))
 			return nil
 		})
@@ -86,8 +86,8 @@ func (f *file) resizeLocked(size int64) error {
 		}
 		owner.usedBytes = usedBytes
 	}
-	node.current.resize(size)
-	forEachPage(size, oldSize, node.markDirty)
+	node.current.setSize(size)
+	visitPages(size, oldSize, node.markDirty)
 	return nil
 }
 

@@ -113,7 +113,7 @@ func TestSaveMapIsACompareAndSwap(t *testing.T) {
 		{second, restored, nil},
 	} {
 		if err := store.SaveMap(t.Context(), step.previous, step.next); !errors.Is(err, step.expected) {
-			t.Fatalf("step %d: got %v, expected %v", index, err, step.expected)
+			t.Fatalf("step %d: result is %v, expected %v", index, err, step.expected)
 		}
 	}
 	if actual, err := store.LoadMap(t.Context()); err != nil || !reflect.DeepEqual(actual, restored) {
@@ -134,7 +134,7 @@ func TestPeerPortAcceptsOnlyMonitors(t *testing.T) {
 		tlsConfig, err := issueCredentials(t, authority, peer).LoadTLS()
 		require.NoError(t, err)
 		if err := fetchMembers(options.Self.PeerAddress, tlsConfig); (err == nil) != (peer.Role == transport.RoleMonitor) {
-			t.Errorf("role %s: got error %v", peer.Role, err)
+			t.Errorf("role %s: error is %v", peer.Role, err)
 		}
 	}
 }

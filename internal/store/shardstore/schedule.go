@@ -23,8 +23,8 @@ const (
 	minTrimmedSlotCount = 256
 )
 
-// runFolder folds shards as they become due. It has no timer while nothing is unfolded.
-func (s *Store) runFolder(ctx context.Context) {
+// runFolds folds shards as they become due. It has no timer while nothing is unfolded.
+func (s *Store) runFolds(ctx context.Context) {
 	for err := s.foldDueShards(ctx); s.waitAfterFailure(ctx, err, s.foldSignal); {
 		var timeout <-chan time.Time
 		if s.pendingSize.Load() > 0 {
@@ -43,8 +43,8 @@ func (s *Store) runFolder(ctx context.Context) {
 	}
 }
 
-// runTrimmer returns the space of shards that have shrunk, without queueing behind slow folds.
-func (s *Store) runTrimmer(ctx context.Context) {
+// runTrims returns the space of shards that have shrunk, without queueing behind slow folds.
+func (s *Store) runTrims(ctx context.Context) {
 	for s.waitAfterFailure(ctx, s.foldSelectedShards(ctx, func(c *foldCandidate) bool { return c.needsTrim }), s.trimSignal) {
 		select {
 		case <-ctx.Done():

@@ -70,8 +70,8 @@ type Store struct {
 	foldSignal   chan struct{}
 	trimSignal   chan struct{}
 	repairSignal chan struct{}
-	stopFolders  context.CancelFunc
-	folders      sync.WaitGroup
+	stopTasks    context.CancelFunc
+	tasks        sync.WaitGroup
 
 	// mutex guards the following fields. No other lock is acquired under it.
 	mutex  sync.Mutex
@@ -110,10 +110,10 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
 	}
 	var ctx context.Context
-	ctx, s.stopFolders = context.WithCancel(context.Background())
+	ctx, s.stopTasks = context.WithCancel(context.Background())
 	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
-	s.folders.Go(func() { s.runFolder(ctx) })
-	s.folders.Go(func() { s.runTrimmer(ctx) })
+	s.tasks.Go(func() { s.runFolds(ctx) })
+	s.tasks.Go(func() { s.runTrims(ctx) })
 	return s, nil
 }
 
@@ -135,8 +135,8 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 
 // Close stops the store. Unfolded deltas stay in the log.
 func (s *Store) Close() error {
-	s.stopFolders()
-	s.folders.Wait()
+	s.stopTasks()
+	s.tasks.Wait()
 	return s.log.Close()
 }
 

@@ -93,7 +93,7 @@ func (s *Store) checkPartOrder(shard *shard, part *wire.ShardPart) (isApplied bo
 	case part.Index == 0 || isSameStream && part.Index == current.nextIndex:
 		return false, nil
 	}
-	return false, fmt.Errorf("%w: %v got part %d of stream %x, expected part %d of stream %x",
+	return false, fmt.Errorf("%w: %v received part %d of stream %x, expected part %d of stream %x",
 		wire.StatusOutOfSequence, shard.key, part.Index, part.StreamID, current.nextIndex, current.id)
 }
 
@@ -161,7 +161,7 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 		appendEntry = s.log.AppendReserved
 	}
 	err := s.commitHeader(shard, next, added, appendEntry)
-	// The first run starts the folder's idle timer.
+	// The first run starts the idle timer of runFolds.
 	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
 		channels.Notify(s.foldSignal)
 	}
