@@ -18,16 +18,18 @@ const (
 	frameHeaderSize = 12
 )
 
-const initialBufferSize = 32 << 10
-
 // bufferPool recycles send buffers, so that an idle connection holds none.
-type bufferPool struct{ pool sync.Pool }
+type bufferPool struct {
+	pool sync.Pool
+	// initialSize is the capacity of a new buffer.
+	initialSize int
+}
 
 func (p *bufferPool) getBuffer() *[]byte {
 	if buffer, isCached := p.pool.Get().(*[]byte); isCached {
 		return buffer
 	}
-	return new(make([]byte, 0, initialBufferSize))
+	return new(make([]byte, 0, p.initialSize))
 }
 
 func (p *bufferPool) putBuffer(buffer *[]byte) {

@@ -28,7 +28,7 @@ func (r *fragmentedReader) Read(buffer []byte) (int, error) {
 func FuzzReadFrame(f *testing.F) {
 	var frames []byte
 	for _, size := range []int{0, 10, 100, 3} {
-		buffer, err := encodeFrame(&bufferPool{}, uint64(size), &wire.Chunk{Payload: bytes.Repeat([]byte{byte(size)}, size)})
+		buffer, err := encodeFrame(&bufferPool{initialSize: frameHeaderSize}, uint64(size), &wire.Chunk{Payload: bytes.Repeat([]byte{byte(size)}, size)})
 		if err != nil {
 			f.Fatal(err)
 		}

@@ -13,18 +13,20 @@ type laneLimits struct {
 	maxQueuedSize int64
 	// maxActiveRequests bounds the unanswered requests of a connection on a server.
 	maxActiveRequests int64
+	// bufferSize holds a usual write, since growing a buffer leaves several times its size as garbage.
+	bufferSize int
 }
 
 func getLaneLimits(lane Lane) laneLimits {
 	switch lane {
 	case LaneCommit:
 		// On a server, the connections of one poller share each disk flush.
-		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096}
+		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
 	case LaneControl:
-		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024}
+		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}
 	default:
 		// Encryption limits one poller to about a gigabyte per second.
-		return laneLimits{streamsPerPoller: 1, maxQueuedSize: 128 << 20, maxActiveRequests: 64}
+		return laneLimits{streamsPerPoller: 1, maxQueuedSize: 128 << 20, maxActiveRequests: 64, bufferSize: maxTransferSize + 8<<10}
 	}
 }
 
@@ -48,6 +50,7 @@ type laneGroup struct {
 
 func newLaneGroup(lane Lane) *laneGroup {
 	group := &laneGroup{laneLimits: getLaneLimits(lane), maxPollerCount: runtime.GOMAXPROCS(0)}
+	group.buffers.initialSize = group.bufferSize
 	if lane != LaneBulk && group.maxPollerCount >= processorsPerBlockingPoller {
 		// Waiting in the kernel saves a second thread's wake-up for every batch.
 		group.blocksThread = true

@@ -147,6 +147,10 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 			}
 			part = part[:0]
 		}
+		if cap(part)-len(part) < delta.MaxWholeBlockSize {
+			// Doubling leaves less garbage than the growth of append.
+			part = slices.Grow(part, len(part)+delta.MaxWholeBlockSize)
+		}
 		if len(changes) == 1 {
 			part = delta.AppendBlock(part, changes[0].Block)
 			continue
