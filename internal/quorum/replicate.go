@@ -153,16 +153,14 @@ func (r *round) runRound(deadline time.Time) error {
 	}
 }
 
-// sendFirstCopies sends to the three preferred members, and to each avoided member that is due a probe.
+// sendFirstCopies sends to every member.
 func (r *round) sendFirstCopies() {
 	receivers := make([]*memberCopy, 0, placement.MaxMemberCount)
 	for index := range r.copies {
 		c := &r.copies[index]
 		c.isProbe = r.lane == transport.LaneCommit && c.peer.appends.getPenalty() > 0 && c.peer.appends.startProbe(r.start)
-		if index < placement.ReplicaCount || c.isProbe {
-			c.state, c.isHedged = copyPending, index >= placement.ReplicaCount
-			receivers = append(receivers, c)
-		}
+		c.state = copyPending
+		receivers = append(receivers, c)
 	}
 	r.sendCopies(receivers)
 }
