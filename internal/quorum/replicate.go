@@ -153,14 +153,16 @@ func (r *round) runRound(deadline time.Time) error {
 	}
 }
 
-// sendFirstCopies sends to every member.
+// sendFirstCopies sends to the three preferred members, and to each avoided member that is due a probe.
 func (r *round) sendFirstCopies() {
 	receivers := make([]*memberCopy, 0, placement.MaxMemberCount)
 	for index := range r.copies {
 		c := &r.copies[index]
 		c.isProbe = r.lane == transport.LaneCommit && c.peer.appends.getPenalty() > 0 && c.peer.appends.startProbe(r.start)
-		c.state = copyPending
-		receivers = append(receivers, c)
+		if index < placement.ReplicaCount || c.isProbe {
+			c.state, c.isHedged = copyPending, index >= placement.ReplicaCount
+			receivers = append(receivers, c)
+		}
 	}
 	r.sendCopies(receivers)
 }
