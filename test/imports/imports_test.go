@@ -1,0 +1,86 @@
+package imports
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	modulePath     = "github.com/pumice-fleetworks/picket"
+	internalPrefix = modulePath + "/internal/"
+)
+
+// layers lists every package of internal/. A package imports only from the layers before its own.
+var layers = [][]string{
+	{"channels", "clock", "codec", "durable", "panics", "spin"},
+	{"disk", "placement", "sqlitefile"},
+	{"delta", "disk/memdisk", "volume/blockcache", "wire"},
+	{"store/wal", "transport"},
+	{"fanout", "security", "store/lockstore", "store/shardstore"},
+	{"commitlog", "config", "repair", "store/shardstore/shardtest"},
+	{"deployment", "node", "quorum", "status"},
+	{"localcluster", "metrics", "monitor", "volume"},
+	{"catalog", "monitor/etcdstore", "monitor/monitortest", "sqlitevfs"},
+	{"monitor/daemon", "sqlitevfs/linked"},
+	{"bench"},
+}
+
+// listPackages returns the lines that `go list` prints.
+func listPackages(t *testing.T, arguments ...string) []string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "go", append([]string{"list"}, arguments...)...)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	require.NoError(t, err)
+	require.NotEmpty(t, output)
+	return strings.Split(strings.TrimSpace(string(output)), "\n")
+}
+
+func findLayer(name string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })
+}
+
+func TestPackagesImportOnlyLowerLayers(t *testing.T) {
+	for _, line := range listPackages(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, internalPrefix+"...") {
+		paths := strings.Fields(line)
+		name := strings.TrimPrefix(paths[0], internalPrefix)
+		layerIndex := findLayer(name)
+		if layerIndex < 0 {
+			t.Errorf("package %s is missing from layers", name)
+			continue
+		}
+		for _, path := range paths[1:] {
+			if imported, isInternal := strings.CutPrefix(path, internalPrefix); isInternal && findLayer(imported) >= layerIndex {
+				t.Errorf("%s in layer %d imports %s in layer %d, expected a lower layer", name, layerIndex, imported, findLayer(imported))
+			}
+		}
+	}
+}
+
+func TestProgramsOmitForbiddenPackages(t *testing.T) {
+	testPackages := []string{
+		"testing", modulePath + "/test",
+		internalPrefix + "disk/memdisk", internalPrefix + "monitor/monitortest", internalPrefix + "store/shardstore/shardtest",
+	}
+	serverPackages := []string{
+		"go.etcd.io", "google.golang.org/grpc", "github.com/prometheus", "net/http",
+		internalPrefix + "disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "repair", internalPrefix + "store",
+	}
+	for program, forbiddenPaths := range map[string][]string{
+		modulePath: slices.Concat(testPackages, serverPackages),
+		// The extension must call the SQLite of its host, and so has none of its own.
+		modulePath + "/cmd/libpicket": slices.Concat(testPackages, serverPackages, []string{"github.com/mattn/go-sqlite3"}),
+		modulePath + "/cmd/picket":    testPackages,
+	} {
+		for _, path := range listPackages(t, "-deps", program) {
+			if slices.ContainsFunc(forbiddenPaths, func(forbidden string) bool { return strings.HasPrefix(path+"/", forbidden+"/") }) {
+				t.Errorf("%s links %s", program, path)
+			}
+		}
+	}
+}
