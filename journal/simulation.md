@@ -63,7 +63,7 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | 6% of seeds | A node panicked. Entries freed before their flush let the log release the segment in which the pending batch started | Flush first |
 | 3% of seeds | A flipped bit in `identity.json` kept the node down | A checksum; a damaged file is written again |
 | 0.6% of seeds | A deposed monitor's save landed after its successor's load. The successor took the nodes' newer map for proof that its store was lost, and never led again | It reads the store again |
-| 1 of 1,500 seeds, then `NewcomerReadsReplacedMember` | **A commit was lost.** During a swap in a group of three, a rollback of one disk lost a two-copy commit, and a wipe blocked the group, although the replaced member had the data | The new member also reads `Group.Replaced` |
+| 1 of 1,500 seeds, then `NewMemberReadsReplacedMember` | **A commit was lost.** During a swap in a group of three, a rollback of one disk lost a two-copy commit, and a wipe blocked the group, although the replaced member had the data | The new member also reads `Group.Replaced` |
 | 1 of 5,000 seeds | The same block, when the new member was itself replaced. The first fix kept only one node | `Replaced` is a list |
 | Seed 33,482, then `ReturningMemberCountsOwnDisk` | The same block, when the replaced member was swapped back in. The guess that this would take a million seeds was wrong | Its own disk counts once all others have answered |
 | Seed 228, after 26,000 clean seeds; then `RepairKeepsOlderIntactBlock` | **Blocks were lost on all three replicas, by one bad disk.** A batch reached only the corrupt replica. The others pulled its version, lost blocks included, over the older copies that the log could still have completed | Repair accepts lost blocks only if two sources of that version have some |

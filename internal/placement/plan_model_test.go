@@ -137,7 +137,7 @@ func (m *model) findViolation(previous, next *Group) string {
 	case isMemberChange && countOthers(kept, -1, isUp) < int(next.SourceCount):
 		return "too few sources are up"
 	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive):
-		return "the newcomer is not in service"
+		return "the new member is not in service"
 	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node:
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:

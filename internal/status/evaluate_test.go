@@ -53,7 +53,7 @@ func TestEvaluate(t *testing.T) {
 			delete(s.reports, 2)
 			s.reports[3].Groups = []wire.GroupReport{{AwaitedNodes: []placement.NodeID{2}}}
 		}, NodeCatchingUp, Unavailable, GroupSummary{Unavailable: 1, Waiting: 1}},
-		{"newcomer that has not seen the map", 6, func(s *scenario) {
+		{"new member that has not seen the map", 6, func(s *scenario) {
 			s.group.Members[2].Joined, s.group.ChangeGeneration, s.group.Leaving, s.reports[3].MapVersion = 9, 9, 6, 8
 		}, NodeCatchingUp, Rebalancing, GroupSummary{Rebalancing: 1, Changing: 1}},
 		{"successor of a dead replica has not started", 6, func(s *scenario) {

@@ -13,7 +13,7 @@ import (
 )
 
 // A commit is on B and C only. While D replaces the draining C, B loses its copy.
-func TestRegressionNewcomerReadsReplacedMember(t *testing.T) {
+func TestRegressionNewMemberReadsReplacedMember(t *testing.T) {
 	for name, isWiped := range map[string]bool{"old disk": false, "empty disk": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, useThreeNodes, func(s *scenario) {
@@ -37,7 +37,7 @@ func TestRegressionNewcomerReadsReplacedMember(t *testing.T) {
 	}
 }
 
-// D is drained before it has merged, so C returns as the newcomer. Then B is wiped, and only C has the commit.
+// D is drained before it has merged, so C returns as the new member. Then B is wiped, and only C has the commit.
 func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.blockCheckpoints()
@@ -57,16 +57,16 @@ func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 }
 
 // replaceMember swaps two nodes of a three-member group. The drain must come when
-// the newcomer is in the map but not yet up, or else the group would grow first.
-func (s *scenario) replaceMember(drained, newcomer rune) {
+// the new member is in the map but not yet up, or else the group would grow first.
+func (s *scenario) replaceMember(drained, newMember rune) {
 	removeFilter := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 		if heartbeat, isHeartbeat := message.Request.(*wire.Heartbeat); isHeartbeat &&
-			message.Client == s.getMember(newcomer).name && heartbeat.Report.IsInitialized {
+			message.Client == s.getMember(newMember).name && heartbeat.Report.IsInitialized {
 			return simnet.Reset
 		}
 		return simnet.Deliver
 	})
-	s.getMember(newcomer).startProcess()
+	s.getMember(newMember).startProcess()
 	time.Sleep(time.Second)
 	s.sendDrain(s.getMember(drained).id, false)
 	time.Sleep(time.Second)
