@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"strings"
 
 	"github.com/mattn/go-sqlite3"
 
@@ -59,7 +58,7 @@ func (s *session) handleRequest(ctx context.Context, statements []string) (outpu
 		}
 	}
 	for _, statement := range statements {
-		if output, err = s.executeStatement(ctx, statement); err != nil {
+		if output, err = sqlclient.QueryRows(ctx, s.connection, statement); err != nil {
 			return "", err
 		}
 	}
@@ -83,31 +82,4 @@ func (s *session) close() error {
 	_ = s.connection.Close() // Fails only if the driver has already discarded the connection.
 	s.connection = nil
 	return s.database.Close()
-}
-
-func (s *session) executeStatement(ctx context.Context, statement string) (string, error) {
-	rows, err := s.connection.QueryContext(ctx, statement)
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = rows.Close() }()
-	columns, err := rows.Columns()
-	if err != nil {
-		return "", err
-	}
-	values, destinations := make([]sql.NullString, len(columns)), make([]any, len(columns))
-	for index := range values {
-		destinations[index] = &values[index]
-	}
-	var lines []string
-	for rows.Next() {
-		if err := rows.Scan(destinations...); err != nil {
-			return "", err
-		}
-		for index, value := range values {
-			columns[index] = value.String
-		}
-		lines = append(lines, strings.Join(columns, "|"))
-	}
-	return strings.Join(lines, "\n"), rows.Err()
 }
