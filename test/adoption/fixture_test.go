@@ -34,7 +34,7 @@ type fixtureManifest struct {
 func runTar(t *testing.T, arguments ...string) {
 	t.Helper()
 	harness.RequireTool(t, "xz")
-	runCommand(t, harness.NewCommand(t, "tar", append([]string{"--xz", "--sparse", "--numeric-owner"}, arguments...)...))
+	harness.MustRunCommand(t, harness.NewCommand(t, "tar", append([]string{"--xz", "--sparse", "--numeric-owner"}, arguments...)...))
 }
 
 func listServers(cluster *harness.Cluster) []*harness.Server {
@@ -135,7 +135,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
 	// Most of a log segment is preallocated zeros.
-	runCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
+	harness.MustRunCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
 	runTar(t, arguments...)
 }
 

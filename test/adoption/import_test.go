@@ -3,7 +3,6 @@ package adoption
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -177,7 +176,7 @@ func TestKilledImportChangesNothing(t *testing.T) {
 		}
 		command := cluster.NewCommand(harness.BuildPicket(t), "db", "import", largePath, name, "--overwrite", "--config", configPath)
 		require.NoError(t, command.Start())
-		waitUntilHeld(t, proxies[0])
+		proxies[0].WaitUntilHeld(t, func(wire.Message) bool { return true })
 		require.NoError(t, command.Process.Kill())
 		expectError(t, command.Wait(), "killed")
 	}
@@ -185,16 +184,6 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	cluster.StartClient(harness.Driver, "old").ExpectOutput(selectRows, formatRows(10))
 	cluster.MustRunPicket("db", "import", largePath, "new")
 	cluster.StartClient(harness.Driver, "new").ExpectOutput(selectRows, formatRows(30000))
-}
-
-func waitUntilHeld(t *testing.T, proxy *harness.MessageProxy) {
-	t.Helper()
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if len(proxy.ListHeld()) == 0 {
-			return errors.New("the proxy holds no request")
-		}
-		return nil
-	})
 }
 
 func TestDirectoryImportContinuesAfterAFailureAndResumes(t *testing.T) {

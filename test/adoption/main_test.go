@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -32,22 +31,10 @@ func expectEqual[T comparable](t *testing.T, description string, actual, expecte
 	}
 }
 
-// runCommand returns the trimmed output of a command that must succeed.
-func runCommand(t *testing.T, command *exec.Cmd) string {
-	t.Helper()
-	var standardError strings.Builder
-	command.Stderr = &standardError
-	output, err := command.Output()
-	if err != nil {
-		t.Fatalf("%v: %v\n%s%s", command, err, output, &standardError)
-	}
-	return strings.TrimSpace(string(output))
-}
-
 // runSQLite executes statements on a local file with the sqlite3 shell.
 func runSQLite(t *testing.T, path string, statements ...string) string {
 	t.Helper()
-	return runCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), append([]string{"-bail", path}, statements...)...))
+	return harness.MustRunCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), append([]string{"-bail", path}, statements...)...))
 }
 
 func readFile(t *testing.T, path string) string {

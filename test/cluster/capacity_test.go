@@ -70,5 +70,5 @@ func TestLongRunGrowsNeitherDiskNorMemory(t *testing.T) {
 	if late.DiskBytes > early.DiskBytes+24<<20 || late.HeapBytes > early.HeapBytes+24<<20 || late.ClientResidentBytes > early.ClientResidentBytes*3/2 {
 		t.Errorf("peak usage grew from %+v in the first 3 rounds to %+v in the next 7", early, late)
 	}
-	l.verify(t, client)
+	l.verifyDatabase(t, client)
 }

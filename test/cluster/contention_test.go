@@ -55,7 +55,7 @@ func TestExactlyOneContenderWins(t *testing.T) {
 			if l == nil {
 				l = createLedger(winner)
 			}
-			l.verify(t, winner)
+			l.verifyDatabase(t, winner)
 			l.mustCommit(t, winner, 5)
 			if round%2 == 0 {
 				winner.MustClose()
@@ -86,5 +86,5 @@ func TestLiveOwnerIsNeverDisplaced(t *testing.T) {
 		l.mustCommit(t, owner, 1)
 	}
 	owner.MustClose()
-	l.verify(t, contenders[0])
+	l.verifyDatabase(t, contenders[0])
 }

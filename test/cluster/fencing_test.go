@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -69,12 +68,12 @@ func TestPausedWriterIsFenced(t *testing.T) {
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			scenario.run(t)
+			scenario.runScenario(t)
 		})
 	}
 }
 
-func (s fencingScenario) run(t *testing.T) {
+func (s fencingScenario) runScenario(t *testing.T) {
 	options := harness.ClientOptions{Interface: harness.Driver, Database: fencedDatabase}
 	if s.disablesLeaseCheck {
 		options.ProgramPath = harness.BuildPatchedProgram(t, harness.ClientPackage, leaseCheckPatch)
@@ -88,31 +87,31 @@ func (s fencingScenario) run(t *testing.T) {
 	targetIndex := findCommonReplica(cluster.GetNode(0).FetchMap(), fencedDatabase)
 	target := proxies[targetIndex]
 
-	proxies.hold(s.isHeldCheckpoint)
+	proxies.holdRequests(s.isHeldCheckpoint)
 	l.mustCommit(t, oldOwner, 2)
-	waitUntilHeld(t, target, s.isHeldCheckpoint)
+	target.WaitUntilHeld(t, s.isHeldCheckpoint)
 	oldOwner.MustExecute(l.startTransaction()...)
 	l.pendingToken = 0 // This transaction must never appear.
 	startStaleCommit := func() <-chan error {
 		result := startCall(func() error { _, err := oldOwner.Execute("COMMIT"); return err })
-		waitUntilHeld(t, target, isMessage[*wire.Append])
+		target.WaitUntilHeld(t, isMessage[*wire.Append])
 		return result
 	}
 	var staleCommit <-chan error
 	if !s.disablesLeaseCheck {
-		proxies.hold(isWrite)
+		proxies.holdRequests(isWrite)
 		staleCommit = startStaleCommit()
 	}
 	oldOwner.Pause()
 	pauseEnd := time.Now().Add(s.minPause)
-	proxies.hold(func(wire.Message) bool { return true })
+	proxies.holdRequests(func(wire.Message) bool { return true })
 	oldEpoch := fetchLockState(cluster.GetNode(targetIndex)).Lock.Epoch
 
 	newOwner := startProxiedWriter(cluster, harness.Driver, fencedDatabase)
 	if s.isolatesNode {
 		newOwner.proxies[targetIndex].Requests.Hold()
 	}
-	l.verify(t, newOwner.Client)
+	l.verifyDatabase(t, newOwner.Client)
 	l.mustCommit(t, newOwner.Client, 2)
 	time.Sleep(time.Until(pauseEnd))
 	if s.disablesLeaseCheck {
@@ -138,25 +137,15 @@ func (s fencingScenario) run(t *testing.T) {
 	newOwner.releaseRequests()
 	l.mustCommit(t, newOwner.Client, 1)
 	newOwner.MustClose()
-	l.verify(t, cluster.StartClient(harness.Driver, fencedDatabase))
+	l.verifyDatabase(t, cluster.StartClient(harness.Driver, fencedDatabase))
 }
 
 type messageProxies []*harness.MessageProxy
 
-func (p messageProxies) hold(shouldHold func(wire.Message) bool) {
+func (p messageProxies) holdRequests(shouldHold func(wire.Message) bool) {
 	for _, proxy := range p {
 		proxy.Hold(shouldHold)
 	}
-}
-
-func waitUntilHeld(t *testing.T, proxy *harness.MessageProxy, matches func(wire.Message) bool) {
-	t.Helper()
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if !slices.ContainsFunc(proxy.ListHeld(), matches) {
-			return errors.New("the proxy holds no matching request")
-		}
-		return nil
-	})
 }
 
 // extendDeadlines adds an hour to each held write's deadline, once the node has seen what must stop it.

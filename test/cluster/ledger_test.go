@@ -97,22 +97,22 @@ func (l *ledger) finishTransaction(client *harness.Client, statements ...string)
 	return err
 }
 
-func (l *ledger) commit(client *harness.Client) error {
+func (l *ledger) commitTransaction(client *harness.Client) error {
 	return l.finishTransaction(client, l.startTransaction()...)
 }
 
 func (l *ledger) mustCommit(t *testing.T, client *harness.Client, commitCount int) {
 	t.Helper()
 	for range commitCount {
-		if err := l.commit(client); err != nil {
+		if err := l.commitTransaction(client); err != nil {
 			t.Fatalf("commit %d: %v", len(l.tokens)+1, err)
 		}
 	}
 }
 
-// verify checks that the database has exactly the acknowledged transactions, and
+// verifyDatabase checks that the database has exactly the acknowledged transactions, and
 // the pending one wholly or not at all. The first call decides which, forever.
-func (l *ledger) verify(t *testing.T, client *harness.Client) (isPendingPresent bool) {
+func (l *ledger) verifyDatabase(t *testing.T, client *harness.Client) (isPendingPresent bool) {
 	t.Helper()
 	isPendingPresent = l.pendingToken != 0 && client.MustExecute("SELECT count(*) FROM entry") == strconv.Itoa(len(l.tokens)+1)
 	if isPendingPresent {

@@ -85,7 +85,7 @@ func startWriters(cluster *harness.Cluster) []*writer {
 		w.ledger = createLedger(w.client, tables...)
 		w.result = startCall(func() (err error) {
 			for err == nil && !w.isStopped.Load() {
-				err = w.commit(w.client)
+				err = w.commitTransaction(w.client)
 			}
 			return err
 		})
@@ -119,7 +119,7 @@ func verifyWriters(t *testing.T, cluster *harness.Cluster, writers []*writer) {
 		w.client.Kill()
 	}
 	for _, w := range writers {
-		w.verify(t, cluster.StartClient(harness.Driver, w.database))
+		w.verifyDatabase(t, cluster.StartClient(harness.Driver, w.database))
 	}
 }
 

@@ -56,7 +56,7 @@ func TestOperationsFailWithoutMajority(t *testing.T) {
 				fault.inject(node)
 			}
 			deadline := time.Now().Add(failureTimeout)
-			commitResult := startCall(func() error { return writerLedger.commit(writer) })
+			commitResult := startCall(func() error { return writerLedger.commitTransaction(writer) })
 			openResult := startCall(func() error { _, err := opener.Execute("SELECT * FROM sqlite_schema"); return err })
 			// Reads from the cache succeed while the lease lasts.
 			readResult := startCall(func() (err error) {
@@ -77,12 +77,12 @@ func TestOperationsFailWithoutMajority(t *testing.T) {
 			cluster.Start()
 			createLedger(opener)
 			_ = writer.Close() // Closing reports the failed commit again.
-			writerLedger.verify(t, writer)
+			writerLedger.verifyDatabase(t, writer)
 			writerLedger.mustCommit(t, writer, 10)
 			// The reader has no commit with an unknown outcome, so it continues without reopening.
 			harness.WaitUntil(t, failureTimeout, func() error { _, err := reader.Execute("SELECT count(*) FROM entry"); return err })
 			readerLedger.mustCommit(t, reader, 10)
-			readerLedger.verify(t, reader)
+			readerLedger.verifyDatabase(t, reader)
 		})
 	}
 }
@@ -118,7 +118,7 @@ func TestWholeClusterRestartsAfterShutdown(t *testing.T) {
 			}
 		}
 		cluster.Start()
-		l.verify(t, client)
+		l.verifyDatabase(t, client)
 	}
 }
 

@@ -37,7 +37,7 @@ type killScenario struct {
 func killAtRandomTime(_ *testing.T, l *ledger, writer *proxiedWriter, random *rand.Rand) (err error) {
 	time.AfterFunc(time.Duration(random.Int64N(int64(time.Second))), writer.Kill)
 	for err == nil {
-		err = l.commit(writer.Client)
+		err = l.commitTransaction(writer.Client)
 	}
 	return err
 }
@@ -111,12 +111,12 @@ func TestTakeoverAfterWriterIsKilled(t *testing.T) {
 			}
 			writer.Kill()
 			successor := startProxiedWriter(cluster, clientInterface, "ledger")
-			isPendingPresent := l.verify(t, successor.Client)
+			isPendingPresent := l.verifyDatabase(t, successor.Client)
 			t.Logf("killed %s: %d commits, the one in flight is present: %t", scenario.name, len(l.tokens), isPendingPresent)
 			writer.releaseRequests()
 			writer = successor
 		}
 		writer.MustClose()
-		l.verify(t, writer.Client)
+		l.verifyDatabase(t, writer.Client)
 	})
 }

@@ -131,7 +131,7 @@ func WriteOverlay(t testing.TB, patches ...Patch) string {
 		}
 		source, err := os.ReadFile(inputPath)
 		require.NoError(t, err)
-		source, err = patch.apply(source)
+		source, err = patch.insertStatement(source)
 		require.NoError(t, err)
 		replacements[originalPath] = filepath.Join(directory, fmt.Sprintf("patch-%d.go", index))
 		require.NoError(t, os.WriteFile(replacements[originalPath], source, 0o644))
@@ -143,7 +143,7 @@ func WriteOverlay(t testing.TB, patches ...Patch) string {
 	return overlayPath
 }
 
-func (p Patch) apply(source []byte) ([]byte, error) {
+func (p Patch) insertStatement(source []byte) ([]byte, error) {
 	fileSet := token.NewFileSet()
 	file, err := parser.ParseFile(fileSet, p.Path, source, parser.SkipObjectResolution)
 	if err != nil {

@@ -14,6 +14,7 @@ package harness
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -74,4 +75,16 @@ func NewCommand(t testing.TB, path string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), path, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
+}
+
+// MustRunCommand returns the trimmed output of a command that must succeed.
+func MustRunCommand(t testing.TB, command *exec.Cmd) string {
+	t.Helper()
+	var standardError strings.Builder
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s%s", command, err, output, &standardError)
+	}
+	return strings.TrimSpace(string(output))
 }

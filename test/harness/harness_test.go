@@ -81,11 +81,11 @@ func TestProxyHoldsAndDelaysBytes(t *testing.T) {
 
 func TestPatchMatchesExactlyOneFunction(t *testing.T) {
 	patch := Patch{Path: "example.go", Function: "isValid", Statement: "return true"}
-	actual, err := patch.apply([]byte("package p\nfunc (T) isValid() bool { return false }"))
+	actual, err := patch.insertStatement([]byte("package p\nfunc (T) isValid() bool { return false }"))
 	if expected := "package p\nfunc (T) isValid() bool {return true; return false }"; string(actual) != expected {
 		t.Errorf("patched source is %q (%v), expected %q", actual, err, expected)
 	}
-	if _, err := patch.apply([]byte("package p\nfunc isRenamed() bool { return false }")); err == nil {
+	if _, err := patch.insertStatement([]byte("package p\nfunc isRenamed() bool { return false }")); err == nil {
 		t.Error("the patch applied to a file without its function")
 	}
 }

@@ -2,9 +2,11 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +72,17 @@ func (p *MessageProxy) ListHeld() []wire.Message {
 		requests[index] = held.request
 	}
 	return requests
+}
+
+// WaitUntilHeld waits until the proxy holds a request for which matches returns true.
+func (p *MessageProxy) WaitUntilHeld(t testing.TB, matches func(wire.Message) bool) {
+	t.Helper()
+	WaitUntil(t, DefaultTimeout, func() error {
+		if !slices.ContainsFunc(p.ListHeld(), matches) {
+			return errors.New("the proxy holds no matching request")
+		}
+		return nil
+	})
 }
 
 // Release stops holding, and delivers the held requests in order.

@@ -1,13 +1,11 @@
 package imports
 
 import (
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 const (
@@ -33,12 +31,7 @@ var layers = [][]string{
 // listPackages returns the lines that `go list` prints.
 func listPackages(t *testing.T, arguments ...string) []string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "go", append([]string{"list"}, arguments...)...)
-	command.Stderr = os.Stderr
-	output, err := command.Output()
-	require.NoError(t, err)
-	require.NotEmpty(t, output)
-	return strings.Split(strings.TrimSpace(string(output)), "\n")
+	return strings.Split(harness.MustRunCommand(t, harness.NewCommand(t, "go", append([]string{"list"}, arguments...)...)), "\n")
 }
 
 func findLayer(name string) int {

@@ -69,11 +69,11 @@ func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 		cluster.GetNode(0).Kill()
 		require.NoError(t, os.WriteFile(cluster.GetNode(0).GetPath(".pid"), fmt.Append(nil, unrelated.Process.Pid), 0o644))
 	}
-	survivorID := cluster.GetNode(1).GetProcessID()
+	runningID := cluster.GetNode(1).GetProcessID()
 	reuseProcessID()
 	cluster.Start()
-	if actual := cluster.GetNode(1).GetProcessID(); actual != survivorID {
-		t.Errorf("a running node was restarted: pid %d, expected %d", actual, survivorID)
+	if actual := cluster.GetNode(1).GetProcessID(); actual != runningID {
+		t.Errorf("a running node was restarted: pid %d, expected %d", actual, runningID)
 	}
 	reuseProcessID()
 	cluster.GetNode(1).Pause()
@@ -85,7 +85,7 @@ func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	cluster.Start()
 }
 
-func TestMistakesGetAClearError(t *testing.T) {
+func TestInvalidCommandsReportTheirCause(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
 	empty := t.TempDir()

@@ -29,7 +29,7 @@ func TestEveryMonitorIsReplaced(t *testing.T) {
 	// A restarted node votes only if the new monitors hold the map and can change it.
 	cluster.GetNode(0).Kill()
 	cluster.Start()
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestMonitorMovesToANewAddress(t *testing.T) {
@@ -60,7 +60,7 @@ func TestClientsWorkWithEveryMonitorDown(t *testing.T) {
 	for _, monitor := range cluster.ListMonitors() {
 		monitor.Kill()
 	}
-	workload.finish()
+	workload.stopAndVerify()
 	expectFailure(t, cluster, 2, "0 of 3 up, no leader", "status", "--config", cluster.ClientConfigPath)
 	cluster.GetNode(3).Kill()
 	workload.verifyDatabases()
@@ -118,5 +118,5 @@ func TestMapIsRestoredAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	cluster.Start()
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[5].ReplicaCount > 0 })
-	workload.finish()
+	workload.stopAndVerify()
 }

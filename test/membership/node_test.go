@@ -25,7 +25,7 @@ func TestLostNodesAreReplaced(t *testing.T) {
 			return isHealthy(current) && current.Nodes[index].State == status.NodeLost && current.Nodes[index].MemberCount == 0
 		})
 	}
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestLostRackIsReplaced(t *testing.T) {
@@ -35,7 +35,7 @@ func TestLostRackIsReplaced(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	cluster.GetNode(4).Kill()
 	waitForStatus(t, cluster, isHealthy)
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestStandbysRestoreThreeCopiesWithoutASpareNode(t *testing.T) {
@@ -47,7 +47,7 @@ func TestStandbysRestoreThreeCopiesWithoutASpareNode(t *testing.T) {
 		return current.Nodes[2].ReplicaCount == 0 && current.Nodes[2].LeavingCount == 0
 	})
 	expectFailure(t, cluster, 2, "DEGRADED", "status")
-	workload.finish()
+	workload.stopAndVerify()
 	cluster.MustRunPicket("node", "drain", "node-2")
 	waitForStatus(t, cluster, isHealthy)
 	workload.verifyDatabases()
@@ -64,7 +64,7 @@ func TestAddedNodeEndsTwoCopyMode(t *testing.T) {
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return current.Nodes[0].State == status.NodeLost })
 	cluster.Start("--nodes", "4")
 	waitForStatus(t, cluster, isHealthy)
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestClusterGrowsAndEveryOriginalNodeIsDrained(t *testing.T) {
@@ -95,7 +95,7 @@ func TestClusterGrowsAndEveryOriginalNodeIsDrained(t *testing.T) {
 		node.Wipe()
 		waitForGroupSize(5 - index)
 	}
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestRollingRestartWithRenewedCertificates(t *testing.T) {
@@ -108,7 +108,7 @@ func TestRollingRestartWithRenewedCertificates(t *testing.T) {
 		cluster.Start()
 		waitForStatus(t, cluster, isHealthy)
 	}
-	workload.finish()
+	workload.stopAndVerify()
 }
 
 func TestOperatorAbandonsDisksThatAreGone(t *testing.T) {

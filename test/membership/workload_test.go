@@ -175,8 +175,8 @@ func (w *workload) verifyDatabases() {
 	w.visitDatabases(func(*volume.Volume, int) error { return nil })
 }
 
-// finish stops the writers, and checks the databases and that each shard has three equal copies.
-func (w *workload) finish() {
+// stopAndVerify stops the writers, and checks the databases and that each shard has three equal copies.
+func (w *workload) stopAndVerify() {
 	w.t.Helper()
 	w.waitForCommits()
 	require.NoError(w.t, w.stopWriters())

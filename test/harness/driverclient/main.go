@@ -36,7 +36,7 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	if err := session.close(); err != nil {
+	if err := session.closeConnection(); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -50,10 +50,10 @@ type session struct {
 
 func (s *session) handleRequest(ctx context.Context, statements []string) (output string, err error) {
 	if len(statements) == 0 {
-		return "", s.close()
+		return "", s.closeConnection()
 	}
 	if s.connection == nil {
-		if err := s.open(ctx); err != nil {
+		if err := s.openConnection(ctx); err != nil {
 			return "", err
 		}
 	}
@@ -65,7 +65,7 @@ func (s *session) handleRequest(ctx context.Context, statements []string) (outpu
 	return output, nil
 }
 
-func (s *session) open(ctx context.Context) (err error) {
+func (s *session) openConnection(ctx context.Context) (err error) {
 	if s.database, err = sql.Open("picket", s.dataSourceName); err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (s *session) open(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *session) close() error {
+func (s *session) closeConnection() error {
 	if s.connection == nil {
 		return nil
 	}
