@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -61,6 +62,23 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			require.NoError(t, history.VerifyCurrent(r.Store))
 		})
 	}
+}
+
+// No later fold would trim the file, because the header records the smaller extent.
+func TestTruncationSurvivesPowerLoss(t *testing.T) {
+	r, history := createReplica(t, 96)
+	require.NoError(t, r.FoldAll())
+	path, removedOffset, _ := r.GetBlockLocation(testKey, 40)
+	history.Commit(24)
+	require.NoError(t, history.WriteBatch(r.Store, 1))
+	require.NoError(t, r.FoldAll())
+	useFile(t, r.fileSystem.CloneDurable(), path, func(file disk.File) error {
+		size, err := file.GetSize()
+		if size > removedOffset {
+			t.Errorf("the durable file size is %d, expected at most %d", size, removedOffset)
+		}
+		return err
+	})
 }
 
 // TestRandomBatchesTransfersAndCrashes interleaves unfinished batches and transfers on three replicas.

@@ -119,11 +119,15 @@ func (s *Store) checkFlush(err error) error {
 	return err
 }
 
+// truncateFile is durable, because nothing trims the file again once the header has the new extent.
 func (s *Store) truncateFile(state *header, extent slot) error {
 	file, err := s.openFile(state, 0)
 	if err != nil {
 		return err
 	}
 	defer file.closeFile()
-	return file.trimSlots(extent)
+	if err := file.trimSlots(extent); err != nil {
+		return err
+	}
+	return s.checkFlush(file.Sync())
 }
