@@ -116,6 +116,8 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 type Conn struct {
 	*sqlite3.SQLiteConn
 	database *sqlitevfs.Database // Nil after Close.
+	// checkedFailureCount is the process's failure count at the last successful check.
+	checkedFailureCount uint64
 }
 
 var (
@@ -124,9 +126,19 @@ var (
 	_ driver.SessionResetter = (*Conn)(nil)
 )
 
-// IsValid implements driver.Validator, so that the pool discards a connection that has failed.
+// IsValid implements driver.Validator, so that the pool discards a connection
+// whose main database or one of whose attached databases has failed.
 func (c *Conn) IsValid() bool {
-	return c.database != nil && c.database.GetFailure() == nil
+	if c.database == nil || c.database.GetFailure() != nil {
+		return false
+	}
+	if failureCount := sqlitevfs.GetFailureCount(); failureCount != c.checkedFailureCount {
+		if _, err := c.Exec("PRAGMA main.picket_check_connection", nil); err != nil {
+			return false
+		}
+		c.checkedFailureCount = failureCount
+	}
+	return true
 }
 
 // ResetSession implements driver.SessionResetter, so that the pool replaces a connection that failed while idle.

@@ -182,6 +182,27 @@ func picketCommitTruncation(handle C.uintptr_t) C.int {
 	return C.ABI_OK
 }
 
+//export picketConfirmCommit
+func picketConfirmCommit(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
+		f.wal.isUnconfirmed = false
+		return nil
+	})
+}
+
+//export picketDiscardWrites
+func picketDiscardWrites(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
+		f.discardTransaction()
+		return nil
+	})
+}
+
+//export picketCheckFailure
+func picketCheckFailure(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR, func(f *openFile) error { return f.database.GetFailure() })
+}
+
 //export picketLock
 func picketLock(handle C.uintptr_t, level C.int) C.int {
 	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error { return f.lock(lockLevel(level)) })

@@ -42,6 +42,31 @@ static bool has_writer(picket_file *file, bool is_self, bool has_journal) {
 // A WAL is always open, and nothing reveals whether its transaction has changed a page.
 bool picket_has_other_writer(picket_file *file) { return has_writer(file, false, true); }
 
+// database may be NULL, or the file of a VFS that wraps this one.
+int picket_discard_writes(abi_file *database) {
+    picket_file *file = (picket_file *)database;
+    if (database == NULL || database->pMethods != &methods || !file->has_writes) {
+        return ABI_OK;
+    }
+    file->has_writes = false;
+    return CALL_GO(file->vfs, picketDiscardWrites(file->handle));
+}
+
+// Returns an error if a Picket database of file's connection has failed.
+static int check_connection(picket_file *file) {
+    int code = ABI_OK;
+    const char *schema;
+    for (int index = 0;
+         code == ABI_OK && (schema = file->vfs->sqlite.db_name(*file->connection, index)) != NULL;
+         index++) {
+        abi_file *database = get_schema_file(file, schema, ABI_FCNTL_FILE_POINTER);
+        if (database != NULL && database->pMethods == &methods) {
+            code = CALL_GO(file->vfs, picketCheckFailure(((picket_file *)database)->handle));
+        }
+    }
+    return code;
+}
+
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     return CALL_GO(file->vfs, picketClose(file->handle));
@@ -57,13 +82,14 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
     // An unqualified PRAGMA journal_mode=OFF reaches only the main database's VFS but applies to
     // attached databases too. SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
     bool is_unjournaled = !file->has_wal && offset > 0 && has_writer(file, true, false);
+    file->has_writes = true;
     return CALL_GO(file->vfs,
                    picketWrite(file->handle, (void *)data, size, offset, is_unjournaled));
 }
 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
-    file->is_truncated = true;
+    file->has_writes = file->is_truncated = true;
     return CALL_GO(file->vfs, picketTruncate(file->handle, size));
 }
 
@@ -97,6 +123,9 @@ static int handle_pragma(picket_file *file, char **arguments) {
         int code = CALL_GO(file->vfs, picketReportJournalOff(file->handle));
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
+    if (strcasecmp(name, "picket_check_connection") == 0) {
+        return check_connection(file);
+    }
     if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
         return ABI_NOTFOUND;
     }
@@ -113,12 +142,16 @@ static int control_database(abi_file *base, int opcode, void *argument) {
     picket_file *file = (picket_file *)base;
     switch (opcode) {
     case ABI_FCNTL_SYNC:
+        file->has_writes = false;
         return CALL_GO(file->vfs, picketCommit(file->handle, picket_has_other_writer(file)));
     case ABI_FCNTL_COMMIT_PHASETWO:
+        if (file->has_wal) {
+            return CALL_GO(file->vfs, picketConfirmCommit(file->handle));
+        }
         if (!file->is_truncated) {
             return ABI_OK;
         }
-        file->is_truncated = false;
+        file->has_writes = file->is_truncated = false;
         return CALL_GO(file->vfs, picketCommitTruncation(file->handle));
     case ABI_FCNTL_CKPT_START:
     case ABI_FCNTL_CKPT_DONE:

@@ -106,7 +106,9 @@ func (d *Database) GetFailure() error {
 }
 
 func (d *Database) setFailure(err error) {
-	d.failure.CompareAndSwap(nil, &err)
+	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
+		processRegistry.failureCount.Add(1)
+	}
 }
 
 // recordError makes d fail if err is permanent, and returns err with the database's name.

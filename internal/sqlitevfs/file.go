@@ -42,6 +42,11 @@ func (f *file) checkLease() error {
 	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) {
 		return errRecentOutage
 	}
+	if f.wal != nil {
+		if err := f.wal.checkConfirmed(); err != nil {
+			return err
+		}
+	}
 	return f.database.CheckLease()
 }
 
@@ -178,7 +183,7 @@ func (f *file) runPragma(name string) (string, error) {
 		text, err := json.Marshal(f.database.volume.GetStatus())
 		return string(text), err
 	default:
-		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache or picket_last_error", name)
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache, picket_check_connection or picket_last_error", name)
 	}
 }
 

@@ -24,6 +24,7 @@ typedef struct {
     uintptr_t handle;     // A cgo.Handle of the Go *file.
     sqlite3 **connection; // From SQLITE_FCNTL_PDB.
     bool has_wal;
+    bool has_writes;   // Since the last SQLITE_FCNTL_SYNC.
     bool is_truncated; // Since the last SQLITE_FCNTL_COMMIT_PHASETWO.
 } picket_file;
 
@@ -41,6 +42,7 @@ typedef struct {
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
+    abi_file *database; // NULL for a super-journal.
     char *memory;
     abi_int64 capacity;
     abi_int64 size;
@@ -58,8 +60,9 @@ int picket_ignore_control(abi_file *file, int opcode, void *argument);
 // database.c, wal.c, journal.c
 int picket_open_database(picket_vfs *vfs, const char *name, picket_file *file, int flags);
 bool picket_has_other_writer(picket_file *file);
+int picket_discard_writes(abi_file *database);
 int picket_open_wal(picket_file *database, picket_wal *wal);
-int picket_open_journal(picket_vfs *vfs, picket_journal *journal);
+int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);
 
 #pragma GCC visibility pop
 

@@ -38,7 +38,8 @@ static int spill_journal(picket_journal *journal) {
         return code;
     }
     free(journal->memory);
-    *journal = (picket_journal){.base = journal->base, .vfs = journal->vfs, .spill = spill};
+    journal->memory = NULL;
+    journal->spill = spill;
     return ABI_OK;
 }
 
@@ -59,10 +60,14 @@ static int grow_journal(picket_journal *journal, abi_int64 size) {
     return ABI_OK;
 }
 
+// Uncommitted writes end with the journal that could undo them. In exclusive mode no unlock follows
+// a failed rollback, and a change of journal_mode closes the journal without a replay.
 static int close_journal(abi_file *base) {
     picket_journal *journal = (picket_journal *)base;
+    int discard_code = picket_discard_writes(journal->database);
     free(journal->memory);
-    return close_spill(journal->spill);
+    int close_code = close_spill(journal->spill);
+    return discard_code != ABI_OK ? discard_code : close_code;
 }
 
 static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) {
@@ -141,7 +146,7 @@ static const abi_io_methods methods = {
     .xDeviceCharacteristics = picket_get_characteristics,
 };
 
-int picket_open_journal(picket_vfs *vfs, picket_journal *journal) {
-    *journal = (picket_journal){.base.pMethods = &methods, .vfs = vfs};
+int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal) {
+    *journal = (picket_journal){.base.pMethods = &methods, .vfs = vfs, .database = database};
     return ABI_OK;
 }

@@ -47,6 +47,8 @@ type registry struct {
 	managers  map[string]*volume.Manager // By configuration path. They last as long as the process.
 	databases map[databaseKey]*Database
 	lastError atomic.Pointer[error]
+
+	failureCount atomic.Uint64
 }
 
 var processRegistry = registry{
@@ -67,6 +69,11 @@ func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
 // GetLastError returns the most recent error of any database in the process, or nil.
 func GetLastError() error {
 	return loadError(&processRegistry.lastError)
+}
+
+// GetFailureCount returns the number of databases that have failed in the process.
+func GetFailureCount() uint64 {
+	return processRegistry.failureCount.Load()
 }
 
 func setLastError(err error) error {

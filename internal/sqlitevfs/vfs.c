@@ -96,7 +96,9 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         // and skip the rollback of a partial write. An empty name means "no super-journal".
         *(char *)name = '\0';
     }
-    return picket_open_journal(vfs, (picket_journal *)file);
+    abi_file *database =
+        flags & ABI_OPEN_MAIN_JOURNAL ? vfs->sqlite.database_file_object(name) : NULL;
+    return picket_open_journal(vfs, database, (picket_journal *)file);
 }
 
 // Journals and WALs disappear with their last handle.

@@ -56,6 +56,8 @@ type walHandle struct {
 	heldSlots  slotSet
 	hasWritten bool   // Since it took the write lock.
 	page       []byte // Scratch space for commits.
+	// isUnconfirmed lasts from a commit in locking_mode=EXCLUSIVE to its SQLITE_FCNTL_COMMIT_PHASETWO.
+	isUnconfirmed bool
 
 	// isBackfilling is set during a checkpoint, which alternates between reading a frame and writing it to the base.
 	isBackfilling bool
@@ -135,6 +137,9 @@ func (w *sharedWAL) resetLocked() {
 func (h *walHandle) restart(header []byte) error {
 	if len(header) != walHeaderSize {
 		return fmt.Errorf("the WAL header has %d bytes, expected %d", len(header), walHeaderSize)
+	}
+	if err := h.checkConfirmed(); err != nil {
+		return err
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -1,10 +1,14 @@
 package sqlitevfs
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
+
+var errAbandonedCommit = fmt.Errorf("%w: SQLite rolled back a transaction after its commit frame was durable", quorum.ErrFailed)
 
 // commit makes the uncommitted frames durable, before SQLite publishes them in the index.
 func (h *walHandle) commit(size int64) error {
@@ -26,7 +30,20 @@ func (h *walHandle) commit(size int64) error {
 	defer h.mutex.Unlock()
 	h.committedCount = len(h.framePages)
 	h.latestSize, h.retainedSize = size, volumeSize
+	h.isUnconfirmed = h.heldSlots&writeSlot == 0
 	return nil
+}
+
+// checkConfirmed replaces checkPublishedLocked in exclusive mode, where SQLite
+// releases no lock and may keep the index to itself. It reads no page, takes no
+// lock and restarts no WAL between a commit frame and the confirmation, unless
+// it has abandoned the transaction.
+func (h *walHandle) checkConfirmed() error {
+	if !h.isUnconfirmed {
+		return nil
+	}
+	h.database.setFailure(errAbandonedCommit)
+	return errAbandonedCommit
 }
 
 // beginPublishing reports whether other connections can read during the commit.

@@ -86,6 +86,9 @@ func (w *sharedWAL) mapIndex(regionIndex, size int) *byte {
 
 // lockIndex checks the lease for a shared lock, which starts a read transaction.
 func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
+	if err := h.checkConfirmed(); err != nil {
+		return err
+	}
 	if !isExclusive {
 		if slots == checkpointSlot { // SQLite shares this lock only to open a saved snapshot.
 			return errSnapshot

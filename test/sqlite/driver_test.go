@@ -118,7 +118,39 @@ func TestPoolKeepsSnapshots(t *testing.T) {
 	})
 }
 
-// The test process reaches no node while another process takes over and commits.
+// takeOverDatabase adds an item from another process, while the clients of proxies reach no node.
+func takeOverDatabase(cluster *harness.Cluster, proxies []*harness.Proxy, name string) {
+	for _, proxy := range proxies {
+		proxy.Requests.Hold()
+		defer proxy.Requests.Release()
+	}
+	successor := cluster.StartClient(harness.Driver, name)
+	successor.MustExecute(insertItems("item", 1, 1))
+	successor.MustClose()
+}
+
+func TestPoolReplacesConnectionsWithFailedAttachedDatabase(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartProxies()
+	attachOrders := fmt.Sprintf("ATTACH 'file:orders?config=%s' AS other", configPath)
+	pool := openPool(t, cluster, "main")
+	pool.SetMaxIdleConns(3)
+	failed, idle, unaffected := connect(t, pool), connect(t, pool), connect(t, pool)
+	failed.execute(attachOrders, "CREATE TABLE other.item(value)")
+	idle.execute(attachOrders)
+	unaffected.execute("ATTACH ':memory:' AS scratch")
+	requireSuccess(t, errors.Join(unaffected.Close(), idle.Close()))
+
+	takeOverDatabase(cluster, proxies, "orders")
+	failed.expectError(countItems, sqlite3.ErrIoErr)
+	requireSuccess(t, failed.Close())
+	remaining, replacement := connect(t, pool), connect(t, pool)
+	remaining.expectOutput("SELECT name FROM pragma_database_list WHERE seq > 1", "scratch")
+	replacement.execute(attachOrders)
+	replacement.expectOutput(countItems, "1")
+}
+
 func TestPoolReplacesFailedConnections(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -130,16 +162,7 @@ func TestPoolReplacesFailedConnections(t *testing.T) {
 	failed.execute(createItems)
 	requireSuccess(t, pool.Ping()) // Leaves an idle connection.
 
-	for _, proxy := range proxies {
-		proxy.Requests.Hold()
-	}
-	successor := cluster.StartClient(harness.Driver, "orders")
-	successor.MustExecute(insertItems("item", 1, 1))
-	successor.MustClose()
-	for _, proxy := range proxies {
-		proxy.Requests.Release()
-	}
-
+	takeOverDatabase(cluster, proxies, "orders")
 	failed.expectError(countItems, sqlite3.ErrIoErr)
 	if picket.GetLastError() == nil {
 		t.Error("GetLastError returned nil after an I/O error")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -58,6 +59,30 @@ func TestCHostExitsFromSignalHandler(t *testing.T) {
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/exit.c")), harness.BuildExtension(t)))
 	expectStored(cluster, "exit", "SELECT count(*) > 0 FROM item", "1")
+}
+
+func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	// SQLite 3.40 keeps the journal open at a change to journal_mode=MEMORY, so this links the driver's.
+	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
+	listCommand.Dir = harness.GetRootDirectory()
+	directory, programPath := strings.TrimSpace(runCommand(t, listCommand)), filepath.Join(t.TempDir(), "program")
+	runCommand(t, harness.NewCommand(t, "cc", "-I", directory, "-o", programPath,
+		getSourcePath("test/sqlite/testdata/failure.c"), filepath.Join(directory, "sqlite3-binding.c"), "-lm"))
+	// A transaction whose journal fails is absent. One that runs out of memory after its commit frame is present.
+	for scenario, expected := range map[string]string{
+		"journal-write": "100|1", "journal-write-and-read": "100|1",
+		"private-index-read": "5100|0", "private-index-write": "5100|0",
+		"shared-index-read": "5100|0", "shared-index-write": "5100|0",
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), scenario))
+			reader := openConnection(t, cluster, scenario)
+			reader.expectOutput("PRAGMA integrity_check", "ok")
+			reader.expectOutput("SELECT count(*), (SELECT count(*) FROM marker) FROM item WHERE typeof(value) = 'text'", expected)
+		})
+	}
 }
 
 // compileC links a C program with the system's SQLite.
