@@ -16,8 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mattn/go-sqlite3"
-
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
@@ -122,7 +120,11 @@ func (c *comparison) executeSubject(request string) string {
 func (c *comparison) compare(connectionIndex int, statement string) string {
 	if strings.HasPrefix(statement, "PRAGMA journal_mode=") {
 		// On Picket only a read tells a connection that another one has switched to WAL mode.
-		c.compare(connectionIndex, "PRAGMA page_count")
+		// In exclusive mode that read fails if the database has other connections.
+		isBlocked := strings.HasPrefix(c.compare(connectionIndex, "PRAGMA page_count"), "error")
+		if isBlocked && c.compare(connectionIndex, "PRAGMA locking_mode") == "exclusive" {
+			return ""
+		}
 	}
 	request := fmt.Sprint(connectionIndex, " ", statement)
 	actual, expected := c.executeSubject(request), c.reference.execute(request)
@@ -143,22 +145,7 @@ func (c *comparison) compareRandomStatements() {
 		c.compare(connectionIndex, c.generator.generateStatement())
 		if c.generator.IntN(100) == 0 {
 			c.changeModes(connectionIndex)
-		} else if c.generator.IntN(200) == 0 {
-			c.enterExclusiveMode(connectionIndex)
 		}
-	}
-}
-
-// enterExclusiveMode leaves the other connections open. The reads ensure that this one has opened
-// the WAL, if there is one: only a local WAL file is visible to a connection that cannot open it.
-func (c *comparison) enterExclusiveMode(connectionIndex int) {
-	// In SQLite 3.40, a failure to get the exclusive lock of a local file blocks all other connections.
-	if _, version, _ := sqlite3.Version(); version < 3050000 {
-		return
-	}
-	if !strings.HasPrefix(c.compare(connectionIndex, "PRAGMA page_count"), "error") {
-		c.compare(connectionIndex, "PRAGMA locking_mode=EXCLUSIVE")
-		c.compare(connectionIndex, "PRAGMA page_count")
 	}
 }
 

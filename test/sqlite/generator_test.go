@@ -3,6 +3,8 @@ package sqlite_test
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"github.com/mattn/go-sqlite3"
 )
 
 const (
@@ -50,12 +52,21 @@ func (g generator) generateWrite() string {
 	}
 }
 
+// In Debian's SQLite 3.40, a connection that fails to enter exclusive mode on a
+// local file keeps blocking all others. Picket behaves as newer releases do.
+func (g generator) generateLockingMode() string {
+	if _, version, _ := sqlite3.Version(); g.IntN(5) == 0 && version >= 3050000 {
+		return "EXCLUSIVE"
+	}
+	return "NORMAL"
+}
+
 func (g generator) generatePragma() string {
 	return "PRAGMA " + g.choose(
 		"journal_mode="+g.choose("WAL", "WAL", "WAL", "DELETE", "TRUNCATE", "PERSIST", "MEMORY"),
 		"journal_mode="+g.choose("WAL", "DELETE"),
 		"synchronous="+g.choose("OFF", "NORMAL", "FULL", "EXTRA"),
-		"locking_mode=NORMAL",
+		"locking_mode="+g.generateLockingMode(),
 		"auto_vacuum="+g.choose("NONE", "FULL", "INCREMENTAL"),
 		"secure_delete="+g.choose("ON", "OFF", "FAST"),
 		fmt.Sprint("page_size=", 512<<g.IntN(8)),

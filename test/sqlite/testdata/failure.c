@@ -91,21 +91,21 @@ int main(int argument_count, char **arguments) {
     const char *scenario = arguments[2];
     sqlite3_close(connection);
     sqlite3_open_v2(scenario, &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, "picket");
-    expect_result("PRAGMA page_size=512; CREATE TABLE marker(value);"
-                  "CREATE TABLE item(id INTEGER PRIMARY KEY, value);"
-                  "WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT 100)"
-                  "INSERT INTO item SELECT i, printf('%400d', i) FROM series",
-                  SQLITE_OK);
+    expect_result(
+        "PRAGMA page_size=512; CREATE TABLE marker(value);"
+        "CREATE TABLE item(id INTEGER PRIMARY KEY, value);"
+        "WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT 100)"
+        "INSERT INTO item SELECT i, printf('%400d', i) FROM series",
+        SQLITE_OK);
     if (strncmp(scenario, "journal", strlen("journal")) == 0) {
         fail_journal(strstr(scenario, "read") != NULL);
     } else {
         // The order of the PRAGMAs decides who allocates the WAL index.
-        fail_allocation(strstr(scenario, "private")
-                            ? "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL"
-                            : "PRAGMA journal_mode=WAL; SELECT * FROM marker;"
-                              "PRAGMA locking_mode=EXCLUSIVE",
-                        strstr(scenario, "read") ? "SELECT * FROM item"
-                                                 : "INSERT INTO marker VALUES (1)");
+        fail_allocation(
+            strstr(scenario, "private") ? "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL"
+                                        : "PRAGMA journal_mode=WAL; SELECT * FROM marker;"
+                                          "PRAGMA locking_mode=EXCLUSIVE",
+            strstr(scenario, "read") ? "SELECT * FROM item" : "INSERT INTO marker VALUES (1)");
     }
     return sqlite3_close(connection);
 }
