@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/test/fault/history"
-	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 // openRetryDelay keeps a writer whose opens fail at once from filling the history.
@@ -75,10 +74,7 @@ func (s *session) openDatabase() bool {
 
 func (s *session) readDatabase(kind history.Kind) bool {
 	return s.executeOperation(kind, func(output string, event *history.Event) {
-		decodeOutput(output, event)
-		if readErrorPattern.MatchString(event.Damage) {
-			event.Code, event.Message, event.Damage = sqlclient.CodeIOError, event.Damage, ""
-		}
+		decodeReadOutput(output, event)
 		s.head = event.Transaction
 	}, readStatement)
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"github.com/pumice-fleetworks/picket/test/fault/history"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 const (
@@ -36,11 +37,11 @@ var schemaStatements = []string{
 var readStatement = fmt.Sprintf(`SELECT json_object(
 	'transaction', (SELECT transaction_id FROM head),
 	'digest', sum(id * value),
-	'damage', (SELECT ifnull(group_concat(integrity_check), '') FROM pragma_integrity_check WHERE integrity_check != 'ok')
-		|| iif(count(*) = %[1]d AND sum(payload = %[2]s) = %[1]d, '', 'missing or invalid rows')) FROM cell`,
+	'damage', iif(count(*) = %[1]d AND sum(payload = %[2]s) = %[1]d, '', 'missing or invalid rows')
+		|| (SELECT ifnull(group_concat(integrity_check), '') FROM pragma_integrity_check WHERE integrity_check != 'ok')) FROM cell`,
 	rowCount, fmt.Sprintf(payloadExpression, "value"))
 
-// readErrorPattern matches the output of an integrity_check whose first finding is SQLITE_IOERR_READ.
+// readErrorPattern matches damage that has valid rows, and an integrity_check whose first finding is SQLITE_IOERR_READ.
 // SQLite reports that error as a row, and its other findings then follow from the unread pages.
 var readErrorPattern = regexp.MustCompile(`^\*\*\* in database main \*\*\*\n[^\n]*(unable to get the page\. error code=266|failed to get page)`)
 
@@ -48,6 +49,19 @@ var readErrorPattern = regexp.MustCompile(`^\*\*\* in database main \*\*\*\n[^\n
 func decodeOutput(output string, event *history.Event) {
 	if err := json.Unmarshal([]byte(output), event); err != nil {
 		event.Damage = fmt.Sprintf("output %q: %v", output, err)
+	}
+}
+
+// decodeReadOutput is decodeOutput for readStatement. After a read error in integrity_check, the
+// transaction and the digest are still results that must be right. Only an audit needs the whole check.
+func decodeReadOutput(output string, event *history.Event) {
+	decodeOutput(output, event)
+	if !readErrorPattern.MatchString(event.Damage) {
+		return
+	}
+	event.Message, event.Damage = event.Damage, ""
+	if event.Kind == history.Audit {
+		event.Code = sqlclient.CodeIOError
 	}
 }
 
