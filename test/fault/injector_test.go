@@ -27,7 +27,7 @@ var faults = []struct {
 }{
 	{"kill one or two nodes", func(i *injector) { i.killServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause one or two nodes", func(i *injector) { i.pauseServers(i.chooseNodes(1 + rand.IntN(2))) }},
-	{"pause all nodes but two", (*injector).pauseMajority},
+	{"pause a majority of every group", (*injector).pauseMajority},
 	{"kill every server", func(i *injector) { i.killServers(slices.Concat(i.cluster.ListNodes(), i.cluster.ListMonitors())) }},
 	{"wipe a node and a monitor", func(i *injector) { i.wipeServers(append(i.chooseNodes(1), i.chooseMonitor())) }},
 	{"roll back a node's disk", func(i *injector) { i.rollBackDisk(i.chooseNodes(1)[0]) }},
@@ -71,7 +71,7 @@ func (i *injector) pauseServers(servers []*harness.Server) {
 }
 
 func (i *injector) pauseMajority() {
-	nodes := i.chooseNodes(*nodeCount - 2)
+	nodes := i.chooseNodes(max(2, *nodeCount-2))
 	applyToServers(nodes, (*harness.Server).Pause)
 	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
 	sustainFault()
@@ -92,18 +92,18 @@ func (i *injector) wipeServers(servers []*harness.Server) {
 }
 
 // copyDisk returns a function that replaces the data directory of server with its present content.
-func (i *injector) copyDisk(server *harness.Server) (restoreDisk func()) {
+func copyDisk(t *testing.T, server *harness.Server) (restoreDisk func()) {
 	server.Pause()
-	runCommand(i.t, "cp", "--archive", "--sparse=always", server.GetPath(""), server.GetPath(".copy"))
+	runCommand(t, "cp", "--archive", "--sparse=always", server.GetPath(""), server.GetPath(".copy"))
 	server.Resume()
 	return func() {
 		server.Wipe()
-		requireSuccess(i.t, os.Rename(server.GetPath(".copy"), server.GetPath("")))
+		requireSuccess(t, os.Rename(server.GetPath(".copy"), server.GetPath("")))
 	}
 }
 
 func (i *injector) rollBackDisk(node *harness.Server) {
-	restoreDisk := i.copyDisk(node)
+	restoreDisk := copyDisk(i.t, node)
 	sustainFault()
 	node.Kill()
 	restoreDisk()
@@ -123,7 +123,7 @@ func (i *injector) damageNode() {
 // damageMonitor starts a monitor on an old and sometimes damaged disk. It may exit, so the fault ends by replacing the disk.
 func (i *injector) damageMonitor() {
 	monitor := i.chooseMonitor()
-	restoreDisk := i.copyDisk(monitor)
+	restoreDisk := copyDisk(i.t, monitor)
 	i.killServers(i.chooseNodes(1)) // The restart changes the cluster map.
 	monitor.Kill()
 	restoreDisk()

@@ -19,7 +19,7 @@ var (
 	duration        = flag.Duration("duration", 0, "repeat the round of all faults until this time has passed")
 	lease           = flag.Duration("lease", time.Second, "the cluster's lease duration")
 	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
-	nodeCount       = flag.Int("nodes", 5, "number of storage nodes, 5 or more")
+	nodeCount       = flag.Int("nodes", 5, "number of storage nodes: 3, or 5 or more")
 	outputDirectory = flag.String("output-directory", "", "keep the history and the logs in this directory")
 )
 
@@ -58,6 +58,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 	requireSuccess(t, err)
 	summary, violations := history.Check(events, history.Options{
 		Lease:            *lease,
+		HasThreeNodes:    *nodeCount == 3,
 		MinCommitCount:   minCommitCount * *databaseCount * roundCount,
 		MinTakeoverCount: minTakeoverCount * *databaseCount * roundCount,
 	})

@@ -81,6 +81,7 @@ func newCheckCommand(lease *time.Duration) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 0, "the largest difference between the recorders' clocks")
+	flags.BoolVar(&options.HasThreeNodes, "three-nodes", false, "the cluster has three nodes, so a commit may have two copies")
 	flags.IntVar(&options.MinCommitCount, "min-commits", 1000, "fail with fewer acknowledged commits")
 	flags.IntVar(&options.MinTakeoverCount, "min-takeovers", 10, "fail with fewer takeovers")
 	return command

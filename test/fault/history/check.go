@@ -33,6 +33,8 @@ const (
 // Options describe the run that a history is from.
 type Options struct {
 	Lease time.Duration
+	// HasThreeNodes allows commits with two copies.
+	HasThreeNodes bool
 	// ClockTolerance bounds the difference between the clocks of two recorders.
 	ClockTolerance time.Duration
 	// A history with fewer acknowledged commits or takeovers violates Traffic.
@@ -61,7 +63,7 @@ type checker struct {
 	violations []Violation
 }
 
-// Check returns the figures of a history and its violations. The cluster must have more than three nodes.
+// Check returns the figures of a history and its violations.
 func Check(events []*Event, options Options) (Summary, []Violation) {
 	c := &checker{Options: options}
 	eventsByDatabase := map[string][]*Event{}

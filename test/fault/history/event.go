@@ -39,7 +39,7 @@ const (
 	// Kill and Pause hit the writer of Session.
 	Kill  Kind = "kill"
 	Pause Kind = "pause"
-	// Outage is an interval in which fewer than three nodes run. It has no Database.
+	// Outage is an interval in which no group has a majority. It has no Database.
 	Outage Kind = "outage"
 )
 

@@ -21,7 +21,7 @@ func (c *checker) checkResult(event *Event) {
 	if event.Damage != "" {
 		c.addViolation(P3, "a read found a damaged database", event)
 	}
-	if event.TwoCopyCommitCount > 0 {
+	if event.TwoCopyCommitCount > 0 && !c.HasThreeNodes {
 		c.addViolation(P6, "a commit returned with two acknowledgements", event)
 	}
 	for _, outage := range c.outages {
@@ -30,7 +30,7 @@ func (c *checker) checkResult(event *Event) {
 		}
 		switch {
 		case event.Kind == Commit:
-			c.addViolation(P6, "a commit succeeded while fewer than three nodes ran", event, outage)
+			c.addViolation(P6, "a commit succeeded without a majority", event, outage)
 		case event.Kind == Open, event.isSuccessfulRead() && event.Start > outage.Start+c.Lease+c.ClockTolerance:
 			c.addViolation(P4, "an operation succeeded without a majority or a valid lease", event, outage)
 		}
