@@ -6,12 +6,12 @@
 output_path=${1:?usage: bench/load-curve.sh OUTPUT.svg}
 
 measure_rates() {
-    start_cluster
-    for rate in 25 50 100 150 200 250 300 350 400 450; do
+    for rate in 25 50 100 150 200 250 300 400 500; do
+        start_cluster
         "$picket" bench --databases 64 --processes 1 --rate "$rate" --duration 8s --json |
             print_fields commits_per_second p50_ms p99_ms commits_per_second_per_storage_core
+        remove_cluster
     done
-    remove_cluster
 }
 
 points=$(measure_rates)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Commits to databases of 1 GB, one process each, with a client cache of 5% of the data: first with
-# skewed keys, then with uniform ones, both with deletes. Prints each interval and the totals. Needs jq.
+# Commits to databases of 1 GB, one process each, with a client cache of 5% of the data: with skewed
+# keys, with uniform keys, and in bursts, always with deletes. Prints each interval and the totals. Needs jq.
 #   bench/sustained.sh DATABASE_COUNT SECONDS_PER_PHASE [PICKET_BENCH_FLAG...]
 # Each database takes 3.3 GB of disk. If NODE_CGROUP names a cgroup that limits memory, the nodes join it.
 # shellcheck source=bench/cluster.sh
@@ -33,3 +33,4 @@ echo "intervals: start, commits/s, p50 ms, p99 ms, max ms"
 echo "totals: verified, commits/s, p50 ms, p99 ms, max ms, storage CPU us, client CPU us, disk bytes"
 run_phase --key-skew 0.99
 run_phase --key-skew 0 --reuse
+run_phase --key-skew 0 --reuse --rate 200 --burst 4 --database-skew 0.3
