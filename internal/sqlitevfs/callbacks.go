@@ -247,7 +247,7 @@ func picketReportJournalOff(handle C.uintptr_t) C.int {
 //export picketOpenWAL
 func picketOpenWAL(handle C.uintptr_t) C.int {
 	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
-		f.wal = f.database.wal.open()
+		f.wal = f.database.wal.openHandle()
 		return nil
 	})
 }
@@ -274,7 +274,7 @@ func picketWriteWAL(handle C.uintptr_t, header, data unsafe.Pointer, size C.int,
 	return callFile(handle, C.ABI_IOERR_WRITE, func(f *openFile) error {
 		switch {
 		case offset == 0:
-			return f.wal.restart(getBytes(data, size))
+			return f.wal.restartLog(getBytes(data, size))
 		case header == nil:
 			return f.wal.rewriteFrame(getBytes(data, size), int64(offset))
 		default:

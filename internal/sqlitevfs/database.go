@@ -41,7 +41,7 @@ func newDatabase(key databaseKey) *Database {
 	return database
 }
 
-func (d *Database) open(ctx context.Context, manager *volume.Manager, options quorum.OpenOptions) {
+func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, options quorum.OpenOptions) {
 	defer func() {
 		if d.openError != nil {
 			processRegistry.removeDatabase(d)
@@ -52,9 +52,9 @@ func (d *Database) open(ctx context.Context, manager *volume.Manager, options qu
 	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
 }
 
-// join waits for another connection's open. If d is unusable and the error is
+// waitForOpen waits for another connection's open. If d is unusable and the error is
 // nil, d has left the registry and the caller may open the database itself.
-func (d *Database) join(ctx context.Context) (isUsable bool, err error) {
+func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 	select {
 	case <-d.opened:
 	case <-ctx.Done():

@@ -88,7 +88,7 @@ func loadError(pointer *atomic.Pointer[error]) error {
 	return nil
 }
 
-func (request OpenRequest) parse() (databaseKey, quorum.OpenOptions, error) {
+func (request OpenRequest) parseOptions() (databaseKey, quorum.OpenOptions, error) {
 	options := quorum.OpenOptions{Creates: request.Creates}
 	if err := wire.ValidateName(request.Name); err != nil {
 		return databaseKey{}, options, err
@@ -109,7 +109,7 @@ func (request OpenRequest) parse() (databaseKey, quorum.OpenOptions, error) {
 }
 
 func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
-	key, options, err := request.parse()
+	key, options, err := request.parseOptions()
 	if err != nil {
 		return nil, err
 	}
@@ -120,13 +120,13 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	for {
 		database, isNew := r.addReference(key)
 		if isNew {
-			database.open(ctx, manager, options)
+			database.openVolume(ctx, manager, options)
 			if database.openError != nil {
 				return nil, database.openError
 			}
 			return database, nil
 		}
-		isUsable, err := database.join(ctx)
+		isUsable, err := database.waitForOpen(ctx)
 		if isUsable {
 			return database, nil
 		}

@@ -64,7 +64,7 @@ type walHandle struct {
 	isFrameFolded bool // Of the frame that the checkpoint read last.
 }
 
-func (w *sharedWAL) open() *walHandle {
+func (w *sharedWAL) openHandle() *walHandle {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.blocksOpens {
@@ -86,7 +86,7 @@ func (h *walHandle) close() {
 	h.handleCount--
 	if h.handleCount == 0 {
 		h.resetLocked()
-		h.index.release()
+		h.index.releaseRegions()
 		h.framePages = nil
 	}
 }
@@ -133,8 +133,8 @@ func (w *sharedWAL) resetLocked() {
 	w.foldLocked()
 }
 
-// restart handles a write of the WAL header. SQLite has backfilled every earlier frame.
-func (h *walHandle) restart(header []byte) error {
+// restartLog handles a write of the WAL header. SQLite has backfilled every earlier frame.
+func (h *walHandle) restartLog(header []byte) error {
 	if len(header) != walHeaderSize {
 		return fmt.Errorf("the WAL header has %d bytes, expected %d", len(header), walHeaderSize)
 	}

@@ -32,7 +32,7 @@ type walIndex struct {
 	holderCounts [indexSlotCount]int // The number of shared locks, or exclusiveHolder.
 }
 
-func (x *walIndex) release() {
+func (x *walIndex) releaseRegions() {
 	x.pinner.Unpin()
 	x.regions = nil
 }

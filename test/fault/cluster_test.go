@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -43,9 +45,9 @@ func waitUntilHealthy(t testing.TB, cluster *harness.Cluster) {
 func setMemoryBudget(t *testing.T, configPath string, budgetMiB int) {
 	t.Helper()
 	clientConfig, err := config.LoadClient(configPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	clientConfig.MemoryBudgetMiB = budgetMiB
-	requireSuccess(t, config.Save(configPath, clientConfig))
+	require.NoError(t, config.Save(configPath, clientConfig))
 }
 
 // chooseElements returns count distinct random elements.
@@ -66,12 +68,5 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	t.Helper()
 	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
-	}
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

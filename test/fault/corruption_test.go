@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -53,7 +55,7 @@ func verifyWithEachPeerPaused(cluster *harness.Cluster, data *dataset) {
 func removePeerShards(t *testing.T, cluster *harness.Cluster) {
 	for _, peer := range cluster.ListNodes()[1:] {
 		peer.Kill()
-		requireSuccess(t, os.RemoveAll(filepath.Join(peer.GetPath(""), "shards")))
+		require.NoError(t, os.RemoveAll(filepath.Join(peer.GetPath(""), "shards")))
 	}
 	cluster.Start()
 }
@@ -68,7 +70,7 @@ func TestDamagedStripeFilesAreRepairedOnReadAndByScrubber(t *testing.T) {
 	kinds := slices.Sorted(maps.Keys(damageKinds))
 	for _, data := range []*dataset{readData, scrubbedData} {
 		for index, path := range listStripeFiles(t, node, data.name) {
-			requireSuccess(t, damageKinds[kinds[index%len(kinds)]](path))
+			require.NoError(t, damageKinds[kinds[index%len(kinds)]](path))
 		}
 	}
 	initialScrubbedBytes := node.FetchCounter("scrubbed_bytes")
@@ -98,13 +100,13 @@ func TestDamagedLogIsRepaired(t *testing.T) {
 			data := createDataset(t, cluster, strings.ReplaceAll(directory+"/"+kind, " ", "-"), 50)
 			writer := data.startClient()
 			for range 20 {
-				requireSuccess(t, data.appendRows(writer, 1))
+				require.NoError(t, data.appendRows(writer, 1))
 			}
 			writer.Kill()
 			node.Kill()
 			for _, path := range listFiles(t, filepath.Join(node.GetPath(""), directory)) {
 				if strings.HasSuffix(path, ".segment") {
-					requireSuccess(t, damageKinds[kind](path))
+					require.NoError(t, damageKinds[kind](path))
 				}
 			}
 			cluster.Start()
@@ -127,8 +129,8 @@ func TestBadBlockOnEveryReplicaGivesErrorThatNamesStripe(t *testing.T) {
 	for _, node := range cluster.ListNodes() {
 		for _, path := range listStripeFiles(t, node, data.name) {
 			content, err := os.ReadFile(path)
-			requireSuccess(t, err)
-			requireSuccess(t, os.WriteFile(path, bytes.Replace(content, marker, bytes.ToUpper(marker), 1), 0o600))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.Replace(content, marker, bytes.ToUpper(marker), 1), 0o600))
 		}
 	}
 	reader := data.startClient()

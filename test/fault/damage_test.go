@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // flipCountPerFile is high enough to hit live data in a log segment that is mostly dead entries.
@@ -44,7 +46,7 @@ func truncateFile(path string) error {
 // listFiles returns the paths of the regular files below directory.
 func listFiles(t *testing.T, directory string) (paths []string) {
 	t.Helper()
-	requireSuccess(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
 		}
@@ -59,7 +61,7 @@ func damageRandomFiles(t *testing.T, directory string) {
 	paths := listFiles(t, directory)
 	for _, path := range chooseElements(paths, (len(paths)+2)/3) {
 		for _, damageFile := range damageKinds { // The iteration order is random.
-			requireSuccess(t, damageFile(path))
+			require.NoError(t, damageFile(path))
 			break
 		}
 	}

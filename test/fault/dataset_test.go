@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -28,7 +30,7 @@ func createDataset(t *testing.T, cluster *harness.Cluster, name string, rowCount
 	writer := d.startClient()
 	defer writer.Kill()
 	writer.MustExecute("CREATE TABLE item(id INTEGER PRIMARY KEY, content TEXT)")
-	requireSuccess(t, d.appendRows(writer, rowCount))
+	require.NoError(t, d.appendRows(writer, rowCount))
 	writer.MustClose()
 	return d
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -23,7 +25,7 @@ func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Se
 		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", megabytes)); err != nil {
 			t.Skipf("the test needs the permission to mount a tmpfs: %v", err)
 		}
-		t.Cleanup(func() { requireSuccess(t, syscall.Unmount(node.GetPath(""), syscall.MNT_DETACH)) })
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetPath(""), syscall.MNT_DETACH)) })
 		cluster.Start()
 	}
 }
@@ -47,13 +49,13 @@ func TestFullDiskOnOneNodeFailsNoCommit(t *testing.T) {
 	fillerPath := fillDisk(t, node)
 	writer := data.startClient()
 	for range diskMegabytes {
-		requireSuccess(t, data.appendRows(writer, rowsPerMegabyte))
+		require.NoError(t, data.appendRows(writer, rowsPerMegabyte))
 	}
 	writer.MustClose()
 	data.verifyRows()
 
 	processID := node.GetProcessID()
-	requireSuccess(t, os.Remove(fillerPath))
+	require.NoError(t, os.Remove(fillerPath))
 	waitUntilHealthy(t, cluster)
 	data.verifyRows()
 	if node.GetProcessID() != processID {

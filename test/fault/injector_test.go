@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/fault/recorder"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -49,8 +51,8 @@ func (i *injector) chooseMonitor() *harness.Server {
 	return chooseElements(i.cluster.ListMonitors(), 1)[0]
 }
 
-// sustainFault lets the writers run for a time that may be shorter or longer than the lease and the monitors' timeouts.
-func sustainFault() { time.Sleep(*lease/4 + rand.N(*lease*7/2)) }
+// sleepDuringFault lets the writers run for a time that may be shorter or longer than the lease and the monitors' timeouts.
+func sleepDuringFault() { time.Sleep(*lease/4 + rand.N(*lease*7/2)) }
 
 func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 	for _, server := range servers {
@@ -60,13 +62,13 @@ func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 
 func (i *injector) killServers(servers []*harness.Server) {
 	applyToServers(servers, (*harness.Server).Kill)
-	sustainFault()
+	sleepDuringFault()
 	i.cluster.Start()
 }
 
 func (i *injector) pauseServers(servers []*harness.Server) {
 	applyToServers(servers, (*harness.Server).Pause)
-	sustainFault()
+	sleepDuringFault()
 	applyToServers(servers, (*harness.Server).Resume)
 }
 
@@ -74,7 +76,7 @@ func (i *injector) pauseMajority() {
 	nodes := i.chooseNodes(max(2, *nodeCount-2))
 	applyToServers(nodes, (*harness.Server).Pause)
 	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
-	sustainFault()
+	sleepDuringFault()
 	i.recorder.AddEvent(outage)
 	applyToServers(nodes, (*harness.Server).Resume)
 }
@@ -98,13 +100,13 @@ func copyDisk(t *testing.T, server *harness.Server) (restoreDisk func()) {
 	server.Resume()
 	return func() {
 		server.Wipe()
-		requireSuccess(t, os.Rename(server.GetPath(".copy"), server.GetPath("")))
+		require.NoError(t, os.Rename(server.GetPath(".copy"), server.GetPath("")))
 	}
 }
 
 func (i *injector) rollBackDisk(node *harness.Server) {
 	restoreDisk := copyDisk(i.t, node)
-	sustainFault()
+	sleepDuringFault()
 	node.Kill()
 	restoreDisk()
 	i.restartAndRepair()
@@ -116,7 +118,7 @@ func (i *injector) damageNode() {
 	nodes[0].Kill()
 	damageRandomFiles(i.t, nodes[0].GetPath(""))
 	i.cluster.Start()
-	sustainFault()
+	sleepDuringFault()
 	i.wipeServers(nodes)
 }
 
@@ -131,8 +133,8 @@ func (i *injector) damageMonitor() {
 		damageRandomFiles(i.t, monitor.GetPath(""))
 	}
 	command := harness.NewCommand(i.t, harness.BuildPicket(i.t), "monitor", "--config", monitor.GetPath(".json"))
-	requireSuccess(i.t, command.Start())
-	sustainFault()
+	require.NoError(i.t, command.Start())
+	sleepDuringFault()
 	_ = command.Process.Kill() // The process may have exited.
 	_ = command.Wait()
 	monitor.Wipe()

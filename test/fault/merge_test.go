@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -60,7 +62,7 @@ func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk boo
 		_, isAppend := message.(*wire.Append)
 		return isAppend
 	})
-	requireSuccess(t, data.appendRows(writer, 1))
+	require.NoError(t, data.appendRows(writer, 1))
 	writer.Kill()
 	node.Kill()
 	replaceDisk()

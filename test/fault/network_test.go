@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -35,7 +37,7 @@ func startNetwork(t *testing.T, cluster *harness.Cluster) *network {
 			n.nodeProxy = harness.StartProxy(t, nodeConfig.ListenAddress)
 			nodeConfig.Address = n.nodeProxy.Address
 		}
-		requireSuccess(t, config.Save(node.GetPath(".json"), nodeConfig))
+		require.NoError(t, config.Save(node.GetPath(".json"), nodeConfig))
 	}
 	cluster.Start()
 	n.writerProxies, n.proxiedConfigPath = cluster.StartProxies()
@@ -56,5 +58,5 @@ func holdLinks(proxies []*harness.Proxy) {
 			defer proxy.Replies.Release()
 		}
 	}
-	sustainFault()
+	sleepDuringFault()
 }

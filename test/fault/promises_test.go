@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/fault/recorder"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -52,10 +54,10 @@ func TestPromisesUnderFaults(t *testing.T) {
 	injector := &injector{t: t, cluster: cluster, network: network, recorder: historyRecorder}
 	roundCount := injector.runRounds(*duration)
 	stopWriters()
-	requireSuccess(t, <-recorderResult)
+	require.NoError(t, <-recorderResult)
 
 	events, err := history.LoadFiles(historyFile.Name())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	summary, violations := history.Check(events, history.Options{
 		Lease:            *lease,
 		HasThreeNodes:    *nodeCount == 3,
@@ -82,13 +84,13 @@ func (i *injector) runRounds(minDuration time.Duration) (roundCount int) {
 
 func createFile(t *testing.T, cluster *harness.Cluster, name string) *os.File {
 	file, err := os.Create(filepath.Join(cluster.Directory, name))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	return file
 }
 
 func saveOutput(t *testing.T, cluster *harness.Cluster) {
-	requireSuccess(t, os.MkdirAll(*outputDirectory, 0o755))
+	require.NoError(t, os.MkdirAll(*outputDirectory, 0o755))
 	logPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*.log")) // The pattern is well-formed.
 	runCommand(t, "cp", slices.Concat(logPaths, []string{filepath.Join(cluster.Directory, "history.jsonl"), *outputDirectory})...)
 }

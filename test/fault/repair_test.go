@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/bench"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -26,7 +28,7 @@ func BenchmarkRepair(b *testing.B) {
 	}
 	measureP99 := func(flags ...string) float64 {
 		var report bench.Report
-		requireSuccess(b, json.Unmarshal(cluster.MustRunPicket(append([]string{
+		require.NoError(b, json.Unmarshal(cluster.MustRunPicket(append([]string{
 			"bench", "--json", "--prefix", "hot", "--databases", "16", "--rate", "200", "--warmup", "1s", "--duration", "8s",
 		}, flags...)...), &report))
 		return report.P99Milliseconds

@@ -3,6 +3,8 @@ package sqlite_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -15,10 +17,10 @@ func BenchmarkCommit(b *testing.B) {
 				pool := openPool(b, cluster, b.Name()+"?_journal_mode="+journalMode)
 				pool.SetMaxIdleConns(idleCount)
 				_, err := pool.Exec(createItems + ";" + insertItems("item", 40_000, 1000)) // Covers every shard.
-				requireSuccess(b, err)
+				require.NoError(b, err)
 				for b.Loop() {
 					_, err := pool.Exec("INSERT INTO item(value) VALUES (hex(randomblob(50)))")
-					requireSuccess(b, err)
+					require.NoError(b, err)
 				}
 			})
 		}

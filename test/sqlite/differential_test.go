@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
@@ -49,8 +51,8 @@ func openConnectionSet(driverName, name string) (*connectionSet, error) {
 	return &connectionSet{pool: pool}, err
 }
 
-// execute returns the rows, a hash of them if they are long, or the error.
-func (s *connectionSet) execute(request string) string {
+// executeRequest returns the rows, a hash of them if they are long, or the error.
+func (s *connectionSet) executeRequest(request string) string {
 	connection, statement := &s.connections[request[0]-'0'], request[2:]
 	var output string
 	var err error
@@ -62,7 +64,7 @@ func (s *connectionSet) execute(request string) string {
 	case statement == closeCommand:
 		err, *connection = (*connection).Close(), nil
 	default:
-		output, err = queryRows(*connection, statement)
+		output, err = sqlclient.QueryRows(context.Background(), *connection, statement)
 	}
 	if err != nil {
 		return "error: " + err.Error()
@@ -81,7 +83,7 @@ func serveSubject(name string) {
 		if requests.Decode(&statements) != nil {
 			return
 		}
-		output := connections.execute(statements[0])
+		output := connections.executeRequest(statements[0])
 		if strings.Contains(output, "I/O error") {
 			output += fmt.Sprint(": ", picket.GetLastError())
 		}
@@ -103,31 +105,31 @@ type comparison struct {
 
 func (c *comparison) startSubject() {
 	executable, err := os.Executable()
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	command := c.cluster.NewCommand(executable)
 	command.Env, command.Stderr = append(command.Env, subjectVariable+"="+c.name), os.Stderr
 	c.subject, err = sqlclient.Start(command)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(c.subject.Kill)
 }
 
 func (c *comparison) executeSubject(request string) string {
 	output, err := c.subject.Execute(request)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	return output
 }
 
-func (c *comparison) compare(connectionIndex int, statement string) string {
+func (c *comparison) compareStatement(connectionIndex int, statement string) string {
 	if strings.HasPrefix(statement, "PRAGMA journal_mode=") {
 		// On Picket only a read tells a connection that another one has switched to WAL mode.
 		// In exclusive mode that read fails if the database has other connections.
-		isBlocked := strings.HasPrefix(c.compare(connectionIndex, "PRAGMA page_count"), "error")
-		if isBlocked && c.compare(connectionIndex, "PRAGMA locking_mode") == "exclusive" {
+		isBlocked := strings.HasPrefix(c.compareStatement(connectionIndex, "PRAGMA page_count"), "error")
+		if isBlocked && c.compareStatement(connectionIndex, "PRAGMA locking_mode") == "exclusive" {
 			return ""
 		}
 	}
 	request := fmt.Sprint(connectionIndex, " ", statement)
-	actual, expected := c.executeSubject(request), c.reference.execute(request)
+	actual, expected := c.executeSubject(request), c.reference.executeRequest(request)
 	c.history = append(c.history, fmt.Sprintf("%s -> %q", strings.Join(strings.Fields(request), " "), expected))
 	if actual != expected {
 		c.t.Fatalf("statement %d returned %q, expected the last result of:\n%s",
@@ -142,7 +144,7 @@ func (c *comparison) compareRandomStatements() {
 		if c.generator.IntN(3) == 0 {
 			connectionIndex = c.generator.IntN(connectionCount)
 		}
-		c.compare(connectionIndex, c.generator.generateStatement())
+		c.compareStatement(connectionIndex, c.generator.generateStatement())
 		if c.generator.IntN(100) == 0 {
 			c.changeModes(connectionIndex)
 		}
@@ -152,7 +154,7 @@ func (c *comparison) compareRandomStatements() {
 // changeModes first closes the other connections, so that every change succeeds.
 func (c *comparison) changeModes(connectionIndex int) {
 	c.closeConnections()
-	statements := []string{"PRAGMA journal_mode=" + c.generator.choose("WAL", "DELETE")}
+	statements := []string{"PRAGMA journal_mode=" + c.generator.chooseOption("WAL", "DELETE")}
 	if c.generator.IntN(3) == 0 {
 		// The order decides whether the WAL index is shared or private.
 		statements = slices.Insert(statements, c.generator.IntN(2), "PRAGMA locking_mode=EXCLUSIVE")
@@ -161,13 +163,13 @@ func (c *comparison) changeModes(connectionIndex int) {
 		statements = append(statements, insertItems("plain", 1, 1))
 	}
 	for _, statement := range statements {
-		c.compare(connectionIndex, statement)
+		c.compareStatement(connectionIndex, statement)
 	}
 }
 
 func (c *comparison) closeConnections() {
 	for index := range connectionCount {
-		c.compare(index, closeCommand)
+		c.compareStatement(index, closeCommand)
 	}
 }
 
@@ -176,20 +178,20 @@ func (c *comparison) killSubject() {
 	const readVersions = "SELECT * FROM pragma_user_version, pragma_schema_version"
 	c.closeConnections()
 	for range 4 {
-		c.compare(0, c.generator.generatePragma())
+		c.compareStatement(0, c.generator.generatePragma())
 	}
 	if c.generator.IntN(3) == 0 {
-		c.compare(0, "PRAGMA locking_mode=EXCLUSIVE")
+		c.compareStatement(0, "PRAGMA locking_mode=EXCLUSIVE")
 	} else {
-		c.compare(c.generator.IntN(connectionCount), "SELECT count(*) FROM plain")
+		c.compareStatement(c.generator.IntN(connectionCount), "SELECT count(*) FROM plain")
 	}
-	commit := c.generator.choose("0 COMMIT", "0 COMMIT", "0 VACUUM")
-	previousVersions := c.compare(0, readVersions)
+	commit := c.generator.chooseOption("0 COMMIT", "0 COMMIT", "0 VACUUM")
+	previousVersions := c.compareStatement(0, readVersions)
 	if commit == "0 COMMIT" {
-		c.compare(0, "BEGIN")
-		c.compare(0, fmt.Sprint("PRAGMA user_version=", len(c.history)))
-		c.compare(0, insertItems("indexed", c.generator.generateSize(10), c.generator.generateSize(12)))
-		c.compare(0, "DELETE FROM plain WHERE id % 2")
+		c.compareStatement(0, "BEGIN")
+		c.compareStatement(0, fmt.Sprint("PRAGMA user_version=", len(c.history)))
+		c.compareStatement(0, insertItems("indexed", c.generator.generateSize(10), c.generator.generateSize(12)))
+		c.compareStatement(0, "DELETE FROM plain WHERE id % 2")
 	}
 	timer := time.AfterFunc(time.Duration(c.generator.generateSize(14))*time.Microsecond, c.subject.Kill)
 	result, err := c.subject.Execute(commit)
@@ -199,27 +201,27 @@ func (c *comparison) killSubject() {
 
 	isAcknowledged := err == nil && result == ""
 	if isAcknowledged || c.executeSubject("0 "+readVersions) != previousVersions {
-		c.reference.execute(commit)
+		c.reference.executeRequest(commit)
 	}
 	c.closeConnections()
-	c.compare(0, readVersions)
+	c.compareStatement(0, readVersions)
 }
 
 func (c *comparison) compareContents() {
 	c.closeConnections()
-	c.compare(0, dumpStatement)
-	if result := c.compare(0, "PRAGMA integrity_check"); result != "ok" {
+	c.compareStatement(0, dumpStatement)
+	if result := c.compareStatement(0, "PRAGMA integrity_check"); result != "ok" {
 		c.t.Fatalf("integrity_check returned %q", result)
 	}
 }
 
 func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
 	reference, err := openConnectionSet("sqlite3", filepath.Join(t.TempDir(), "reference.db"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	c := &comparison{t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))}, reference: reference}
 	c.startSubject()
 	for _, statement := range generatedSchema {
-		c.compare(0, statement)
+		c.compareStatement(0, statement)
 	}
 	for range 2 {
 		c.compareRandomStatements()
@@ -227,7 +229,7 @@ func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
 		c.compareContents()
 	}
 	c.closeConnections()
-	requireSuccess(t, reference.pool.Close())
+	require.NoError(t, reference.pool.Close())
 }
 
 // TestDifferential runs random statements, PRAGMAs, rollbacks, reopens and

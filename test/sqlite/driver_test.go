@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket"
@@ -21,13 +22,13 @@ func TestNamesAreOpaque(t *testing.T) {
 	cluster := startCluster(t)
 	names := []string{"a", "a-wal", "a-journal", "a-shm", "/a", "//a/b", "../a", "a b+c", "50%", "%61", "a#b&c=d", "日本語"}
 	for _, name := range names {
-		openConnection(t, cluster, name+"?_journal_mode=WAL").execute(createItems, fmt.Sprintf("INSERT INTO item(value) VALUES ('%s')", name))
+		openConnection(t, cluster, name+"?_journal_mode=WAL").executeStatements(createItems, fmt.Sprintf("INSERT INTO item(value) VALUES ('%s')", name))
 	}
 	for _, name := range names {
 		openConnection(t, cluster, "file:"+url.PathEscape(name)).expectOutput("SELECT value FROM item", name)
 	}
 	writer := openConnection(t, cluster, "file:a%3Fb")
-	writer.execute(createItems)
+	writer.executeStatements(createItems)
 	writer.close()
 	expectStored(cluster, "a%3Fb", countItems, "0")
 }
@@ -37,12 +38,12 @@ func TestDataSourceParameters(t *testing.T) {
 	cluster := startCluster(t)
 	connection := openConnection(t, cluster, "orders?_journal_mode=WAL&_busy_timeout=1234&_foreign_keys=on&lock_timeout=1m")
 	connection.expectOutput("SELECT * FROM pragma_journal_mode, pragma_busy_timeout, pragma_foreign_keys", "wal|1234|1")
-	connection.execute(createItems)
+	connection.executeStatements(createItems)
 
 	var status struct {
 		OwnerProcessID int `json:"owner_process_id"`
 	}
-	requireSuccess(t, json.Unmarshal([]byte(connection.execute("PRAGMA picket_status")), &status))
+	require.NoError(t, json.Unmarshal([]byte(connection.executeStatements("PRAGMA picket_status")), &status))
 	if status.OwnerProcessID != os.Getpid() {
 		t.Errorf("owner_process_id is %d, expected %d", status.OwnerProcessID, os.Getpid())
 	}
@@ -90,7 +91,7 @@ func TestPoolKeepsSnapshots(t *testing.T) {
 		pool, readerPool := openPool(t, cluster, database), openPool(t, cluster, database)
 		readerPool.SetMaxIdleConns(writerCount / 2) // Connections open and close during commits.
 		_, err := pool.Exec(`CREATE TABLE item(id INTEGER PRIMARY KEY, value TEXT, balance DEFAULT 0, transfers DEFAULT 0);` + insertItems("item", 200, 1000))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		var group errgroup.Group
 		for writer := range writerCount {
 			group.Go(func() error {
@@ -112,8 +113,8 @@ func TestPoolKeepsSnapshots(t *testing.T) {
 				return nil
 			})
 		}
-		requireSuccess(t, group.Wait())
-		requireSuccess(t, errors.Join(pool.Close(), readerPool.Close()))
+		require.NoError(t, group.Wait())
+		require.NoError(t, errors.Join(pool.Close(), readerPool.Close()))
 		expectStored(cluster, name, "SELECT sum(balance), sum(transfers) FROM item", fmt.Sprint("0|", 2*writerCount*transferCount))
 	})
 }
@@ -136,18 +137,18 @@ func TestPoolReplacesConnectionsWithFailedAttachedDatabase(t *testing.T) {
 	attachOrders := fmt.Sprintf("ATTACH 'file:orders?config=%s' AS other", configPath)
 	pool := openPool(t, cluster, "main")
 	pool.SetMaxIdleConns(3)
-	failed, idle, unaffected := connect(t, pool), connect(t, pool), connect(t, pool)
-	failed.execute(attachOrders, "CREATE TABLE other.item(value)")
-	idle.execute(attachOrders)
-	unaffected.execute("ATTACH ':memory:' AS scratch")
-	requireSuccess(t, errors.Join(unaffected.Close(), idle.Close()))
+	failed, idle, unaffected := takeConnection(t, pool), takeConnection(t, pool), takeConnection(t, pool)
+	failed.executeStatements(attachOrders, "CREATE TABLE other.item(value)")
+	idle.executeStatements(attachOrders)
+	unaffected.executeStatements("ATTACH ':memory:' AS scratch")
+	require.NoError(t, errors.Join(unaffected.Close(), idle.Close()))
 
 	takeOverDatabase(cluster, proxies, "orders")
 	failed.expectError(countItems, sqlite3.ErrIoErr)
-	requireSuccess(t, failed.Close())
-	remaining, replacement := connect(t, pool), connect(t, pool)
+	require.NoError(t, failed.Close())
+	remaining, replacement := takeConnection(t, pool), takeConnection(t, pool)
 	remaining.expectOutput("SELECT name FROM pragma_database_list WHERE seq > 1", "scratch")
-	replacement.execute(attachOrders)
+	replacement.executeStatements(attachOrders)
 	replacement.expectOutput(countItems, "1")
 }
 
@@ -157,19 +158,19 @@ func TestPoolReplacesFailedConnections(t *testing.T) {
 	proxies, configPath := cluster.StartProxies()
 	// With a shared cache, SQLite would give the replacement the file of the failed connection.
 	pool, err := sql.Open("picket", "orders?cache=shared&config="+url.QueryEscape(configPath))
-	requireSuccess(t, err)
-	failed := connect(t, pool)
-	failed.execute(createItems)
-	requireSuccess(t, pool.Ping()) // Leaves an idle connection.
+	require.NoError(t, err)
+	failed := takeConnection(t, pool)
+	failed.executeStatements(createItems)
+	require.NoError(t, pool.Ping()) // Leaves an idle connection.
 
 	takeOverDatabase(cluster, proxies, "orders")
 	failed.expectError(countItems, sqlite3.ErrIoErr)
 	if picket.GetLastError() == nil {
 		t.Error("GetLastError returned nil after an I/O error")
 	}
-	replacement := connect(t, pool)
-	replacement.execute(insertItems("item", 1, 1))
+	replacement := takeConnection(t, pool)
+	replacement.executeStatements(insertItems("item", 1, 1))
 	failed.expectError(insertItems("item", 1, 1), sqlite3.ErrIoErr)
-	requireSuccess(t, failed.Close())
+	require.NoError(t, failed.Close())
 	replacement.expectOutput(countItems, "2")
 }

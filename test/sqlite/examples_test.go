@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -80,7 +82,7 @@ func TestGORM(t *testing.T) {
 	t.Parallel()
 	// A copy of go.mod lets the build follow the main module's dependency versions.
 	directory := t.TempDir()
-	requireSuccess(t, os.CopyFS(directory, os.DirFS(getSourcePath("examples/gorm"))))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(getSourcePath("examples/gorm"))))
 	programPath := filepath.Join(directory, "visitors")
 	build := harness.NewCommand(t, "go", "build", "-buildvcs=false", "-mod=mod", "-modfile", filepath.Join(directory, "go.mod"), "-o", programPath)
 	build.Dir = getSourcePath("examples/gorm")

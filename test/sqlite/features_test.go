@@ -74,7 +74,7 @@ func TestVacuumInto(t *testing.T) {
 	expected := writer.MustExecute("PRAGMA journal_mode=WAL", createItems, insertItems("item", 1000, 1000), sumItems)
 	writer.MustExecute("VACUUM INTO 'copy'", fmt.Sprintf("VACUUM INTO 'file:%s?vfs=unix'", path))
 	expectStored(cluster, "copy", sumItems, expected)
-	local := connect(t, openLocalPool(t, path))
+	local := takeConnection(t, openLocalPool(t, path))
 	local.expectOutput(sumItems, expected)
 }
 
@@ -96,5 +96,5 @@ func TestWritingWithoutLocksIsDeclined(t *testing.T) {
 	t.Parallel()
 	connection := openConnection(t, startCluster(t), "orders?nolock=1")
 	connection.expectError(createItems, sqlite3.ErrIoErr)
-	expectSubstring(t, connection.execute("PRAGMA picket_last_error"), "nolock=1")
+	expectSubstring(t, connection.executeStatements("PRAGMA picket_last_error"), "nolock=1")
 }

@@ -25,13 +25,13 @@ var (
 // generator produces random statements from a seed.
 type generator struct{ *rand.Rand }
 
-func (g generator) choose(options ...string) string { return options[g.IntN(len(options))] }
+func (g generator) chooseOption(options ...string) string { return options[g.IntN(len(options))] }
 
 // generateSize returns a value in [1, 2^maxExponent] whose logarithm is roughly uniform.
 func (g generator) generateSize(maxExponent int) int { return 1 + g.IntN(1<<g.IntN(maxExponent+1)) }
 
 func (g generator) generateWrite() string {
-	table := g.choose("plain", "indexed")
+	table := g.chooseOption("plain", "indexed")
 	modulus := g.generateSize(7)
 	filter := fmt.Sprintf("WHERE id %% %d = %d", modulus, g.IntN(modulus))
 	switch g.IntN(12) {
@@ -44,11 +44,11 @@ func (g generator) generateWrite() string {
 	case 8:
 		return fmt.Sprintf("DELETE FROM %[1]s WHERE id NOT IN (SELECT id FROM %[1]s ORDER BY id DESC LIMIT %d)", table, g.generateSize(9))
 	case 9: // Violates the primary key after changing some rows.
-		return fmt.Sprintf("UPDATE OR %s %s SET id = -1 - id %% %d, value = upper(value)", g.choose("ABORT", "FAIL", "ROLLBACK"), table, g.generateSize(7))
+		return fmt.Sprintf("UPDATE OR %s %s SET id = -1 - id %% %d, value = upper(value)", g.chooseOption("ABORT", "FAIL", "ROLLBACK"), table, g.generateSize(7))
 	case 10:
-		return g.choose("CREATE INDEX IF NOT EXISTS by_size ON plain(length(value))", "DROP INDEX IF EXISTS by_size")
+		return g.chooseOption("CREATE INDEX IF NOT EXISTS by_size ON plain(length(value))", "DROP INDEX IF EXISTS by_size")
 	default:
-		return g.choose("VACUUM", "PRAGMA incremental_vacuum", "ANALYZE", "REINDEX")
+		return g.chooseOption("VACUUM", "PRAGMA incremental_vacuum", "ANALYZE", "REINDEX")
 	}
 }
 
@@ -62,19 +62,19 @@ func (g generator) generateLockingMode() string {
 }
 
 func (g generator) generatePragma() string {
-	return "PRAGMA " + g.choose(
-		"journal_mode="+g.choose("WAL", "WAL", "WAL", "DELETE", "TRUNCATE", "PERSIST", "MEMORY"),
-		"journal_mode="+g.choose("WAL", "DELETE"),
-		"synchronous="+g.choose("OFF", "NORMAL", "FULL", "EXTRA"),
+	return "PRAGMA " + g.chooseOption(
+		"journal_mode="+g.chooseOption("WAL", "WAL", "WAL", "DELETE", "TRUNCATE", "PERSIST", "MEMORY"),
+		"journal_mode="+g.chooseOption("WAL", "DELETE"),
+		"synchronous="+g.chooseOption("OFF", "NORMAL", "FULL", "EXTRA"),
 		"locking_mode="+g.generateLockingMode(),
-		"auto_vacuum="+g.choose("NONE", "FULL", "INCREMENTAL"),
-		"secure_delete="+g.choose("ON", "OFF", "FAST"),
+		"auto_vacuum="+g.chooseOption("NONE", "FULL", "INCREMENTAL"),
+		"secure_delete="+g.chooseOption("ON", "OFF", "FAST"),
 		fmt.Sprint("page_size=", 512<<g.IntN(8)),
 		fmt.Sprint("cache_size=", g.generateSize(7)),
 		fmt.Sprint("cache_size=", g.generateSize(3)),
 		fmt.Sprint("wal_autocheckpoint=", g.generateSize(10)),
 		fmt.Sprint("journal_size_limit=", g.generateSize(20)),
-		"wal_checkpoint("+g.choose("PASSIVE", "FULL", "RESTART", "TRUNCATE")+")",
+		"wal_checkpoint("+g.chooseOption("PASSIVE", "FULL", "RESTART", "TRUNCATE")+")",
 		"wal_checkpoint",
 		"shrink_memory",
 	)
@@ -85,13 +85,13 @@ func (g generator) generateStatement() string {
 	case percent < 32:
 		return g.generateWrite()
 	case percent < 50:
-		return g.choose(dumpStatement, "SELECT count(*), max(value) FROM indexed", "PRAGMA quick_check", "PRAGMA page_count", "PRAGMA freelist_count")
+		return g.chooseOption(dumpStatement, "SELECT count(*), max(value) FROM indexed", "PRAGMA quick_check", "PRAGMA page_count", "PRAGMA freelist_count")
 	case percent < 57:
-		return g.choose("BEGIN", "BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE")
+		return g.chooseOption("BEGIN", "BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE")
 	case percent < 65:
-		return g.choose("SAVEPOINT ", "ROLLBACK TO ", "RELEASE ") + g.choose("first", "second")
+		return g.chooseOption("SAVEPOINT ", "ROLLBACK TO ", "RELEASE ") + g.chooseOption("first", "second")
 	case percent < 80:
-		return g.choose("COMMIT", "COMMIT", "ROLLBACK")
+		return g.chooseOption("COMMIT", "COMMIT", "ROLLBACK")
 	case percent < 97:
 		return g.generatePragma()
 	default:

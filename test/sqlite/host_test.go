@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -67,7 +66,7 @@ func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
 	// SQLite 3.40 keeps the journal open at a change to journal_mode=MEMORY, so this links the driver's.
 	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
 	listCommand.Dir = harness.GetRootDirectory()
-	directory, programPath := strings.TrimSpace(runCommand(t, listCommand)), filepath.Join(t.TempDir(), "program")
+	directory, programPath := harness.MustRunCommand(t, listCommand), filepath.Join(t.TempDir(), "program")
 	runCommand(t, harness.NewCommand(t, "cc", "-I", directory, "-o", programPath,
 		getSourcePath("test/sqlite/testdata/failure.c"), filepath.Join(directory, "sqlite3-binding.c"), "-lm"))
 	// A transaction whose journal fails is absent. One that runs out of memory after its commit frame is present.

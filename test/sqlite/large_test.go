@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/prometheus/procfs"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -37,9 +39,9 @@ func TestLargeTransactions(t *testing.T) {
 		}
 		expectSubstring(t, writer.MustExecute("PRAGMA picket_status"), `"epoch":1,`)
 		process, err := procfs.NewProc(writer.GetProcessID())
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		status, err := process.NewStatus()
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		t.Logf("peak resident size: %d MiB", status.VmHWM>>20)
 		if status.VmHWM > maxResidentSize {
 			t.Errorf("the peak resident size is %d bytes, expected at most %d", status.VmHWM, maxResidentSize)

@@ -14,9 +14,11 @@ import (
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
 
 	_ "github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 var (
@@ -38,19 +40,12 @@ func startCluster(t testing.TB) *harness.Cluster {
 	return harness.StartCluster(t, "--monitors", "1", "--lease", "3s")
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // openPool opens database, a name with optional parameters, in this process.
 func openPool(t testing.TB, cluster *harness.Cluster, database string) *sql.DB {
 	t.Helper()
 	name, parameters, _ := strings.Cut(database, "?")
 	pool, err := sql.Open("picket", name+"?config="+url.QueryEscape(cluster.ClientConfigPath)+"&"+parameters)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = pool.Close() })
 	return pool
 }
@@ -62,10 +57,10 @@ type connection struct {
 	pool *sql.DB
 }
 
-func connect(t testing.TB, pool *sql.DB) *connection {
+func takeConnection(t testing.TB, pool *sql.DB) *connection {
 	t.Helper()
 	sqlConnection, err := pool.Conn(t.Context())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	result := &connection{sqlConnection, t, pool}
 	t.Cleanup(result.close)
 	return result
@@ -73,20 +68,20 @@ func connect(t testing.TB, pool *sql.DB) *connection {
 
 func openConnection(t testing.TB, cluster *harness.Cluster, database string) *connection {
 	t.Helper()
-	return connect(t, openPool(t, cluster, database))
+	return takeConnection(t, openPool(t, cluster, database))
 }
 
 func (c *connection) close() {
 	_ = c.Close() // It may be closed already.
-	requireSuccess(c.t, c.pool.Close())
+	require.NoError(c.t, c.pool.Close())
 }
 
-func (c *connection) execute(statements ...string) (output string) {
+func (c *connection) executeStatements(statements ...string) (output string) {
 	c.t.Helper()
 	for _, statement := range statements {
 		var err error
-		if output, err = queryRows(c.Conn, statement); err != nil {
-			cause, _ := queryRows(c.Conn, "PRAGMA picket_last_error")
+		if output, err = sqlclient.QueryRows(context.Background(), c.Conn, statement); err != nil {
+			cause, _ := sqlclient.QueryRows(context.Background(), c.Conn, "PRAGMA picket_last_error")
 			c.t.Fatalf("%.200s: %v (%s)", statement, err, cause)
 		}
 	}
@@ -95,14 +90,14 @@ func (c *connection) execute(statements ...string) (output string) {
 
 func (c *connection) expectOutput(statement, expected string) {
 	c.t.Helper()
-	if actual := c.execute(statement); actual != expected {
+	if actual := c.executeStatements(statement); actual != expected {
 		c.t.Fatalf("%s returned %q, expected %q", statement, actual, expected)
 	}
 }
 
 func (c *connection) expectError(statement string, expected sqlite3.ErrNo) {
 	c.t.Helper()
-	if _, err := queryRows(c.Conn, statement); getCode(err) != expected {
+	if _, err := sqlclient.QueryRows(context.Background(), c.Conn, statement); getCode(err) != expected {
 		c.t.Fatalf("%s returned error %v, expected %v", statement, err, expected)
 	}
 }
@@ -117,35 +112,6 @@ func expectSubstring(t testing.TB, actual, expected string) {
 func getCode(err error) sqlite3.ErrNo {
 	sqliteError, _ := errors.AsType[sqlite3.Error](err)
 	return sqliteError.Code
-}
-
-// queryRows returns the rows of statement as the sqlite3 shell prints them.
-func queryRows(connection *sql.Conn, statement string) (string, error) {
-	rows, err := connection.QueryContext(context.Background(), statement)
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = rows.Close() }()
-	columns, err := rows.Columns()
-	if err != nil {
-		return "", err
-	}
-	values, targets := make([]string, len(columns)), make([]any, len(columns))
-	nullableValues := make([]sql.NullString, len(columns))
-	for index := range targets {
-		targets[index] = &nullableValues[index]
-	}
-	var lines []string
-	for rows.Next() {
-		if err := rows.Scan(targets...); err != nil {
-			return "", err
-		}
-		for index, value := range nullableValues {
-			values[index] = value.String
-		}
-		lines = append(lines, strings.Join(values, "|"))
-	}
-	return strings.Join(lines, "\n"), rows.Err()
 }
 
 // expectStored checks from another process, with an empty cache, that database is intact and that query returns expected.
@@ -178,6 +144,6 @@ func runForEach[T any](t *testing.T, values []T, test func(*testing.T, T)) {
 func openLocalPool(t testing.TB, path string) *sql.DB {
 	t.Helper()
 	pool, err := sql.Open("sqlite3", path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return pool
 }

@@ -27,26 +27,26 @@ func TestWALReadersKeepSnapshots(t *testing.T) {
 	cluster := startCluster(t)
 	const database = "orders?_journal_mode=WAL&_cache_size=5&_busy_timeout=0"
 	writer := openConnection(t, cluster, database)
-	writer.execute(createItems, insertItems("item", 10_000, 1000))
+	writer.executeStatements(createItems, insertItems("item", 10_000, 1000))
 
 	readers := map[*connection]string{}
 	for _, statement := range []string{
 		"UPDATE item SET value = upper(value)", "DELETE FROM item WHERE id > 100", "VACUUM", insertItems("item", 3000, 900),
 	} {
 		reader := openConnection(t, cluster, database)
-		readers[reader] = reader.execute("BEGIN", sumItems)
-		writer.execute(statement, "PRAGMA wal_checkpoint(PASSIVE)")
+		readers[reader] = reader.executeStatements("BEGIN", sumItems)
+		writer.executeStatements(statement, "PRAGMA wal_checkpoint(PASSIVE)")
 	}
-	expectSubstring(t, writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")[:2], "1|")
+	expectSubstring(t, writer.executeStatements("PRAGMA wal_checkpoint(TRUNCATE)")[:2], "1|")
 	for reader, expected := range readers {
 		reader.expectOutput(sumItems, expected)
 		reader.expectOutput("PRAGMA integrity_check", "ok")
 		reader.expectError("DELETE FROM item", sqlite3.ErrBusy)
 		reader.close()
-		writer.execute("PRAGMA wal_checkpoint(PASSIVE)")
+		writer.executeStatements("PRAGMA wal_checkpoint(PASSIVE)")
 	}
 	writer.expectOutput("PRAGMA wal_checkpoint(TRUNCATE)", "0|0|0")
-	expected := writer.execute(sumItems)
+	expected := writer.executeStatements(sumItems)
 	writer.close()
 	expectStored(cluster, "orders", sumItems, expected)
 }
@@ -56,7 +56,7 @@ func TestWALReadOfTruncatedPage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	writer := openConnection(t, cluster, "orders?_auto_vacuum=FULL&_journal_mode=WAL")
-	writer.execute(createItems, insertItems("item", 500, 1000), "DELETE FROM item",
+	writer.executeStatements(createItems, insertItems("item", 500, 1000), "DELETE FROM item",
 		"BEGIN", insertItems("item", 50, 1000), "CREATE INDEX by_value ON item(value)", "COMMIT")
 	writer.close()
 	expectStored(cluster, "orders", countItems, "50")
