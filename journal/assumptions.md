@@ -18,6 +18,15 @@ Each has a regression test. "Reproduced" means that the test was seen to fail be
 | Every snapshot holds a read lock | `sqlite3_snapshot_open` revives one whose frames are folded, and would read newer pages | Source; unit test only, since neither SQLite here has the API | Declined at its shared `WAL_CKPT_LOCK`, which nothing else takes |
 | Nothing fails after a WAL commit frame | `walRewriteChecksums` reads the WAL afterwards, and that checked the lease. In exclusive mode, reads would mix two states until the next write | Source; unit test only | Those reads do not check the lease |
 
+A second reviewer reproduced and fixed four faults that this review had left open:
+
+| Fault | Test, seen to fail first | Fix |
+|---|---|---|
+| In exclusive mode, `journal_mode=MEMORY` after a failed rollback closed the journal, and the next commit included 50 of 100 updated rows. A failed journal write alone is harmless, because the rollback still runs; the journal must also fail a read. SQLite 3.40.1 is not affected | `TestFailureInExclusiveModeLeavesWholeTransactions` | Closing a journal discards its database's uncommitted writes |
+| In exclusive mode, SQLite ran out of memory in `walIndexAppend` and rolled back a durable commit. Reads continued. So did writes, if that commit was the WAL's first, since the next one restarts the WAL | The same | A page read, lock or WAL restart before `SQLITE_FCNTL_COMMIT_PHASETWO` fails the database. That costs one call into Go per WAL commit. It also fails an exclusive connection whose attached local database fails its part of the commit, since a private index does not show the difference |
+| The pool kept a connection whose attached database had failed | `TestPoolReplacesConnectionsWithFailedAttachedDatabase` | After any failure in the process, each connection runs `PRAGMA picket_check_connection` once. Otherwise the check is an atomic load |
+| A power loss undid a shard file's truncation | `TestTruncationSurvivesPowerLoss` | A flush before the header records the extent |
+
 ## SQLite: confirmed
 
 | Assumption | Checked in |
@@ -36,10 +45,6 @@ Each has a regression test. "Reproduced" means that the test was seen to fail be
 
 ## SQLite: open
 
-- In exclusive mode, an out-of-memory error in `walIndexAppend` is noticed only at the next write. Reads until then can mix two states.
-- In exclusive mode, a failed journal write followed at once by `journal_mode=MEMORY` closes the journal before its replay.
-  The spilled writes would join the next commit. Reasoned, not reproduced.
-- The driver checks only the main database, so it keeps a pooled connection whose attached Picket database has failed.
 - A panic inside one of the few critical sections without a deferred unlock leaves that mutex locked.
 
 ## The differential test's exclusions
@@ -54,7 +59,11 @@ and the next successful read opens the WAL, so no data or durability depends on 
 local buffer. Both are harmless, and are now documented. Answering `xAccess` would need the file behind a name, which SQLite
 promises only for `xOpen`, and a wrong "exists" would open a WAL on a database in a rollback mode.
 
-The test now enters exclusive mode beside other connections again, between two reads. 330 seeds passed on 3.54.1.
+The test then entered exclusive mode beside other connections again, between two reads. 330 seeds passed on 3.54.1.
+
+**Verdict of a second reviewer: still less strict.** The first read excluded every connection that enters exclusive mode before it has opened the WAL,
+or while it is blocked, and the second excluded a write as the first statement. The original generator is back. The test now skips only `journal_mode`, on an
+exclusive connection whose read has just failed, which is the documented difference. Seeds 1058 to 1099 pass, 1061 among them. The read before each `journal_mode` remains.
 
 ## Memory of a 5 GB transaction
 
@@ -75,7 +84,7 @@ Nothing sets a Go memory limit. "Runs in a process limited to 512 MB" is plausib
 | `fsync` reports a write-back error, and may drop the pages | man, fsync(2) | A fold syncs the descriptor that wrote, an error is fatal, and the repeated fold writes every block again |
 | A write into an allocated range cannot fail for space | man, fallocate(2) | Reasoned: not on btrfs or ZFS, where a full disk stops the node. Without `fallocate` a node does not start |
 | A write leaves other physical sectors intact, and those have at most 4 KiB | Reasoned | A property of the drive; checksums detect a violation |
-| A shard file's truncation is durable | `truncateFile` | It is not synced. A power loss can keep the space until the next trim, but regrown blocks are always written whole |
+| A shard file's truncation is durable | `truncateFile` | Holds since the flush was added |
 | Hole punching | | Not used |
 
 ## etcd

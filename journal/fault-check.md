@@ -55,6 +55,19 @@ Such a gap needs an entry of a higher epoch, so the open now retries when it see
 - Two runs with the race detector had 828 and 0 commits. I had replaced `libpicket.so` under them with a build whose map encoding had changed, which is the
   likely cause: I did not capture the error text. The traffic minimum failed both. With matching builds two runs passed.
 
+## Review of the changes to the tests
+
+By someone who wrote neither the tests nor the changes.
+
+| Change | Verdict |
+|---|---|
+| A read error in `integrity_check` counts as `SQLITE_IOERR` | **Less strict, now fixed.** The reason is right, but the recorder also dropped the statement's row validation, transaction and digest, which SQLite had returned as results. They are checked again. Only the rest of that `integrity_check` is excused, and the final read needs a complete one. "failed to get page" has no error code, so lasting damage of that kind shows as a missing final read |
+| `ROLLBACK` after an error | As strict. No promise says that an error ends the transaction, and the read still follows |
+| A tmpfs of 400 MB instead of 200 | As strict. The filler still has to end with `ENOSPC`, and the workload and the test with all disks full are unchanged |
+| Simulation: the quorum audit ignores chunks once a run has corrupted a disk | **Loosened after a failure.** The old check was wrong for the corrupt node, but the new one excuses every node for the rest of the run. Runs without corruption and all reads still check chunks. Not narrowed |
+| Simulation: the audit takes a record's chunks from its payload | As strict, and it adds early uploads. It searches for checksums as bytes, so a change of that encoding would empty it silently |
+| Simulation: fewer fault types per run, fewer permanent drains, a default of at least 200 seeds instead of 400, a tenth of them under the race detector | Same commit as two new faults, for coverage and time. I saw no sign that it hid a failure: seed 228 failed afterwards, and the product was fixed |
+
 ## Does it find bugs
 
 The checker's unit test has 30 invalid histories. I also ran the one-minute test on nodes with one mechanism removed:
@@ -66,7 +79,11 @@ The checker's unit test has 30 invalid histories. I also ran the one-minute test
 | The merge of a restarted node's logs | **0 of 3** | |
 
 A missing merge shows only when the next majority has no other copy of a record. With one fault at a time, the other copies are there, and
-checkpoints soon make the record unnecessary. The simulation has a scenario for it.
+checkpoints soon make the record unnecessary. The simulation has a scenario for it, and so has `TestTakeoverFindsCommitOnMergedNode` on real
+processes. It commits on one replica and both standbys, wipes or rolls back the replica, and takes over without the standbys. The commit is on the standbys because an
+open needs two replicas of each shard. The test also builds a node without the merge, and expects that one to lose the commit.
+
+One round with `-nodes 3`, on a tmpfs, had 28,981 commits, 56 takeovers, 27 sessions with two-copy commits and no violation.
 
 ## Cost
 

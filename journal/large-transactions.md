@@ -34,7 +34,8 @@ the target of 2. Picket writes the data seven times to this one disk: the spill 
 | Load of 2 GB | 211 MB |
 | `VACUUM` of 2 GB | 366 MB (450 MB with 16 transfers in flight instead of 8) |
 
-5 GB was not run, for lack of disk space. Opening after the writer exited without a checkpoint took 0.09 s for 1 GB
+A later run of 5,000 MiB (`sqlite-wal.md`) had a peak resident size of 419 to 450 MiB, with no memory limit set. No run had a limit of 512 MB.
+Opening after the writer exited without a checkpoint took 0.09 s for 1 GB
 and 0.08 s for 2 GB, against 0.03-0.06 s for a clean database.
 
 ## Overlapping the phases

@@ -26,7 +26,7 @@ store and 64 MiB per process, and then into an unlinked file. The unfolded desig
 |---|---|
 | A reader saw a newer freelist page | Every release of the write lock folded. A connection with a stale snapshot also takes that lock, only to get `SQLITE_BUSY_SNAPSHOT`. Now only one that wrote folds |
 | `CREATE INDEX` gave an I/O error, once in 72 seeds | With `auto_vacuum`, SQLite reads the stale frame of a truncated page. Folded, that was a short read, which the WAL code does not accept |
-| Three differences in lock and checkpoint results | No WAL file exists outside its connections. None affects data, and the generator avoids them. Answering `xAccess` for `-wal` would remove two, for an undocumented use of `sqlite3_database_file_object` |
+| Three differences in lock and checkpoint results | No WAL file exists outside its connections. None affects data, and the test avoids them (`assumptions.md`). Answering `xAccess` for `-wal` would remove two, for an undocumented use of `sqlite3_database_file_object` |
 
 After these fixes, 1,296 seeds of 1,600 statements and two kills passed on a stand-in volume (720 on SQLite 3.54.1,
 576 on 3.40.1). The long run on a real cluster is
