@@ -25,6 +25,8 @@ func ListPatches() []harness.Patch {
 		{Path: "runtime/proc.go", Function: "retake", Statement: "if seededScheduler.isEnabled { return 0 }"},
 		{Path: "runtime/proc.go", Function: "Gosched", Statement: "if isSeeded(getg()) { goyield(); return }"},
 		{Path: "runtime/select.go", Function: "selectgo", Statement: "cheaprandn := drawSelectIndex"},
+		// A select starts its timers in the order of their channels' addresses, which depend on garbage collection.
+		{Path: "runtime/select.go", Function: "selectgo", Statement: "timerCase := -1; blockTimerChan := func(*hchan) { timerCase = blockNextTimer(cas0, timerCase) }"},
 		{Path: "runtime/time.go", Function: "maybeAdd", Statement: "cheaprand := func() uint32 { return uint32(drawSeeded()) }"},
 		{Path: "runtime/sema.go", Function: "internal_sync_nanotime", Statement: "if gp := getg(); isSeeded(gp) { return gp.bubble.now }"},
 		// These two seed the hash functions and the iteration order of maps.
