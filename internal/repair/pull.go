@@ -42,7 +42,10 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	if !r.isBehind(t) {
 		failures = nil
 	}
-	return errors.Join(failures, r.patchShard(ctx, t))
+	if err := r.patchShard(ctx, t); err != nil {
+		return errors.Join(failures, err, r.discardUnneededVersion(ctx, t.key, t.version))
+	}
+	return failures
 }
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.

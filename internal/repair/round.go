@@ -43,7 +43,7 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 		if isHolder(survey.group, r.options.NodeID) {
 			held, differences = append(held, survey), append(differences, r.compareShards(survey, own))
 		} else {
-			r.dropHandedOverShards(clusterMap, survey, own)
+			r.dropHandedOverShards(ctx, clusterMap, survey, own)
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
@@ -150,7 +150,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 }
 
 // dropHandedOverShards deletes each shard that all three replicas have at the same or a higher version.
-func (r *Repairer) dropHandedOverShards(clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
+func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
 	for index := range replicaVersions {
 		// In a newer map the replica may have given its role to this node.
@@ -168,10 +168,14 @@ func (r *Repairer) dropHandedOverShards(clusterMap *placement.Map, survey *group
 			return
 		}
 		key := shardstore.GetKey(&state)
-		err := r.store.DropShard(key, min(replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]))
+		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}
+		err := r.store.DropShard(key, slices.Min(versions))
 		if err == nil {
 			r.dropCount.Add(1)
-		} else if !errors.Is(err, wire.StatusShardAhead) {
+		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
+			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
+		}
+		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			r.options.Logger.Warn("dropping a shard failed", "error", err)
 		}
 	}

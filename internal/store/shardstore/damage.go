@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
+
+var errNoIntactCopy = errors.New("it has lost blocks, and no peer has its version")
 
 // ReportCorruption requests a peer's copy of a block that a reader has rejected.
 func (s *Store) ReportCorruption(name string, block uint64) {
@@ -139,6 +142,28 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 	if position, isFound := findDamage(shard, first); isFound && shard.damage[position] == damaged {
 		shard.damage = slices.Delete(shard.damage, position, position+1)
 	}
+	return nil
+}
+
+// DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.
+func (s *Store) DiscardVersion(key Key, version uint64) error {
+	shard := s.findShard(key)
+	if shard == nil {
+		return nil
+	}
+	shard.lockFile()
+	defer shard.fileLock.release()
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	if shard.header.Version != version {
+		return nil
+	}
+	if err := s.resetShard(shard, errNoIntactCopy); err != nil {
+		return fmt.Errorf("discard version %d of %v: %w", version, key, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shard.damage = nil
 	return nil
 }
 

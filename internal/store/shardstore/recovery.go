@@ -111,7 +111,7 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 	return err
 }
 
-// resetShard discards the content of a shard whose file is invalid. The caller holds fileLock and writeLock.
+// resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
 	next := shard.header
 	next.Version, next.FileExtent = 0, 0
