@@ -106,10 +106,10 @@ func (u *Union) advanceCheckpoint(checkpoint wire.Checkpoint) {
 // advances and Entries shrinks.
 //
 // A record that was never committed may have only a corrupt copy. Entries is
-// then that of the other sources, provided that there are intactCount of them.
-func (u *Union) FetchPayloads(ctx context.Context, intactCount int) error {
+// then that of the other sources, provided that isSufficientWithout accepts them.
+func (u *Union) FetchPayloads(ctx context.Context, isSufficientWithout func(sourceIndexes []int) bool) error {
 	corruptIndexes, err := u.fetchMissing(ctx)
-	if len(corruptIndexes) == 0 || len(u.sources)-len(corruptIndexes) < intactCount {
+	if len(corruptIndexes) == 0 || !isSufficientWithout(corruptIndexes) {
 		return err
 	}
 	for _, index := range corruptIndexes {

@@ -66,7 +66,7 @@ func readUnion(t *testing.T, members ...*memberLog) *commitlog.Union {
 
 func requireRecords(t *testing.T, union *commitlog.Union, expected ...wire.Record) {
 	t.Helper()
-	if err := union.FetchPayloads(t.Context(), 1); err != nil {
+	if err := union.FetchPayloads(t.Context(), requireAllSources); err != nil {
 		t.Fatal(err)
 	}
 	if actual, err := union.VerifyChain(readerEpoch); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -88,7 +88,7 @@ func TestUnionReadsAroundCorruptMember(t *testing.T) {
 	chain := buildChain(wire.Position{}, "a", "b")
 	corrupt := &memberLog{entries: acceptRecords(1, chain...), isCorrupt: true}
 	requireRecords(t, readUnion(t, corrupt, &memberLog{entries: corrupt.entries}), chain...)
-	if err := readUnion(t, corrupt).FetchPayloads(t.Context(), 1); !errors.Is(err, wire.StatusCorrupt) {
+	if err := readUnion(t, corrupt).FetchPayloads(t.Context(), requireAllSources); !errors.Is(err, wire.StatusCorrupt) {
 		t.Errorf("FetchPayloads without an intact copy returned %v, expected %v", err, wire.StatusCorrupt)
 	}
 }
@@ -144,3 +144,5 @@ func TestMergeLocksIsSymmetric(t *testing.T) {
 		}
 	}
 }
+
+func requireAllSources([]int) bool { return false }

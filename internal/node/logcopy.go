@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,13 +17,28 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// localIndex is the index of the node's own log among those of a merge. The logs of merge.sources follow it.
+const localIndex = 0
+
 // merge copies databases of one group from the same other members.
 type merge struct {
 	node       *Node
 	groupIndex placement.GroupIndex
 	sources    []transport.Endpoint
-	// intactCount is the number of logs, the local one included, that must remain without the corrupt ones.
+	// intactCount is the number of logs that must remain without the corrupt ones.
 	intactCount int
+	// isBlank says that the local log does not count toward intactCount.
+	isBlank bool
+}
+
+// isSufficientWithout reports whether the logs still include every commit without those
+// at corruptIndexes. A corrupt source is the one bad disk, so the local log can stand in for it.
+func (m *merge) isSufficientWithout(corruptIndexes []int) bool {
+	remainingCount := 1 + len(m.sources) - len(corruptIndexes)
+	if m.isBlank && !slices.Contains(corruptIndexes, localIndex) {
+		remainingCount--
+	}
+	return remainingCount >= m.intactCount
 }
 
 // mergeDatabases merges each selected database of the members whose responses to request are firstPages.
@@ -33,7 +49,7 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 	if err != nil {
 		return err
 	}
-	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount}
+	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount, isBlank: n.checkSource(request.Group) != nil}
 	for _, page := range firstPages {
 		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
@@ -71,15 +87,17 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	}
 	union, err := commitlog.ReadUnion(ctx, sources)
 	if err == nil {
-		err = union.FetchPayloads(ctx, m.intactCount)
+		err = union.FetchPayloads(ctx, m.isSufficientWithout)
 	}
 	if err == nil {
 		err = m.storeUnion(database, union)
 	}
+	var chunks []wire.ChunkID
 	if err == nil {
-		err = m.copyChunks(ctx, database, union.ListChunksMissingFrom(0))
+		chunks = append(union.ListChunksMissingFrom(localIndex), database.ListCorruptChunks()...)
+		err = m.copyChunks(ctx, database, chunks)
 	}
-	if err == nil && len(union.ListChunksMissingFrom(0)) > 0 {
+	if err == nil && len(chunks) > 0 {
 		err = m.copyCheckpoint(ctx, database, sources)
 	}
 	if err != nil {
@@ -124,26 +142,34 @@ func (m *merge) copyCheckpoint(ctx context.Context, database *lockstore.Database
 	return m.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
 }
 
-// copyChunks skips a chunk that no source has any more, which a checkpoint has freed.
 func (m *merge) copyChunks(ctx context.Context, database *lockstore.Database, chunks []wire.ChunkID) error {
 	for _, id := range chunks {
-		request := &wire.ReadChunk{Route: wire.Route{Name: database.GetName()}, ID: id}
-		var failure error
-		for _, endpoint := range m.sources {
-			chunk, err := fetchFromSource[*wire.Chunk](ctx, m.node, endpoint, request)
-			if err == nil {
-				failure = database.PutChunk(id, chunk.Payload)
-				break
-			}
-			if !errors.Is(err, wire.StatusNotFound) {
-				failure = err
-			}
-		}
-		if failure != nil {
-			return failure
+		if err := m.copyChunk(ctx, database, id); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// copyChunk skips a chunk that enough intact sources lack. A checkpoint has freed it, or it was never committed.
+func (m *merge) copyChunk(ctx context.Context, database *lockstore.Database, id wire.ChunkID) error {
+	request := &wire.ReadChunk{Route: wire.Route{Name: database.GetName()}, ID: id}
+	var corruptIndexes []int
+	var failure, corruption error
+	for offset, endpoint := range m.sources {
+		switch chunk, err := fetchFromSource[*wire.Chunk](ctx, m.node, endpoint, request); {
+		case err == nil:
+			return database.PutChunk(id, chunk.Payload)
+		case errors.Is(err, wire.StatusCorrupt):
+			corruptIndexes, corruption = append(corruptIndexes, localIndex+1+offset), err
+		case !errors.Is(err, wire.StatusNotFound):
+			failure = err
+		}
+	}
+	if m.isSufficientWithout(corruptIndexes) {
+		return failure
+	}
+	return errors.Join(failure, corruption)
 }
 
 func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {

@@ -51,10 +51,5 @@ func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awa
 	if err != nil {
 		return err
 	}
-	// A corrupt source is the one bad disk, so the node's own counts unless it is blank.
-	intactCount := int(row.SourceCount)
-	if n.checkSource(row.Index) != nil {
-		intactCount++
-	}
-	return n.mergeDatabases(clusterMap, request, firstPages, intactCount, func(*wire.LockState) bool { return true })
+	return n.mergeDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
 }

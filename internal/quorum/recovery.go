@@ -84,7 +84,8 @@ func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recov
 	if err != nil {
 		return nil, err
 	}
-	if err := union.FetchPayloads(ctx, group.CountMajority()); err != nil {
+	isMajorityWithout := func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() }
+	if err := union.FetchPayloads(ctx, isMajorityWithout); err != nil {
 		return nil, err
 	}
 	records, err := union.VerifyChain(s.epoch.Load())

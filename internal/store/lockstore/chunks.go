@@ -70,10 +70,11 @@ func (d *Database) setChunkLocked(id wire.ChunkID, chunk indexedChunk, free free
 		d.chunks = make(map[wire.ChunkID]indexedChunk)
 	}
 	d.chunks[id] = chunk
+	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(corrupt wire.ChunkID) bool { return corrupt == id })
 }
 
 // ReadChunk returns a chunk. The error wraps wire.StatusNotFound, or
-// wire.StatusCorrupt. A corrupt chunk is removed, so that PutChunk can replace it.
+// wire.StatusCorrupt until PutChunk replaces the chunk.
 func (d *Database) ReadChunk(id wire.ChunkID) ([]byte, error) {
 	data, _, err := d.readChunkEntry(id)
 	var e *entry
@@ -90,8 +91,11 @@ func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error)
 	for {
 		d.mutex.Lock()
 		chunk, isStored := d.chunks[id]
+		isCorrupt := slices.Contains(d.corruptChunks, id)
 		d.mutex.Unlock()
-		if !isStored {
+		if isCorrupt {
+			return nil, wal.Location{}, wire.StatusCorrupt
+		} else if !isStored {
 			return nil, wal.Location{}, wire.StatusNotFound
 		}
 		data, err := d.store.chunkLog.Read(chunk.location)
@@ -109,14 +113,24 @@ func (d *Database) removeCorruptChunk(id wire.ChunkID, location wal.Location, ca
 	defer d.mutex.Unlock()
 	if d.chunks[id].location == location {
 		delete(d.chunks, id)
+		d.corruptChunks = append(d.corruptChunks, id)
 		d.store.chunkLog.Free(location)
 		d.store.corruptEntryCount.Add(1)
 		d.store.logger.Error("chunk is corrupt", "database", d.name, "lsn", id.LSN, "error", cause)
 	}
 }
 
+// ListCorruptChunks returns the chunks that ReadLog lists but ReadChunk cannot return.
+func (d *Database) ListCorruptChunks() []wire.ChunkID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.corruptChunks)
+}
+
 func (d *Database) listChunksLocked() []wire.ChunkID {
-	return slices.SortedFunc(maps.Keys(d.chunks), compareChunkIDs)
+	ids := slices.AppendSeq(slices.Clone(d.corruptChunks), maps.Keys(d.chunks))
+	slices.SortFunc(ids, compareChunkIDs)
+	return ids
 }
 
 func compareChunkIDs(a, b wire.ChunkID) int {
@@ -149,6 +163,7 @@ func (d *Database) trimChunksLocked(lastLSN uint64) *trimmedChunks {
 			delete(d.chunks, id)
 		}
 	}
+	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(id wire.ChunkID) bool { return id.LSN <= lastLSN })
 	if len(d.chunks) == 0 {
 		d.chunks = nil
 	}

@@ -23,9 +23,11 @@ type Database struct {
 	// stateLocation is zero until the lock object is stored.
 	stateLocation wal.Location
 	// records are above the checkpoint, in LSN order.
-	records  []indexedRecord
-	chunks   map[wire.ChunkID]indexedChunk
-	sequence wal.Sequence
+	records []indexedRecord
+	chunks  map[wire.ChunkID]indexedChunk
+	// corruptChunks are no longer in chunks. They stay listed, since a merge must not conclude that they were never committed.
+	corruptChunks []wire.ChunkID
+	sequence      wal.Sequence
 	// minSegment is a lower bound of the segments of the database's entries in the commit log.
 	minSegment uint64
 	isDropped  bool
@@ -80,7 +82,7 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 	}
 	checkpoint.ShardVersions = slices.Clone(checkpoint.ShardVersions)
 	sequence, err := d.mutateStateLocked(d.lock, checkpoint)
-	if err == nil && len(d.chunks) > 0 {
+	if err == nil && len(d.chunks)+len(d.corruptChunks) > 0 {
 		d.store.commitLog.AddWaiter(sequence, d.trimChunksLocked(checkpoint.LSN))
 	}
 	return sequence, err

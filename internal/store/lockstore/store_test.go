@@ -217,12 +217,14 @@ func TestCorruptChunkIsNotServedAndCanBeReplaced(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	database, _, id, chunk := createIdleDatabase(t, openStore(t, fileSystem))
 	corruptPayload(t, fileSystem, chunk)
-	for _, expected := range []error{wire.StatusCorrupt, wire.StatusNotFound} {
-		if _, err := database.ReadChunk(id); !errors.Is(err, expected) {
-			t.Errorf("ReadChunk: %v, expected %v", err, expected)
-		}
+	for range 2 {
+		_, err := database.ReadChunk(id)
+		require.ErrorIs(t, err, wire.StatusCorrupt)
 	}
+	require.Equal(t, []wire.ChunkID{id}, readWholeLog(t, database, true).Chunks)
+	require.Equal(t, []wire.ChunkID{id}, database.ListCorruptChunks())
 	require.NoError(t, database.PutChunk(id, chunk))
+	require.Empty(t, database.ListCorruptChunks())
 	if actual, err := database.ReadChunk(id); err != nil || !bytes.Equal(actual, chunk) {
 		t.Errorf("ReadChunk after PutChunk returned wrong data or the error %v", err)
 	}
