@@ -67,10 +67,9 @@ type cluster struct {
 	// nodes is indexed by ID-1. Those beyond settings.NodeCount are stopped until they are added.
 	nodes []*nodeHost
 	// processes counts the goroutines that shut a process down when it ends.
-	processes     sync.WaitGroup
-	lastInstant   atomic.Uint64
-	commitCount   atomic.Uint64
-	hasCorruption atomic.Bool
+	processes   sync.WaitGroup
+	lastInstant atomic.Uint64
+	commitCount atomic.Uint64
 
 	mutex     sync.Mutex
 	databases []*database

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // claimBadDisk returns the node whose disk may lose data now. The fault model
@@ -64,8 +65,7 @@ func (c *cluster) runOperator(lost *nodeHost) {
 		if row.State == placement.NodeLost && activeCount < placement.MaxMemberCount {
 			c.sendDrain(lost.id, false)
 		}
-		lacksDisks := func(group placement.Group) bool { return isRequiredSource(&group, lost.id) }
-		if slices.ContainsFunc(evaluated.Map.Groups, lacksDisks) && evaluated.GetNode(lost.id).AwaitedByCount > 0 {
+		if c.isBlockingMerge(evaluated.Map, lost.id) {
 			c.logger.Info("the operator replaces " + lost.name)
 			c.addCount("operator replacements", 1)
 			lost.setRetired(false)
@@ -73,6 +73,17 @@ func (c *cluster) runOperator(lost *nodeHost) {
 			return
 		}
 	}
+}
+
+// isBlockingMerge reports whether a member waits for lost in a group that has too few disks without it.
+func (c *cluster) isBlockingMerge(clusterMap *placement.Map, lost placement.NodeID) bool {
+	isBlocked := func(group wire.GroupReport) bool {
+		return slices.Contains(group.AwaitedNodes, lost) && isRequiredSource(&clusterMap.Groups[group.Group], lost)
+	}
+	return slices.ContainsFunc(c.nodes, func(host *nodeHost) bool {
+		report := host.getReport()
+		return report != nil && slices.ContainsFunc(report.Groups, isBlocked)
+	})
 }
 
 // isRequiredSource reports whether, without node, a restarted member has too few disks to merge from.
@@ -116,13 +127,13 @@ func (in *injector) rollBackDisk() func() {
 func (in *injector) corruptDisk() func() {
 	host := in.claimBadDisk()
 	in.corruptHosts = append(in.corruptHosts, host)
-	in.hasCorruption.Store(true)
 	isOffline, payload := in.random.drawBool(0.5), in.observer.getLastPayload(host.name)
 	if isOffline {
 		host.cutPower()
 	}
 	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
 		host.damageTime = time.Now().Add(time.Hour)
+		host.diskVersion++
 		fileSystem.SetFaultHook(nil)
 		if in.random.drawBool(0.5) {
 			in.corruptPayload(fileSystem, payload)

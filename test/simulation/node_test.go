@@ -40,10 +40,13 @@ type nodeHost struct {
 	isRetired bool
 	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
 	damageTime time.Time
+	// diskVersion increases when the disk is replaced or corrupted. initializedVersion is
+	// the latest on which a process has completed its start, and so has created all of its files.
+	diskVersion, initializedVersion uint64
 }
 
 func newNodeHost(c *cluster, id placement.NodeID, random generator) *nodeHost {
-	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random}
+	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random, diskVersion: 1}
 	h.disk = h.createDisk()
 	return h
 }
@@ -73,10 +76,11 @@ func (h *nodeHost) startProcess() {
 	}
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
-	h.process = h.cluster.startProcess(h.name, peer, h.random, func(p *process) { h.runNode(p, options) })
+	diskVersion := h.diskVersion
+	h.process = h.cluster.startProcess(h.name, peer, h.random, func(p *process) { h.runNode(p, options, diskVersion) })
 }
 
-func (h *nodeHost) runNode(p *process, options node.Options) {
+func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64) {
 	ctx, stop := context.WithCancelCause(p.ctx)
 	defer stop(nil)
 	options.Network, options.Clock, options.OnFatalError = p, p.clock.readTime, stop
@@ -91,14 +95,20 @@ func (h *nodeHost) runNode(p *process, options node.Options) {
 		p.Serve(started)
 		<-ctx.Done()
 		err = context.Cause(ctx)
-		for _, counter := range started.GetReport(false).Counters {
+		report := started.GetReport(false)
+		h.mutex.Lock()
+		if report.IsInitialized {
+			h.initializedVersion = max(h.initializedVersion, diskVersion)
+		}
+		h.mutex.Unlock()
+		for _, counter := range report.Counters {
 			h.cluster.addCount("node "+counter.Name, counter.Value)
 		}
 	}
 	if p.ctx.Err() != nil {
 		return
 	}
-	if !errors.Is(err, errFlushFailed) && (!errors.Is(err, syscall.ENOSPC) || !h.mayLackFiles()) {
+	if !errors.Is(err, errFlushFailed) && (!errors.Is(err, syscall.ENOSPC) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}
 	h.killProcess()
@@ -109,11 +119,11 @@ func (h *nodeHost) runNode(p *process, options node.Options) {
 	})
 }
 
-// mayLackFiles reports whether the node may need disk space in order to start.
-func (h *nodeHost) mayLackFiles() bool {
-	_, damageTime := h.snapshotDisk()
-	row := h.cluster.monitors.getMap().GetNode(h.id)
-	return row == nil || !row.IsInitialized || !damageTime.IsZero()
+// mayLackFiles reports whether a process that started on diskVersion may need disk space in order to start.
+func (h *nodeHost) mayLackFiles(diskVersion uint64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.initializedVersion < diskVersion
 }
 
 // stopProcess ends the process, if there is one, and replaces the disk with the result of replace.
@@ -134,6 +144,7 @@ func (h *nodeHost) cutPower()    { h.stopProcess((*memdisk.FileSystem).Crash) }
 func (h *nodeHost) replaceDisk(snapshot *memdisk.FileSystem) {
 	h.stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
 		previous.Kill()
+		h.diskVersion++
 		if now := time.Now(); snapshot == nil || now.After(h.damageTime) {
 			h.damageTime = now
 		}

@@ -17,6 +17,7 @@ const (
 	quorumAuditInterval = 400 * time.Millisecond
 	// quorumAuditTimeout skips the members that are paused or have a slow disk.
 	quorumAuditTimeout = 50 * time.Millisecond
+	auditedChunksName  = "audited chunks"
 )
 
 // committedRecord is an acknowledged record and the chunks that it indexes.
@@ -72,10 +73,7 @@ func (c *cluster) auditQuorums(ctx context.Context) {
 	for clock.Sleep(ctx, quorumAuditInterval) == nil {
 		for _, model := range c.databases {
 			if record := model.getLastCommit(); record.lsn > 0 {
-				if c.hasCorruption.Load() {
-					// A voter discards a corrupt chunk. That is safe, since chunks are read from any member.
-					record.chunks = nil
-				}
+				c.addCount(auditedChunksName, uint64(len(record.chunks)))
 				if survey := c.surveyLog(model.name, record); survey.missingCount >= survey.group.CountMajority() {
 					c.reportFailure("%d voters of group %+v lack commit %+v of %s (P1)", survey.missingCount, *survey.group, record, model.name)
 				}

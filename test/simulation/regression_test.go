@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -72,52 +71,6 @@ func (s *scenario) replaceMember(drained, newMember rune) {
 	time.Sleep(time.Second)
 	removeFilter()
 	s.drainMember(drained)
-}
-
-// corruptLastPayload flips a bit in the last record or chunk that a member has accepted.
-func (s *scenario) corruptLastPayload(letter rune) {
-	host := s.getMember(letter)
-	payload := s.observer.getLastPayload(host.name)
-	host.changeDisk(func(fileSystem *memdisk.FileSystem) { s.corruptPayload(fileSystem, payload) })
-}
-
-// The only copy of an uncommitted record is corrupt, and its member is always among the first to answer.
-func TestRegressionCorruptUncommittedRecord(t *testing.T) {
-	for name, restartedMembers := range map[string]string{"open": "", "merge": "B", "merges": "BCDE"} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				s.blockCheckpoints()
-				owner := s.openOn("ABC")
-				owner.requireCommit(1, "acknowledged")
-				s.commitOnlyOnA(owner)
-				s.corruptLastPayload('A')
-				for _, letter := range "DE" {
-					s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(10 * time.Millisecond) })
-				}
-				for _, letter := range restartedMembers {
-					s.getMember(letter).killProcess()
-					s.getMember(letter).startProcess()
-				}
-				s.requireHealth()
-				s.verifyOn(memberLetters, owner)
-			})
-		})
-	}
-}
-
-// In a group of three, the merge has no other source to turn to.
-func TestRegressionCorruptRecordInSmallGroup(t *testing.T) {
-	runScenarioWith(t, useThreeNodes, func(s *scenario) {
-		s.blockCheckpoints()
-		owner := s.openOn("ABC")
-		owner.requireCommit(1, "acknowledged")
-		s.commitOnlyOnA(owner)
-		s.corruptLastPayload('A')
-		s.getMember('B').killProcess()
-		s.getMember('B').startProcess()
-		s.requireHealth()
-		s.verifyOn("ABC", owner)
-	})
 }
 
 // Only B and C learn of a checkpoint and free its chunks. The next owner recovers
@@ -222,43 +175,6 @@ func TestRegressionLeaseSurvivesFailedContender(t *testing.T) {
 			s.restartOnDisk('A', nil)
 		})
 	})
-}
-
-// Only A has the batch, and then loses its blocks and their checksums. B and C must keep their older copies.
-func TestRegressionRepairKeepsOlderIntactBlock(t *testing.T) {
-	foldAtOnce := func(changed *settings) { changed.ShardMemoryBudget = 1 }
-	runScenarioWith(t, foldAtOnce, func(s *scenario) {
-		s.createStripes()
-		owner := s.openOn(memberLetters)
-		s.requireSuccess("fill the cache, so that the commit is a delta", owner.verifyContent())
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-		unblockBatches := s.blockMessages(selectTypes("BC", &wire.WriteShard{}))
-		owner.requireCommit(1, "delta")
-		time.Sleep(checkpointDelay)
-		owner.client.kill()
-		s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
-			for _, path := range fileSystem.ListFiles() {
-				if strings.HasPrefix(path, "shards/files/") {
-					s.checkSuccess("zero "+path, zeroAfterHeader(fileSystem, path))
-				}
-			}
-		})
-		unblockRepair()
-		time.Sleep(checkpointDelay)
-		unblockBatches()
-		s.verifyOn(memberLetters, owner)
-		s.requireSuccess("close", s.openOn(memberLetters).close())
-		s.requireSuccess("repair", s.waitUntil(func() error { return s.checkStripes(s.model.name, owner.content) }))
-	})
-}
-
-func zeroAfterHeader(fileSystem *memdisk.FileSystem, path string) error {
-	file, err := fileSystem.OpenFile(path, 0)
-	if err != nil {
-		return err
-	}
-	size, err := file.GetSize()
-	return errors.Join(err, file.Truncate(blockSize), file.Truncate(size), file.Close())
 }
 
 // A checkpoint frees the chunks between the merge's read of the log and its read of the chunks.

@@ -2,14 +2,17 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"strconv"
@@ -172,6 +175,40 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 		total.passedCount, total.failureCount, float64(total.passedCount)/time.Since(start).Seconds(), *workerCountFlag, &report)
 	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
 		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
+	}
+	if chunkCount := total.counts[auditedChunksName]; chunkCount < total.passedCount {
+		t.Errorf("%d seeds audited %d chunks, expected at least 1 each: does observer.listChunks match the record format?", total.passedCount, chunkCount)
+	}
+}
+
+// TestSelectIgnoresChannelAddresses expires two timers of one select at the same instant. The same
+// case must win whichever channel has the lower address, since garbage collection changes addresses.
+func TestSelectIgnoresChannelAddresses(t *testing.T) {
+	if !*isWorkerFlag {
+		t.Parallel()
+		if output, err := buildWorker(t, false).runTests(t.Context(), "^"+t.Name()+"$"); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
+	for seed := range uint64(8) {
+		var winningCases [2]int
+		for order := range winningCases {
+			seeded.RunBubble(t, seed, func(*testing.T, *rand.Rand) {
+				timers := []<-chan time.Time{time.After(time.Millisecond), time.After(time.Millisecond)}
+				slices.SortFunc(timers, func(a, b <-chan time.Time) int {
+					return cmp.Compare(reflect.ValueOf(a).Pointer(), reflect.ValueOf(b).Pointer())
+				})
+				select {
+				case <-timers[order]:
+				case <-timers[1-order]:
+					winningCases[order] = 1
+				}
+			})
+		}
+		if winningCases[0] != winningCases[1] {
+			t.Errorf("seed %d: case %d wins with ascending addresses, and case %d with descending ones", seed, winningCases[0], winningCases[1])
+		}
 	}
 }
 
