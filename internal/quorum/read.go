@@ -194,7 +194,9 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 	isFinal := func(failure fanout.Response) bool {
 		return errors.Is(failure.Err, wire.StatusCorrupt) || errors.Is(failure.Err, wire.StatusNotFound)
 	}
-	hasOnlyFinalFailures := collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
+	// If ctx has ended, some nodes may not have been asked.
+	hasOnlyFinalFailures := len(collector.Failures) == len(read.nodes) &&
+		!slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
 	if hasOnlyFinalFailures || collector.HasFailure(wire.StatusShardAhead) {
 		return permanentError{err}
 	}
