@@ -19,12 +19,23 @@ func (s *Session) hasValidLease() bool {
 }
 
 // CheckLease returns nil while no other owner can have opened the database.
-// After a lapse it waits up to leaseWaitTimeout for a renewal.
+// After a lapse it waits up to leaseWaitTimeout for a renewal. If the grant of a
+// contender that has not written prevents that, it waits up to one lease longer.
 func (s *Session) CheckLease() error {
 	if err := s.getFailure(); err != nil || s.hasValidLease() {
 		return err
 	}
-	timeout := time.NewTimer(leaseWaitTimeout)
+	err := s.awaitLease(leaseWaitTimeout)
+	if grantEnd := s.foreignGrantEnd.Load(); grantEnd != nil && errors.Is(err, ErrUnavailable) {
+		if remaining := time.Until(*grantEnd) + leaseWaitTimeout; remaining > 0 {
+			return s.awaitLease(min(remaining, s.client.view.Load().LeaseDuration))
+		}
+	}
+	return err
+}
+
+func (s *Session) awaitLease(duration time.Duration) error {
+	timeout := time.NewTimer(duration)
 	defer timeout.Stop()
 	s.requestRenewal()
 	for {
@@ -36,7 +47,7 @@ func (s *Session) CheckLease() error {
 		case <-changed:
 		case <-timeout.C:
 			return fmt.Errorf("%w: the lease of %q has lapsed, and no majority of group %d renewed it within %v",
-				ErrUnavailable, s.name, s.groupIndex, leaseWaitTimeout)
+				ErrUnavailable, s.name, s.groupIndex, duration)
 		}
 	}
 }
@@ -171,6 +182,9 @@ func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 		return permanentError{failure}
 	}
 	if err != nil {
+		for _, state := range listStates(probes.Failures) {
+			s.foreignGrantEnd.Store(new(time.Now().Add(state.RemainingLease)))
+		}
 		return err
 	}
 	// A member that refused the current epoch may not be among the first to answer.

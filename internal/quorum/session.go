@@ -35,7 +35,9 @@ type Session struct {
 	checkpointLSN atomic.Uint64
 	failure       atomic.Pointer[error]
 	isReacquiring atomic.Bool
-	needsRenewal  atomic.Bool
+	// foreignGrantEnd is when the contender's grant that last prevented a reacquisition expires, or nil.
+	foreignGrantEnd atomic.Pointer[time.Time]
+	needsRenewal    atomic.Bool
 	// typicalLatency is the moving average of the latency of a write.
 	typicalLatency     atomic.Int64
 	hedgeCount         atomic.Uint64
