@@ -27,10 +27,11 @@ const (
 // client is one application process.
 type client struct {
 	*process
-	cluster *cluster
-	name    string
-	logger  *slog.Logger
-	manager *volume.Manager
+	cluster      *cluster
+	name         string
+	logger       *slog.Logger
+	quorumClient *quorum.Client
+	manager      *volume.Manager
 	// pausedTime is the total duration of the pauses that have ended.
 	pausedTime atomic.Int64
 
@@ -50,7 +51,7 @@ func (c *cluster) startClient(name string, limits volume.Limits, random generato
 		options.Network, options.Clock = p, p.clock.readTime
 		quorumClient := quorum.NewClient(options)
 		defer quorumClient.Close()
-		started.process = p
+		started.process, started.quorumClient = p, quorumClient
 		started.manager = volume.NewManager(quorumClient, volume.Options{Limits: limits, TemporaryDirectory: c.spillDirectory, Logger: options.Logger})
 		defer started.manager.Close()
 		close(isStarted)

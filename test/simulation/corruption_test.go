@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -218,4 +219,22 @@ func zeroAfterHeader(fileSystem *memdisk.FileSystem, path string) error {
 	}
 	size, err := file.GetSize()
 	return errors.Join(err, file.Truncate(blockSize), file.Truncate(size), file.Close())
+}
+
+// The attempt to read ends while the first replica returns a corrupt copy. The others have not been asked.
+func TestRegressionTimeoutIsNoCorruption(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		reader := s.startLimitedClient(memberLetters)
+		opened, _, err := reader.quorumClient.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+		s.requireSuccess("open", err)
+		defer func() { _ = opened.Close(s.ctx, nil) }() // Its outcome does not matter.
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		err = opened.ReadBlocks(ctx, quorum.BlockRead{BlockCount: 1, MaxVersion: math.MaxUint64}, func(*wire.BlockRange) error {
+			cancel()
+			return &quorum.CorruptBlockError{}
+		})
+		s.requireError("read that ends after one corrupt copy", err, quorum.ErrUnavailable)
+	})
 }

@@ -247,6 +247,7 @@ func (in *injector) fillDisks() func() {
 // failAtDiskOperation cuts a node's power just before one of its next disk operations, or fails that flush.
 func (in *injector) failAtDiskOperation() func() {
 	host, failsFlush := in.drawNode(), in.random.drawBool(0.3)
+	var isEnded atomic.Bool
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(1 + in.random.drawSkewed(100, 4)))
 	hook := func(operation memdisk.Operation) error {
@@ -258,11 +259,15 @@ func (in *injector) failAtDiskOperation() func() {
 			return errFlushFailed
 		}
 		host.cutPower()
+		if isEnded.Load() {
+			host.startProcess() // The fault ended just before the power loss.
+		}
 		return nil
 	}
 	host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(hook) })
 	return func() {
 		remainingCount.Store(0)
+		isEnded.Store(true)
 		host.startProcess()
 	}
 }

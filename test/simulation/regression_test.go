@@ -177,6 +177,28 @@ func TestRegressionLeaseSurvivesFailedContender(t *testing.T) {
 	})
 }
 
+// A contender gets its grants while the owner is cut off, and crashes before its barrier. The owner must continue without an error.
+func TestRegressionOwnerWaitsForContendersGrant(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(1, "before")
+		unblock := s.blockMessages(selector{client: owner.client.name})
+		time.Sleep(s.Lease + time.Second)
+		contender := s.startLimitedClient(memberLetters)
+		s.addFilter(simnet.Drop, selector{client: contender.name, types: []wire.Message{&wire.ReadLog{}, &wire.Append{}, &wire.Release{}}})
+		waitForOpen := startOperation(func() error {
+			_, err := contender.openSession(s.model, quorum.OpenOptions{})
+			return err
+		})
+		time.Sleep(time.Second)
+		contender.kill()
+		unblock()
+		s.requireSuccess("check the lease", owner.checkLease())
+		owner.requireCommit(1, "after")
+		s.requireEqual("the contender's open failed", waitForOpen() != nil, true)
+	})
+}
+
 // A checkpoint frees the chunks between the merge's read of the log and its read of the chunks.
 func TestRegressionMergeLearnsCheckpointThatFreedChunks(t *testing.T) {
 	runScenario(t, func(s *scenario) {
