@@ -25,8 +25,7 @@ type command struct {
 func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
 	reply := wire.NewReply(body, err)
 	reply.MapVersion = mapVersion
-	c.responder.QueueReply(&reply)
-	c.responder.FlushReplies()
+	transport.SendReply(c.responder, &reply)
 }
 
 // change computes one map version from a snapshot of the leader's state,

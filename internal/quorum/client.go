@@ -157,11 +157,3 @@ func (c *Client) generateRandom() uint64 {
 func (c *Client) addJitter(duration time.Duration) time.Duration {
 	return duration/2 + time.Duration(c.generateRandom()%uint64(duration/2+1))
 }
-
-// notify wakes the receiver of a channel of capacity 1 without blocking.
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

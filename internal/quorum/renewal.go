@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -34,14 +35,14 @@ func (s *Session) startRenewals() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sessions = append(c.sessions, s); len(c.sessions) == 1 {
-		notify(c.renewalRequest)
+		channels.Notify(c.renewalRequest)
 	}
 }
 
 // requestRenewal renews the lease ahead of the schedule.
 func (s *Session) requestRenewal() {
 	s.needsRenewal.Store(true)
-	notify(s.client.renewalRequest)
+	channels.Notify(s.client.renewalRequest)
 }
 
 // runRenewals renews all leases at the same time, so that each node gets one message per interval.

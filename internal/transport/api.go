@@ -129,6 +129,12 @@ type Responder interface {
 	FlushReplies()
 }
 
+// SendReply queues reply and sends it at once.
+func SendReply(responder Responder, reply *wire.Reply) {
+	responder.QueueReply(reply)
+	responder.FlushReplies()
+}
+
 // Handler is the server side of the transport.
 type Handler interface {
 	// HandleRequest must not block. The payload of a wire.Append is valid only

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/spin"
 )
 
@@ -29,12 +30,7 @@ func NewSignal(network Network) Signal {
 
 type channelSignal chan struct{}
 
-func (s channelSignal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s channelSignal) Notify() { channels.Notify(s) }
 
 func (s channelSignal) Wait(timeout time.Duration) bool {
 	timer := time.NewTimer(timeout)

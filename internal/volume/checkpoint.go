@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -92,20 +93,13 @@ func (c *checkpointer) notifyRecordLocked(isFirstRecord bool) {
 	if !c.isRequested && c.isDueLocked() {
 		c.requestCheckpointLocked()
 	} else if isFirstRecord {
-		c.wakeGoroutine()
+		channels.Notify(c.wake)
 	}
 }
 
 func (c *checkpointer) requestCheckpointLocked() {
 	c.isRequested = true
-	c.wakeGoroutine()
-}
-
-func (c *checkpointer) wakeGoroutine() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	channels.Notify(c.wake)
 }
 
 // waitForCapacity waits until the backlog has room for a commit. It waits for

@@ -97,7 +97,7 @@ func (p *MessageProxy) Release(ctx context.Context) []Outcome {
 		if err != nil && reply.Status == wire.StatusOK {
 			reply = wire.NewReply(nil, err)
 		}
-		sendReply(held.responder, &reply)
+		transport.SendReply(held.responder, &reply)
 		outcomes[index] = Outcome{held.request, err}
 	}
 	return outcomes
@@ -112,7 +112,7 @@ func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, re
 		if err != nil {
 			reply = new(wire.NewReply(nil, err))
 		}
-		sendReply(responder, reply)
+		transport.SendReply(responder, reply)
 	}))
 }
 
@@ -143,9 +143,4 @@ func selectLane(request wire.Message) transport.Lane {
 	default:
 		return transport.LaneControl
 	}
-}
-
-func sendReply(responder transport.Responder, reply *wire.Reply) {
-	responder.QueueReply(reply)
-	responder.FlushReplies()
 }

@@ -97,11 +97,7 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 
 // HandleRequest implements transport.Handler.
 func (d *daemon) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
-	sendReply := func(body wire.Message, err error) {
-		reply := wire.NewReply(body, err)
-		responder.QueueReply(&reply)
-		responder.FlushReplies()
-	}
+	sendReply := func(body wire.Message, err error) { transport.SendReply(responder, new(wire.NewReply(body, err))) }
 	running := d.member.Load()
 	switch request := request.(type) {
 	case *wire.GetMonitorReport:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 	l.end = l.pending.getEnd()
 	location := l.addEntryLocked(position, entryHeader.size)
 	if previousEnd/l.segmentSize != l.end/l.segmentSize {
-		sendSignal(l.maintenanceSignal)
+		channels.Notify(l.maintenanceSignal)
 		l.requestCompactionLocked()
 	}
 	return location, Sequence(l.end), nil
@@ -117,7 +118,7 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 		return l.err
 	}
 	if level != priorityReserved && len(l.pending.data)+size > maxPendingSize {
-		sendSignal(l.flushSignal)
+		channels.Notify(l.flushSignal)
 		return fmt.Errorf("%w: %d log bytes are waiting for a flush", wire.StatusOverloaded, len(l.pending.data))
 	}
 	requiredSize := headerSize + uint64(size)
@@ -128,7 +129,7 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	if l.isDiskFull {
 		return fmt.Errorf("%w: the log cannot grow for an entry of %d bytes", wire.StatusDiskFull, size)
 	}
-	sendSignal(l.maintenanceSignal)
+	channels.Notify(l.maintenanceSignal)
 	return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", wire.StatusOverloaded, size)
 }
 

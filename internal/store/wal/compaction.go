@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (l *Log) Free(location Location) {
 	l.statistics.LiveBytes -= size
 	isReleasable := location.Segment == l.firstSegment && target.liveBytes == 0 && location.Segment < l.end/l.segmentSize
 	if isReleasable || l.options.IsLazy && l.statistics.LiveBytes == 0 {
-		sendSignal(l.maintenanceSignal)
+		channels.Notify(l.maintenanceSignal)
 	}
 	l.requestCompactionLocked()
 }
@@ -44,13 +45,13 @@ func (l *Log) StartCompaction(evacuate func(segment uint64) error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isReleasing = true
-	sendSignal(l.maintenanceSignal)
+	channels.Notify(l.maintenanceSignal)
 	l.goroutines.Go(func() { l.runCompaction(evacuate) })
 }
 
 func (l *Log) requestCompactionLocked() {
 	if l.needsCompactionLocked() {
-		sendSignal(l.compactionSignal)
+		channels.Notify(l.compactionSignal)
 	}
 }
 
@@ -90,7 +91,7 @@ func (l *Log) runCompaction(evacuate func(segment uint64) error) {
 		}
 		select {
 		case <-time.After(retryInterval):
-			sendSignal(l.compactionSignal)
+			channels.Notify(l.compactionSignal)
 		case <-l.stopped:
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 )
 
@@ -96,7 +97,7 @@ func (l *Log) StartFlush() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.pending.data) > 0 {
-		sendSignal(l.flushSignal)
+		channels.Notify(l.flushSignal)
 	}
 }
 

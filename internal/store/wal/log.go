@@ -238,10 +238,3 @@ func (l *Log) getPosition(location Location) uint64 {
 func (l *Log) getPreparedEndLocked() uint64 {
 	return (l.firstSegment + uint64(len(l.segments))) * l.segmentSize
 }
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
