@@ -74,22 +74,17 @@ type Client struct {
 
 // Connect returns a client for the configured cluster. It contacts no server yet.
 func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error) {
-	tlsConfig, err := configuration.LoadTLS()
-	if err != nil {
-		return nil, err
-	}
 	host, err := os.Hostname()
 	if err != nil {
 		return nil, err
 	}
-	var seeds []transport.Endpoint
-	for _, index := range rand.Perm(len(configuration.Nodes)) {
-		seeds = append(seeds, transport.Endpoint{Address: configuration.Nodes[index], ServerName: transport.AnyNodeName})
+	network, err := configuration.NewNetwork()
+	if err != nil {
+		return nil, err
 	}
-	for _, address := range configuration.Monitors {
-		seeds = append(seeds, transport.Endpoint{Address: address, ServerName: transport.AnyMonitorName})
-	}
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: configuration.AddressOverrides})
+	seeds := configuration.ListNodeEndpoints()
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	seeds = append(seeds, configuration.ListMonitorEndpoints()...)
 	client := NewClient(Options{
 		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: generateSeed(),
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
