@@ -158,7 +158,7 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	if err := result.requestLane(key.lane); err != nil {
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}
-	return result, result.socket.detach(&c.lanes[key.lane].buffers, clientUserTimeout)
+	return result, result.socket.detachDescriptor(&c.lanes[key.lane].buffers, clientUserTimeout)
 }
 
 func (c *Client) getDialAddress(address string) string {

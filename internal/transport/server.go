@@ -141,7 +141,7 @@ func (s *Server) acceptLink(connection net.Conn) error {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	group := s.lanes[lane]
-	if err := accepted.socket.detach(&group.buffers, serverUserTimeout); err != nil {
+	if err := accepted.socket.detachDescriptor(&group.buffers, serverUserTimeout); err != nil {
 		return err
 	}
 	s.acceptedCount.Add(1)

@@ -24,7 +24,7 @@ type trafficCounters struct {
 }
 
 // socket is the net.Conn below crypto/tls. During the handshake it forwards to
-// the embedded connection. After detach, Read and Write only access memory, and
+// the embedded connection. After detachDescriptor, Read and Write only access memory, and
 // the stream decides when to make the non-blocking system calls.
 type socket struct {
 	net.Conn
@@ -45,10 +45,10 @@ type socket struct {
 	outputOffset int
 }
 
-// detach takes the descriptor away from the Go runtime's poller, which would
+// detachDescriptor takes the descriptor away from the Go runtime's poller, which would
 // otherwise wake a second thread for every packet. The kernel breaks the
 // connection when sent data stays unacknowledged for userTimeout.
-func (s *socket) detach(buffers *bufferPool, userTimeout time.Duration) error {
+func (s *socket) detachDescriptor(buffers *bufferPool, userTimeout time.Duration) error {
 	connection, hasDescriptor := s.Conn.(syscall.Conn)
 	if !hasDescriptor {
 		return fmt.Errorf("connection of type %T has no file descriptor", s.Conn)

@@ -66,7 +66,7 @@ func startCheckpointer(v *Volume) *checkpointer {
 	}
 	copy(c.shardVersions, v.overlay.checkpoint.ShardVersions)
 	c.scheduleNextLocked()
-	go c.run()
+	go c.runCheckpoints()
 	return c
 }
 
@@ -144,7 +144,7 @@ func (c *checkpointer) hasCapacityLocked(isInline bool) bool {
 		(manager.backlogSize.Load() < manager.limits.TotalBacklogSize || backlog.memorySize <= c.getThreshold())
 }
 
-func (c *checkpointer) run() {
+func (c *checkpointer) runCheckpoints() {
 	defer close(c.done)
 	for c.waitUntilDue() {
 		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {

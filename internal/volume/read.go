@@ -147,7 +147,7 @@ func (v *Volume) fetchBlocks(blocks blockRange, priority blockcache.Priority, re
 		v.mutex.Lock()
 		attempt := fetch{volume: v, snapshot: v.overlay.takeSnapshot(blocks), priority: priority, receive: receive, scratch: scratch[:]}
 		v.mutex.Unlock()
-		err := attempt.run(blocks.first)
+		err := attempt.readBlocks(blocks.first)
 		v.mutex.Lock()
 		v.overlay.releaseSnapshot()
 		v.mutex.Unlock()
@@ -175,7 +175,7 @@ type pendingBlock struct {
 	history history
 }
 
-func (f *fetch) run(firstBlock uint64) error {
+func (f *fetch) readBlocks(firstBlock uint64) error {
 	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
 	chunks := chunkFinder{volume: f.volume}
 	for offset, latest := range f.activeChanges {

@@ -72,7 +72,7 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 	if len(l.pending.data) == 0 {
 		entryHeader.link = uint16(position-l.end) + 1
 	}
-	destination := l.pending.extend(headerSize + len(entry))
+	destination := l.pending.extendData(headerSize + len(entry))
 	encodeHeader(destination, entryHeader, l.runs[len(l.runs)-1].number, position)
 	copy(destination[headerSize:], entry)
 	if level == priorityCopy {

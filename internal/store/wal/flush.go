@@ -34,8 +34,8 @@ type batch struct {
 
 func (b *batch) getEnd() uint64 { return b.start + uint64(len(b.data)) }
 
-// extend adds size bytes to the data and returns them. The capacity stays a multiple of the sector size.
-func (b *batch) extend(size int) []byte {
+// extendData adds size bytes to the data and returns them. The capacity stays a multiple of the sector size.
+func (b *batch) extendData(size int) []byte {
 	oldSize := len(b.data)
 	if oldSize+size > cap(b.data) {
 		capacity := max(minBufferSize, 2*cap(b.data), int(alignUp(uint64(oldSize+size), disk.Alignment)))
@@ -114,10 +114,10 @@ func (l *Log) Flush() {
 	l.mutex.Unlock()
 
 	startTime := time.Now()
-	err := current.write()
+	err := current.writeExtents()
 	latency := time.Since(startTime)
 	if err != nil {
-		err = l.stop(fmt.Errorf("flush %d bytes at position %d of log %s: %w", len(current.data), current.start, l.pool.directory, err))
+		err = l.stopLog(fmt.Errorf("flush %d bytes at position %d of log %s: %w", len(current.data), current.start, l.pool.directory, err))
 	}
 
 	l.mutex.Lock()
@@ -161,7 +161,7 @@ func (l *Log) beginFlushLocked() *batch {
 	return current
 }
 
-func (b *batch) write() error {
+func (b *batch) writeExtents() error {
 	for _, part := range b.extents {
 		if _, err := part.file.WriteAt(part.data, part.offset); err != nil {
 			return err

@@ -172,7 +172,7 @@ func (l *Log) Close() error {
 	}
 	// A failure of this flush also stops the log, and is returned below.
 	_ = l.WaitDurable(Sequence(end))
-	err := l.stop(ErrClosed)
+	err := l.stopLog(ErrClosed)
 	l.goroutines.Wait()
 	if errors.Is(err, ErrClosed) {
 		err = l.recordEnd()
@@ -206,8 +206,8 @@ func (l *Log) closeFiles() error {
 	return err
 }
 
-// stop fails all present and future waiters. It returns the cause of the first call.
-func (l *Log) stop(cause error) error {
+// stopLog fails all present and future waiters. It returns the cause of the first call.
+func (l *Log) stopLog(cause error) error {
 	l.mutex.Lock()
 	if l.err != nil {
 		defer l.mutex.Unlock()

@@ -42,7 +42,7 @@ func (l *Log) runMaintenance() {
 			retryTimer = nil
 		case <-shrinkTimer:
 			shrinkTimer = nil
-			err = l.shrink()
+			err = l.freeSurplus()
 		case <-l.stopped:
 			return
 		}
@@ -50,7 +50,7 @@ func (l *Log) runMaintenance() {
 			err = l.maintainSegments()
 		}
 		if err != nil {
-			_ = l.stop(fmt.Errorf("maintain log %s: %w", l.pool.directory, err))
+			_ = l.stopLog(fmt.Errorf("maintain log %s: %w", l.pool.directory, err))
 			return
 		}
 	}
@@ -188,7 +188,7 @@ func (l *Log) saveManifest(newFiles []segmentFile) error {
 	for _, file := range newFiles {
 		m.fileNumbers = append(m.fileNumbers, file.number)
 	}
-	writtenSize, err := l.manifests.save(m)
+	writtenSize, err := l.manifests.writeCopies(m)
 	if err != nil {
 		l.pool.files = append(l.pool.files, newFiles...)
 		return err
@@ -208,8 +208,8 @@ func (l *Log) hasSurplusLocked() bool {
 	return len(l.pool.files) > 0 || l.spareTarget > l.getMinSpareTarget() || l.getMissingSegmentCountLocked() < 0
 }
 
-// shrink frees the files, spare segments and buffers that the recent load did not need.
-func (l *Log) shrink() error {
+// freeSurplus frees the files, spare segments and buffers that the recent load did not need.
+func (l *Log) freeSurplus() error {
 	if err := l.pool.deleteUnusedFiles(); err != nil {
 		return err
 	}

@@ -99,8 +99,8 @@ type manifestFiles struct {
 	allocatedSize uint64
 }
 
-// load opens the copies and returns the latest valid manifest, or nil if there is none.
-func (f *manifestFiles) load(fileSystem disk.FileSystem, directory string) (*manifest, error) {
+// loadLatest opens the copies and returns the latest valid manifest, or nil if there is none.
+func (f *manifestFiles) loadLatest(fileSystem disk.FileSystem, directory string) (*manifest, error) {
 	var latest *manifest
 	var latestIndex int
 	for index, name := range []string{"manifest-a", "manifest-b"} {
@@ -151,7 +151,7 @@ func (f *manifestFiles) reserveSpace(fileCount int) error {
 	return nil
 }
 
-func (f *manifestFiles) save(m *manifest) (writtenSize uint64, err error) {
+func (f *manifestFiles) writeCopies(m *manifest) (writtenSize uint64, err error) {
 	f.revision++
 	m.revision = f.revision
 	data := encodeManifest(m)

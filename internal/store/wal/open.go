@@ -73,7 +73,7 @@ func (l *Log) recoverState(replay func(Location, []byte) error) error {
 }
 
 func (l *Log) loadManifest(hasSegmentFiles bool) error {
-	m, err := l.manifests.load(l.pool.fileSystem, l.pool.directory)
+	m, err := l.manifests.loadLatest(l.pool.fileSystem, l.pool.directory)
 	if err != nil {
 		return err
 	}

@@ -201,12 +201,12 @@ func TestOneManifestCopySurvivesTwoInterruptedSaves(t *testing.T) {
 			faultIndexes := []int{operationCount, seed % operationCount, seed / operationCount % operationCount, 0}
 			for step, stop := range []func(*memdisk.FileSystem) *memdisk.FileSystem{crash, firstStop, crash, crash} {
 				var files manifestFiles
-				if previous, err := files.load(fileSystem, "."); err != nil || previous == nil && step > 0 {
+				if previous, err := files.loadLatest(fileSystem, "."); err != nil || previous == nil && step > 0 {
 					t.Fatalf("seed %d, step %d: no valid manifest, error %v", seed, step, err)
 				}
 				fileSystem, _ = memdisk.Injector{Stop: stop}.RunWithFault(fileSystem, faultIndexes[step], func() {
 					// Revisions differ in several sectors, so a torn copy is invalid.
-					_, _ = files.save(&manifest{fileNumbers: slices.Repeat([]uint64{uint64(step)}, 2000)})
+					_, _ = files.writeCopies(&manifest{fileNumbers: slices.Repeat([]uint64{uint64(step)}, 2000)})
 				})
 			}
 		}

@@ -1,0 +1,65 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// hedgedRead is a request that any one of nodes can answer.
+type hedgedRead struct {
+	nodes        []placement.NodeID
+	lane         transport.Lane
+	hedgeDelay   time.Duration
+	buildRequest func(placement.NodeID) wire.Message
+	check        func(*fanout.Response) error
+}
+
+// readFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
+func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedgedRead) error {
+	now := c.options.Clock()
+	getRank := func(node placement.NodeID) time.Duration {
+		p := view.getPeer(node)
+		return max(time.Duration(p.readAvoidanceEnd.Load())-now, 0) + p.appends.getPenalty()/pollInterval*pollInterval
+	}
+	slices.SortStableFunc(read.nodes, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	collector := fanout.NewCollector(len(read.nodes))
+	collector.Check = read.check
+	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
+	signal := transport.NewSignal(c.options.Network)
+	for _, node := range read.nodes {
+		completion := collector.AddRequest(node)
+		c.sendRequest(view, node, read.lane, read.buildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			completion.Complete(reply, err)
+			signal.Notify()
+		}))
+		signal.Wait(read.hedgeDelay)
+		if collector.ReceiveReadyResponses(); len(collector.Successes) > 0 || ctx.Err() != nil {
+			break
+		}
+	}
+	err := collector.AwaitSuccesses(ctx, 1)
+	if err == nil {
+		for _, node := range read.nodes[:slices.Index(read.nodes, collector.Successes[0].Node)] {
+			view.getPeer(node).readAvoidanceEnd.Store(int64(now + readAvoidanceDuration))
+		}
+		return nil
+	}
+	isFinal := func(failure fanout.Response) bool {
+		return errors.Is(failure.Err, wire.StatusCorrupt) || errors.Is(failure.Err, wire.StatusNotFound)
+	}
+	// If ctx has ended, some nodes may not have been asked.
+	hasOnlyFinalFailures := len(collector.Failures) == len(read.nodes) &&
+		!slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
+	if hasOnlyFinalFailures || collector.HasFailure(wire.StatusShardAhead) {
+		return permanentError{err}
+	}
+	return err
+}
