@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -27,7 +29,7 @@ func BenchmarkBulkWrite(b *testing.B) {
 					results = append(results, startCall(client, endpoint, transport.LaneBulk, request))
 				}
 				for ; len(results) > (windowSize-1)*len(endpoints); results = results[1:] {
-					requireSuccess(b, <-results[0])
+					require.NoError(b, <-results[0])
 				}
 			}
 		})

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -26,7 +28,7 @@ func TestSendDoesNotBlockOnServerThatDoesNotRead(t *testing.T) {
 	for {
 		result := startCall(client, endpoint, transport.LaneCommit, request)
 		if len(result) > 0 {
-			requireError(t, <-result, wire.StatusOverloaded)
+			require.ErrorIs(t, <-result, wire.StatusOverloaded)
 			break
 		}
 		if results = append(results, result); len(results) > 10000 {
@@ -40,7 +42,7 @@ func TestSendDoesNotBlockOnServerThatDoesNotRead(t *testing.T) {
 			t.Fatalf("request %d arrived with another payload", index)
 		}
 		server.sendSuccess(requestID)
-		requireSuccess(t, receiveValue(t, result))
+		require.NoError(t, receiveValue(t, result))
 	}
 }
 
@@ -87,7 +89,7 @@ func TestServerBoundsUnansweredRequests(t *testing.T) {
 			t.Fatalf("%d further unanswered requests, expected less than %d", len(requests), transport.GetMaxActiveRequests(transport.LaneBulk))
 		}
 		request.sendEcho()
-		requireSuccess(t, receiveValue(t, result))
+		require.NoError(t, receiveValue(t, result))
 	}
 }
 
@@ -102,8 +104,8 @@ func TestReceivedRequestsAreHandledAfterClientResets(t *testing.T) {
 		client.sendRequest(uint64(requestID), createChunk(1, 0))
 	}
 	client.waitUntilDelivered()
-	requireSuccess(t, client.socket.SetLinger(0))
-	requireSuccess(t, client.socket.Close())
+	require.NoError(t, client.socket.SetLinger(0))
+	require.NoError(t, client.socket.Close())
 	for range requestCount {
 		receiveValue(t, requests).sendEcho()
 	}
@@ -117,10 +119,10 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	client.SetCallTimeout(shortCallTimeout)
 	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
 	silentServer := f.acceptRawPeer(listener)
-	requireError(t, receiveValue(t, result), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, receiveValue(t, result), os.ErrDeadlineExceeded)
 	silentServer.requireClosed()
 	f.serveListener(listener, f.createTLS(nodePeer), echoHandler)
-	requireSuccess(t, f.callServer(client, endpoint))
+	require.NoError(t, f.callServer(client, endpoint))
 }
 
 func TestConnectionWithProgressSurvivesTimeout(t *testing.T) {
@@ -136,12 +138,12 @@ func TestConnectionWithProgressSurvivesTimeout(t *testing.T) {
 		server.sendSuccess(expiredID + 100)
 		return len(result) > 0
 	})
-	requireError(t, <-result, os.ErrDeadlineExceeded)
+	require.ErrorIs(t, <-result, os.ErrDeadlineExceeded)
 	server.sendSuccess(expiredID)
 	result = startCall(client, endpoint, transport.LaneBulk, createChunk(1, 0))
 	requestID, _ := server.receiveFrame()
 	server.sendSuccess(requestID)
-	requireSuccess(t, receiveValue(t, result))
+	require.NoError(t, receiveValue(t, result))
 }
 
 func TestServerRejectsMalformedRequests(t *testing.T) {
@@ -165,7 +167,7 @@ func TestServerClosesConnectionsThatViolateTheProtocol(t *testing.T) {
 	garbage := []byte("GET / HTTP/1.1\r\n\r\n")
 	for _, peer := range []*rawPeer{f.wrapSocket(net.Dial("tcp", endpoint.Address)), f.dialRawPeer(endpoint)} {
 		_, err := peer.socket.Write(garbage)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		peer.requireClosed()
 	}
 	for _, testCase := range []struct {
@@ -179,7 +181,7 @@ func TestServerClosesConnectionsThatViolateTheProtocol(t *testing.T) {
 		}
 		peer.requireClosed()
 	}
-	requireSuccess(t, f.callServer(f.createClient(), endpoint))
+	require.NoError(t, f.callServer(f.createClient(), endpoint))
 }
 
 func TestClientRejectsMalformedReplies(t *testing.T) {

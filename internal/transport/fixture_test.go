@@ -3,11 +3,12 @@ package transport_test
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"net"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/security"
@@ -21,20 +22,6 @@ var (
 	nodePeer   = transport.Peer{Role: transport.RoleNode, Node: 1}
 	clientPeer = transport.Peer{Role: transport.RoleClient}
 )
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error %v, expected %v", actual, expected)
-	}
-}
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
@@ -64,7 +51,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) fixture {
 	authority, err := security.CreateAuthority()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return fixture{t, authority}
 }
 
@@ -78,13 +65,13 @@ func getCredentials(directory string) config.Credentials {
 
 func loadTLS(t testing.TB, directory string) *tls.Config {
 	tlsConfig, err := getCredentials(directory).LoadTLS()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return tlsConfig
 }
 
 func (f fixture) issueCredentials(peer transport.Peer) (directory string) {
 	directory = f.TempDir()
-	requireSuccess(f, getCredentials(directory).Issue(f.authority, peer))
+	require.NoError(f, getCredentials(directory).Issue(f.authority, peer))
 	return directory
 }
 
@@ -104,7 +91,7 @@ func (f fixture) createClient() *transport.Client {
 
 func (f fixture) openListener() (net.Listener, transport.Endpoint) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(f, err)
+	require.NoError(f, err)
 	f.Cleanup(func() { _ = listener.Close() })
 	return listener, transport.Endpoint{Address: listener.Addr().String(), ServerName: transport.GetNodeName(nodePeer.Node)}
 }
@@ -115,7 +102,7 @@ func (f fixture) serveListener(listener net.Listener, tlsConfig *tls.Config, han
 	go func() { result <- server.Serve(listener) }()
 	f.Cleanup(func() {
 		server.Close()
-		requireSuccess(f, receiveValue(f, result))
+		require.NoError(f, receiveValue(f, result))
 	})
 	return server
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -30,7 +32,7 @@ func TestHandlerReceivesIdentityOfCertificate(t *testing.T) {
 		{Role: transport.RoleNode, Node: 1000},
 		{Role: transport.RoleMonitor},
 	} {
-		requireSuccess(t, f.callServer(f.createClientWithTLS(f.createTLS(expected)), endpoint))
+		require.NoError(t, f.callServer(f.createClientWithTLS(f.createTLS(expected)), endpoint))
 		if actual := <-peers; actual != expected {
 			t.Errorf("peer %+v, expected %+v", actual, expected)
 		}
@@ -54,7 +56,7 @@ func TestServerIsVerifiedByName(t *testing.T) {
 			if err := f.callServer(client, endpoint); err == nil {
 				acceptedNames = append(acceptedNames, endpoint.ServerName)
 			} else {
-				requireError(t, err, transport.ErrUntrusted)
+				require.ErrorIs(t, err, transport.ErrUntrusted)
 			}
 		}
 		if actual := strings.Join(acceptedNames, " "); actual != expected {
@@ -74,8 +76,8 @@ func TestUntrustedCertificatesAreRejected(t *testing.T) {
 	afterExpiry.Time = func() time.Time { return time.Now().AddDate(10, 0, 0) }
 	for _, tlsConfig := range []*tls.Config{foreign, foreignTrustingServer, anonymous, afterExpiry} {
 		client := f.createClientWithTLS(tlsConfig)
-		requireError(t, f.callServer(client, endpoint), transport.ErrUntrusted)
-		requireError(t, f.callServer(client, endpoint), transport.ErrUntrusted)
+		require.ErrorIs(t, f.callServer(client, endpoint), transport.ErrUntrusted)
+		require.ErrorIs(t, f.callServer(client, endpoint), transport.ErrUntrusted)
 	}
 	if actual := getCounter(server, "accepted_connections"); actual != 0 {
 		t.Errorf("%d accepted connections, expected 0", actual)
@@ -88,7 +90,7 @@ func TestNewCertificateIsValidDespiteClockSkew(t *testing.T) {
 	for _, years := range []int{-20, 1} {
 		tlsConfig := f.createTLS(clientPeer)
 		tlsConfig.Time = func() time.Time { return time.Now().AddDate(years, 0, 0) }
-		requireSuccess(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
+		require.NoError(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
 	}
 }
 
@@ -99,15 +101,15 @@ func TestNewConnectionsUseRenewedCertificate(t *testing.T) {
 	tlsConfig := loadTLS(t, directory)
 	requirePeer := func(expected transport.Peer) {
 		t.Helper()
-		requireSuccess(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
+		require.NoError(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
 		if actual := <-peers; actual != expected {
 			t.Fatalf("peer %+v, expected %+v", actual, expected)
 		}
 	}
 	renewedPeer := transport.Peer{Role: transport.RoleClient, NamePrefix: "renewed"}
 	current, renewed := getCredentials(directory), getCredentials(f.issueCredentials(renewedPeer))
-	requireSuccess(t, os.Rename(renewed.CertificateFile, current.CertificateFile))
+	require.NoError(t, os.Rename(renewed.CertificateFile, current.CertificateFile))
 	requirePeer(clientPeer)
-	requireSuccess(t, os.Rename(renewed.KeyFile, current.KeyFile))
+	require.NoError(t, os.Rename(renewed.KeyFile, current.KeyFile))
 	requirePeer(renewedPeer)
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -30,6 +32,6 @@ func TestPanicInCompletionFailsOnlyItsConnection(t *testing.T) {
 
 		nextResult := startCall(client, endpoint, lane, createChunk(1, 0))
 		receiveValue(t, requests).sendEcho()
-		requireSuccess(t, receiveValue(t, nextResult))
+		require.NoError(t, receiveValue(t, nextResult))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
@@ -23,9 +24,9 @@ type rawPeer struct {
 }
 
 func (f fixture) wrapSocket(socket net.Conn, err error) *rawPeer {
-	requireSuccess(f, err)
+	require.NoError(f, err)
 	f.Cleanup(func() { _ = socket.Close() })
-	requireSuccess(f, socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(f, socket.SetDeadline(time.Now().Add(testTimeout)))
 	return &rawPeer{TB: f, socket: socket.(*net.TCPConn)}
 }
 
@@ -56,13 +57,13 @@ func (f fixture) acceptRawPeer(listener net.Listener) *rawPeer {
 
 func (p *rawPeer) writeBytes(data []byte) {
 	_, err := p.session.Write(data)
-	requireSuccess(p, err)
+	require.NoError(p, err)
 }
 
 func (p *rawPeer) readBytes(size int) []byte {
 	data := make([]byte, size)
 	_, err := io.ReadFull(p.session, data)
-	requireSuccess(p, err)
+	require.NoError(p, err)
 	return data
 }
 
@@ -91,7 +92,7 @@ func (p *rawPeer) requireReply(expectedID uint64, expectedStatus wire.Status) {
 	p.Helper()
 	var reply wire.Reply
 	requestID, payload := p.receiveFrame()
-	requireSuccess(p, codec.DecodeValue(payload, &reply))
+	require.NoError(p, codec.DecodeValue(payload, &reply))
 	if requestID != expectedID || reply.Status != expectedStatus {
 		p.Fatalf("reply %d has status %q, expected reply %d with status %q", requestID, reply.Status, expectedID, expectedStatus)
 	}
@@ -101,18 +102,18 @@ func (p *rawPeer) requireReply(expectedID uint64, expectedStatus wire.Status) {
 func (p *rawPeer) requireClosed() {
 	p.Helper()
 	if _, err := io.Copy(io.Discard, p.socket); err != nil {
-		requireError(p, err, unix.ECONNRESET)
+		require.ErrorIs(p, err, unix.ECONNRESET)
 	}
 }
 
 // waitUntilDelivered returns once the other side's kernel has acknowledged every byte.
 func (p *rawPeer) waitUntilDelivered() {
 	rawSocket, err := p.socket.SyscallConn()
-	requireSuccess(p, err)
+	require.NoError(p, err)
 	waitUntil(p, "the send buffer is empty", func() bool {
 		var size int
-		requireSuccess(p, rawSocket.Control(func(descriptor uintptr) { size, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) }))
-		requireSuccess(p, err)
+		require.NoError(p, rawSocket.Control(func(descriptor uintptr) { size, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) }))
+		require.NoError(p, err)
 		return size == 0
 	})
 }

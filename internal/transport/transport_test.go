@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -55,10 +57,10 @@ func TestRepliesMayArriveOutOfOrder(t *testing.T) {
 	second := startCall(client, endpoint, transport.LaneCommit, createChunk(1, 2))
 	firstRequest, secondRequest := receiveValue(t, requests), receiveValue(t, requests)
 	secondRequest.sendEcho()
-	requireSuccess(t, receiveValue(t, second))
+	require.NoError(t, receiveValue(t, second))
 	firstRequest.responder.QueueReply(&wire.Reply{Status: wire.StatusStaleEpoch})
 	firstRequest.responder.FlushReplies()
-	requireError(t, receiveValue(t, first), wire.StatusStaleEpoch)
+	require.ErrorIs(t, receiveValue(t, first), wire.StatusStaleEpoch)
 }
 
 // batchHandler reports the size of each batch, and blocks in FinishBatch like a disk flush.
@@ -115,9 +117,9 @@ func TestOversizedMessagesFailOnlyTheirCall(t *testing.T) {
 		responder.QueueReply(&wire.Reply{Body: request})
 	}))
 	client := f.createClient()
-	requireError(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, oversized)), wire.StatusInvalid)
-	requireError(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, &wire.ReadChunk{})), wire.StatusInternal)
-	requireSuccess(t, f.callServer(client, endpoint))
+	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, oversized)), wire.StatusInvalid)
+	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, &wire.ReadChunk{})), wire.StatusInternal)
+	require.NoError(t, f.callServer(client, endpoint))
 	if actual := getCounter(server, "accepted_connections"); actual != 1 {
 		t.Errorf("%d connections, expected 1", actual)
 	}
@@ -138,7 +140,7 @@ func TestClientReconnectsAfterServerRestart(t *testing.T) {
 		}
 	}
 	listener, err := net.Listen("tcp", endpoint.Address)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	f.serveListener(listener, f.createTLS(nodePeer), echoHandler)
 	waitUntil(t, "a call succeeds", func() bool { return f.callServer(client, endpoint) == nil })
 }
@@ -151,7 +153,7 @@ func TestAddressOverrideIsDialed(t *testing.T) {
 		AddressOverrides: map[string]string{unservedEndpoint.Address: endpoint.Address},
 	})
 	defer client.Close()
-	requireSuccess(t, f.callServer(client, unservedEndpoint))
+	require.NoError(t, f.callServer(client, unservedEndpoint))
 }
 
 func TestCloseFailsPendingDialingAndLaterCalls(t *testing.T) {
@@ -165,7 +167,7 @@ func TestCloseFailsPendingDialingAndLaterCalls(t *testing.T) {
 	receiveValue(t, requests)
 	client.Close()
 	for _, err := range []error{receiveValue(t, pending), receiveValue(t, dialing), f.callServer(client, endpoint)} {
-		requireError(t, err, net.ErrClosed)
+		require.ErrorIs(t, err, net.ErrClosed)
 	}
 }
 
@@ -173,7 +175,7 @@ func TestCloseUnderLoadCompletesEveryCallAndReleasesEverything(t *testing.T) {
 	f := newFixture(t)
 	countDescriptors := func() int {
 		entries, err := os.ReadDir("/proc/self/fd")
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		return len(entries)
 	}
 	runRound := func(closesServerFirst bool) {

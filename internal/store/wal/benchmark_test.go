@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 )
 
@@ -38,12 +40,6 @@ func (f syncingFile) WriteAt(data []byte, offset int64) (int, error) {
 	return size, err
 }
 
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	checkError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkCommit measures closed-loop writers of 1,600-byte entries on the disk of TMPDIR.
 func BenchmarkCommit(b *testing.B) {
 	for _, writerCount := range []int{1, 64} {
@@ -60,8 +56,8 @@ func BenchmarkCommit(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("writers=%d/%s", writerCount, variant.name), func(b *testing.B) {
 				directory, err := disk.OpenDirectory(b.TempDir())
-				checkError(b, err)
-				b.Cleanup(func() { checkError(b, directory.Close()) })
+				require.NoError(b, err)
+				b.Cleanup(func() { require.NoError(b, directory.Close()) })
 				variant.fileSystem.FileSystem = directory
 				log := openTable(b, variant.fileSystem, Options{SegmentSize: defaultSegmentSize, IsBulk: variant.isBulk})
 				if !variant.isGrown {
@@ -76,7 +72,7 @@ func BenchmarkCommit(b *testing.B) {
 func measureCommits(b *testing.B, log *Log, writerCount int) {
 	entry := createEntry(0, 0, 1600-8)
 	latencies := make([]time.Duration, b.N)
-	initialBytes, initialCPUTime := log.GetStatistics().WrittenBytes, getCPUTime(b)
+	initialBytes, initialCPUTime := log.GetStatistics().WrittenBytes, clock.ReadCPUTime()
 	b.ResetTimer()
 	var writers sync.WaitGroup
 	for writer := range writerCount {
@@ -101,6 +97,6 @@ func measureCommits(b *testing.B, log *Log, writerCount int) {
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
-	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
+	b.ReportMetric(float64((clock.ReadCPUTime()-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
 	b.ReportMetric(float64(log.GetStatistics().WrittenBytes-initialBytes)/float64(b.N), "disk-B/op")
 }

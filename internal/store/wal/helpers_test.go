@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -21,13 +23,6 @@ const (
 	testDirectory   = "log"
 	testSegmentSize = minSegmentSize
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // table is a minimal owner of a log: a map from keys to their latest versions.
 type table struct {
@@ -81,7 +76,7 @@ func tryOpenTable(t testing.TB, fileSystem disk.FileSystem, options Options) (*t
 func openTable(t testing.TB, fileSystem disk.FileSystem, options Options) *table {
 	t.Helper()
 	result, err := tryOpenTable(t, fileSystem, options)
-	checkError(t, err)
+	require.NoError(t, err)
 	return result
 }
 
@@ -124,7 +119,7 @@ func (b *table) tryCommitVersion(key uint32, size int) error {
 func (b *table) commitKeys(t testing.TB, keyCount uint32, size int) {
 	t.Helper()
 	for key := range keyCount {
-		checkError(t, b.tryCommitVersion(key, size))
+		require.NoError(t, b.tryCommitVersion(key, size))
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -35,7 +37,7 @@ func TestFlushWritesOnceAndThenNotifiesAllWaiters(t *testing.T) {
 		var events []string
 		for key, name := range []string{"a", "b"} {
 			sequence, err := log.appendVersion(uint32(key), 100, log.Append)
-			checkError(t, err)
+			require.NoError(t, err)
 			log.AddWaiter(sequence, recordingWaiter{name, &events})
 		}
 		log.AddWaiter(0, recordingWaiter{"durable", &events})
@@ -71,13 +73,13 @@ func TestAppendsDuringAFlushShareTheNextOne(t *testing.T) {
 
 func TestAppendAndFlushDoNotAllocate(t *testing.T) {
 	directory, err := disk.OpenDirectory(t.TempDir())
-	checkError(t, err)
-	t.Cleanup(func() { checkError(t, directory.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	log := openTable(t, directory, Options{SegmentSize: 1 << 20})
 	entry := createEntry(0, 0, 1600)
 	allocationCount := testing.AllocsPerRun(50, func() {
 		_, _, err := log.Append(entry)
-		checkError(t, err)
+		require.NoError(t, err)
 		log.Flush()
 	})
 	if allocationCount != 0 {
@@ -95,7 +97,7 @@ func TestReadReturnsEntriesInEveryState(t *testing.T) {
 			for _, size := range sizes {
 				entry := createEntry(uint32(len(entries)), 1, size)
 				location, _, err := log.AppendBlocking(entry)
-				checkError(t, err)
+				require.NoError(t, err)
 				entries, locations = append(entries, entry), append(locations, location)
 			}
 		}
@@ -104,7 +106,7 @@ func TestReadReturnsEntriesInEveryState(t *testing.T) {
 			index := 0
 			for entry, err := range log.ReadEntries(locations) {
 				single, singleErr := log.Read(locations[index])
-				checkError(t, errors.Join(err, singleErr))
+				require.NoError(t, errors.Join(err, singleErr))
 				if expected := entries[index]; !bytes.Equal(entry, expected) || !bytes.Equal(single, expected) {
 					t.Errorf("entry %d at %+v differs from what was appended", index, locations[index])
 				}
@@ -123,7 +125,7 @@ func TestReadReturnsEntriesInEveryState(t *testing.T) {
 		synctest.Wait()
 		appendEntries(20, 900)
 		checkEntries(log)
-		checkError(t, log.Close())
+		require.NoError(t, log.Close())
 		checkEntries(openTable(t, fileSystem, Options{}))
 	})
 }
@@ -137,7 +139,7 @@ func TestInvalidArgumentsAreRejected(t *testing.T) {
 	if _, _, err := log.Append(make([]byte, MaxEntrySize+1)); !errors.Is(err, wire.StatusInvalid) {
 		t.Errorf("Append of an oversized entry: %v, expected StatusInvalid", err)
 	}
-	checkError(t, log.Close())
+	require.NoError(t, log.Close())
 	if err := log.tryCommitVersion(0, 10); !errors.Is(err, ErrClosed) {
 		t.Errorf("append after Close: %v, expected ErrClosed", err)
 	}
@@ -185,6 +187,6 @@ func TestUnflushedBytesAreBounded(t *testing.T) {
 		}
 		_, _, reservedErr := log.AppendReserved(entry)
 		_, _, blockingErr := log.AppendBlocking(entry)
-		checkError(t, errors.Join(reservedErr, blockingErr))
+		require.NoError(t, errors.Join(reservedErr, blockingErr))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/disk"
@@ -93,15 +94,15 @@ func TestTornTailNeverResurfaces(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	log := openTable(t, fileSystem, Options{})
 	_, err := log.appendVersion(0, alignedSize, log.Append)
-	checkError(t, errors.Join(err, log.tryCommitVersion(1, alignedSize)))
+	require.NoError(t, errors.Join(err, log.tryCommitVersion(1, alignedSize)))
 	tornPath, tornOffset := log.getFileOffset(0)
 	fileSystem = fileSystem.Crash()
-	checkError(t, fileSystem.FlipBit(tornPath, tornOffset+100))
+	require.NoError(t, fileSystem.FlipBit(tornPath, tornOffset+100))
 
 	// The replacement of the torn entry ends exactly where the intact second entry starts.
 	log = openTable(t, fileSystem, Options{})
 	log.checkVersions(t, nil, false)
-	checkError(t, log.tryCommitVersion(2, alignedSize))
+	require.NoError(t, log.tryCommitVersion(2, alignedSize))
 	openTable(t, fileSystem.Crash(), Options{}).checkVersions(t, map[uint32]uint32{2: 1}, false)
 }
 
@@ -111,14 +112,14 @@ func TestBitFlipIsDetectedAndCostsOneBatch(t *testing.T) {
 	log := openTable(t, original, Options{})
 	log.commitKeys(t, keyCount, 1200)
 	killed := original.Clone()
-	checkError(t, log.Close())
+	require.NoError(t, log.Close())
 	for key := range uint32(keyCount) {
 		path, offset := log.getFileOffset(key)
 		// The size, link, tag, checksum and payload.
 		for _, fieldOffset := range []int64{0, 3, 4, 6, 8, headerSize + 50} {
 			for _, source := range []*memdisk.FileSystem{original, killed} {
 				fileSystem := source.Clone()
-				checkError(t, fileSystem.FlipBit(path, offset+fieldOffset))
+				require.NoError(t, fileSystem.FlipBit(path, offset+fieldOffset))
 				expected := maps.Clone(log.versions)
 				delete(expected, key)
 				// Without a Close, the last batch may have been torn.
@@ -133,7 +134,7 @@ func TestReadDetectsABitFlip(t *testing.T) {
 	log := openTable(t, fileSystem, Options{})
 	log.commitKeys(t, 1, 100)
 	path, offset := log.getFileOffset(0)
-	checkError(t, fileSystem.FlipBit(path, offset+50))
+	require.NoError(t, fileSystem.FlipBit(path, offset+50))
 	if _, err := log.Read(log.locations[0]); !errors.Is(err, wire.StatusCorrupt) {
 		t.Errorf("Read: %v, expected StatusCorrupt", err)
 	}
@@ -155,7 +156,7 @@ func TestDamagedFileIsReportedUntilTheOwnerHasReacted(t *testing.T) {
 	log.commitKeys(t, keyCount, testSegmentSize/8-headerSize-8)
 	original = original.Kill()
 	// Open deletes a file that was still being created.
-	checkError(t, openTable(t, original, Options{}).Close())
+	require.NoError(t, openTable(t, original, Options{}).Close())
 	for _, path := range original.ListFiles() {
 		expected := maps.Clone(log.versions)
 		maps.DeleteFunc(expected, func(key, _ uint32) bool {
@@ -166,7 +167,7 @@ func TestDamagedFileIsReportedUntilTheOwnerHasReacted(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				t.Logf("damaged file: %s", path)
 				fileSystem := original.Clone()
-				checkError(t, damageFile(fileSystem, path))
+				require.NoError(t, damageFile(fileSystem, path))
 				// One copy of the manifest is enough.
 				isSegment := strings.HasSuffix(path, segmentSuffix)
 				for range 2 {
@@ -185,7 +186,7 @@ func TestMissingManifestIsDamage(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	log := openTable(t, fileSystem, Options{})
 	log.commitKeys(t, 3, 100)
-	checkError(t, errors.Join(log.Close(), fileSystem.RemoveFile("log/manifest-a"), fileSystem.FlipBit("log/manifest-b", 20)))
+	require.NoError(t, errors.Join(log.Close(), fileSystem.RemoveFile("log/manifest-a"), fileSystem.FlipBit("log/manifest-b", 20)))
 	openTable(t, fileSystem, Options{}).checkVersions(t, nil, true)
 	openTable(t, memdisk.New(memdisk.Options{}), Options{MustExist: true}).checkVersions(t, nil, true)
 }
@@ -246,7 +247,7 @@ func FuzzReplay(f *testing.F) {
 	original := memdisk.New(memdisk.Options{})
 	log := openTable(f, original, Options{})
 	log.commitKeys(f, 20, 3000)
-	checkError(f, log.Close())
+	require.NoError(f, log.Close())
 	paths := original.ListFiles()
 	f.Add(uint8(0), uint16(0), []byte{0xff, 0xff, 0x7f, 0})
 	f.Add(uint8(1), uint16(3000), make([]byte, 5000))
@@ -254,9 +255,9 @@ func FuzzReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, pathIndex uint8, offset uint16, data []byte) {
 		fileSystem := original.Clone()
 		file, err := fileSystem.OpenFile(paths[int(pathIndex)%len(paths)], 0)
-		checkError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt(data, int64(offset%testSegmentSize))
-		checkError(t, err)
+		require.NoError(t, err)
 		if replayed := openTable(t, fileSystem, Options{}); !replayed.IsDamaged() {
 			replayed.checkVersions(t, log.versions, false)
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -108,19 +110,19 @@ func TestFullDiskRefusesOnlyOrdinaryAppends(t *testing.T) {
 				fileSystem := memdisk.New(memdisk.Options{Capacity: 30 * testSegmentSize})
 				log := openCompactingTable(t, fileSystem, Options{})
 				keyCount := fillDisk(t, log)
-				checkError(t, log.Close())
+				require.NoError(t, log.Close())
 				log = openCompactingTable(t, fileSystem, Options{})
 				// These write many times the size of the reserve.
 				for range 200 {
 					sequence, err := log.appendVersion(keyCount, 50, log.AppendReserved)
-					checkError(t, err)
-					checkError(t, log.WaitDurable(sequence))
+					require.NoError(t, err)
+					require.NoError(t, log.WaitDurable(sequence))
 					waitUntilIdle()
 				}
 				restoreSpace(fileSystem, log, keyCount)
 				for index := range keyCount / 3 {
 					waitUntilIdle()
-					checkError(t, log.tryCommitVersion(keyCount+1+index, 1500))
+					require.NoError(t, log.tryCommitVersion(keyCount+1+index, 1500))
 				}
 			})
 		})
@@ -146,7 +148,7 @@ func TestSegmentThatDiesBeforeItsFlushIsStillWritten(t *testing.T) {
 		log := openCompactingTable(t, fileSystem, Options{})
 		for range 2 {
 			_, err := log.appendVersion(0, testSegmentSize, log.Append)
-			checkError(t, err)
+			require.NoError(t, err)
 			synctest.Wait()
 		}
 		log.commitKeys(t, 2, 10)
