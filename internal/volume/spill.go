@@ -68,7 +68,7 @@ func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) 
 	if s.file == nil {
 		file, err := CreateSpillFile(directory)
 		if err != nil {
-			return fmt.Errorf("create a spill file in %s (set TMPDIR to change the directory): %w", directory, err)
+			return fmt.Errorf("create a spill file (set TMPDIR to change the directory): %w", err)
 		}
 		s.file = file
 	}
