@@ -126,7 +126,7 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 	c.sessions = append(c.sessions, s)
 	c.mutex.Unlock()
 	if err := s.runOperation("read the header", s.readState); err != nil {
-		return nil, errors.Join(err, s.close())
+		return nil, errors.Join(err, s.closeSession())
 	}
 	c.logger.Info("opened "+model.name, "epoch", s.record.Epoch, "state", s.state, "size", len(s.content))
 	c.cluster.addCount("opens", 1)
@@ -169,7 +169,7 @@ func (s *session) verifyContent() error {
 	return s.verifyRange(0, len(s.content)+1, s.content)
 }
 
-func (s *session) close() error {
+func (s *session) closeSession() error {
 	status := s.volume.GetStatus()
 	s.client.cluster.addCount("hedges", status.HedgeCount)
 	s.client.cluster.addCount("checkpoints", status.CheckpointCount)

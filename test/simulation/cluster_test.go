@@ -88,7 +88,7 @@ func runCluster(t *testing.T, seed uint64, createSettings func(generator) settin
 		}
 		c.ctx, c.cancel = context.WithCancel(t.Context())
 		defer c.shutDown()
-		c.start(random)
+		c.startServers(random)
 		run(c, random)
 		for _, model := range c.databases {
 			c.checkSuccess("history of "+model.name, history.Check(model.opens, !c.HasClockFaults))
@@ -96,7 +96,7 @@ func runCluster(t *testing.T, seed uint64, createSettings func(generator) settin
 	})
 }
 
-func (c *cluster) start(random generator) {
+func (c *cluster) startServers(random generator) {
 	c.logger.Info("start", "settings", fmt.Sprintf("%+v", c.settings))
 	c.network.SetConditions(simnet.Conditions{MaxDelay: c.NetworkDelay})
 	c.network.AddFilter(printMessage)
@@ -205,7 +205,7 @@ func (c *cluster) startProcess(host string, peer transport.Peer, random generato
 	return started
 }
 
-func (p *process) kill() {
+func (p *process) killProcess() {
 	p.Crash()
 	p.cancel()
 }

@@ -74,7 +74,7 @@ func (s *monitorSet) killProcesses() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, running := range s.processes {
-		running.kill()
+		running.killProcess()
 	}
 	s.processes = nil
 }

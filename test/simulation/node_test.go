@@ -132,7 +132,7 @@ func (h *nodeHost) stopProcess(replace func(*memdisk.FileSystem) *memdisk.FileSy
 	defer h.mutex.Unlock()
 	if h.process != nil {
 		newLogger(h.name).Info("process ends")
-		h.process.kill()
+		h.process.killProcess()
 	}
 	h.process, h.node, h.disk = nil, nil, replace(h.disk)
 }

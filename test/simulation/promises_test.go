@@ -23,7 +23,7 @@ func TestPromiseCommitSurvivesPowerLoss(t *testing.T) {
 		owner := s.openOn(memberLetters)
 		s.changeAllDisks(func(fileSystem *memdisk.FileSystem) { fileSystem.SetLatency(50 * time.Millisecond) })
 		owner.requireCommit(1, "durable")
-		owner.client.kill()
+		owner.client.killProcess()
 		s.cutPower(s.nodes[:s.NodeCount])()
 		s.requireHealth()
 		s.verifyOn(memberLetters, owner)
@@ -36,7 +36,7 @@ func TestPromiseEpochFencesOwner(t *testing.T) {
 		fenced := s.openFrozenOwner()
 		successor := s.openOn(memberLetters)
 		s.requireError("commit of the earlier owner", fenced.fillBlocks(0, 1, 'f'), quorum.ErrFailed)
-		successor.client.kill()
+		successor.client.killProcess()
 		s.verifyOn(memberLetters, successor)
 	})
 }
@@ -52,7 +52,7 @@ func TestPromiseNodesRejectLapsedLease(t *testing.T) {
 		time.Sleep(checkpointDelay)
 		writes.types = []wire.Message{&wire.Append{}}
 		releaseRecords, recordCount := s.addFilter(simnet.Hold, writes)
-		time.AfterFunc(time.Second, owner.client.kill)
+		time.AfterFunc(time.Second, owner.client.killProcess)
 		s.requireError("commit", owner.fillBlocks(1, 1, 'l'), quorum.ErrFailed)
 		s.requireEqual("writes are in flight", batchCount.Load() > 0 && recordCount.Load() > 0, true)
 
@@ -94,7 +94,7 @@ func TestPromiseMinorityFailsInBoundedTime(t *testing.T) {
 		}
 		heal()
 		s.requireSuccess("read after the partition", owner.verifyContent())
-		owner.client.kill()
+		owner.client.killProcess()
 		s.verifyOn(memberLetters, owner)
 	})
 }
@@ -106,7 +106,7 @@ func TestPromiseTakeoverNeedsNoMonitor(t *testing.T) {
 		s.getMember('A').cutPower()
 		owner := s.openOn(memberLetters)
 		owner.requireCommit(1, "without monitors")
-		owner.client.kill()
+		owner.client.killProcess()
 		s.verifyOn(memberLetters, owner)
 	})
 }
@@ -125,15 +125,15 @@ func TestPromiseDeleteFreesFullDisks(t *testing.T) {
 					err = owner.fillBlocks(index*blockCount, blockCount, 'f')
 				}
 				s.requireError("commit to full disks", err, wire.StatusDiskFull)
-				owner.client.kill()
+				owner.client.killProcess()
 
 				deleter := s.openOn(memberLetters)
 				s.requireSuccess("read from full disks", deleter.verifyContent())
 				s.requireSuccess("delete", deleter.deleteDatabase())
-				s.requireSuccess("close", deleter.close())
+				s.requireSuccess("close", deleter.closeSession())
 				creator := s.openOn(memberLetters)
 				s.requireSuccess("commit after the delete", creator.fillBlocks(0, blockCount, 'g'))
-				s.requireSuccess("close", creator.close())
+				s.requireSuccess("close", creator.closeSession())
 			})
 		})
 	}

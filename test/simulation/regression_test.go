@@ -23,7 +23,7 @@ func TestRegressionNewMemberReadsReplacedMember(t *testing.T) {
 				}
 				owner := s.openOn("BC")
 				owner.requireCommit(1, "on BC")
-				owner.client.kill()
+				owner.client.killProcess()
 				unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
 				s.replaceMember('C', 'D')
 				s.restartOnDisk('B', snapshot)
@@ -42,7 +42,7 @@ func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 		s.blockCheckpoints()
 		owner := s.openOn("BC")
 		owner.requireCommit(1, "on BC")
-		owner.client.kill()
+		owner.client.killProcess()
 		unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
 		s.replaceMember('C', 'D')
 		s.sendDrain(s.getMember('C').id, true)
@@ -81,7 +81,7 @@ func TestRegressionChunksFreedUnderOwner(t *testing.T) {
 		first := s.openOn("ABC")
 		s.requireSuccess("commit", first.fillBlocks(0, chunkedBlockCount, 'c'))
 		time.Sleep(time.Second)
-		first.client.kill()
+		first.client.killProcess()
 
 		unblock := s.blockMessages(selectTypes("", &wire.ReadChunk{}))
 		contender := s.startLimitedClient(memberLetters)
@@ -116,7 +116,7 @@ func TestRegressionLeavingReplicaIsNoSecondCopy(t *testing.T) {
 		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
 		unblockBatches := s.blockMessages(selectTypes("BDE", &wire.WriteShard{}))
 		owner.requireCommit(1, "on A and C")
-		_ = owner.close() // It fails unless the batch has a majority.
+		_ = owner.closeSession() // It fails unless the batch has a majority.
 		s.monitors.startProcesses()
 		s.drainMember('C')
 		s.restartOnDisk('A', nil)
@@ -191,7 +191,7 @@ func TestRegressionOwnerWaitsForContendersGrant(t *testing.T) {
 			return err
 		})
 		time.Sleep(time.Second)
-		contender.kill()
+		contender.killProcess()
 		unblock()
 		s.requireSuccess("check the lease", owner.checkLease())
 		owner.requireCommit(1, "after")

@@ -128,7 +128,7 @@ func (s *scenario) verifyOn(members string, previous *session) {
 	opened := s.openOn(members)
 	s.requireEqual("state after an open on "+members, opened.state, previous.state)
 	s.requireSuccess("read on "+members, opened.verifyContent())
-	opened.client.kill()
+	opened.client.killProcess()
 }
 
 // requireFailedOpen crashes the client after an open that must fail.
@@ -136,35 +136,35 @@ func (s *scenario) requireFailedOpen(members string, expected error) {
 	contender := s.startLimitedClient(members)
 	_, err := contender.openSession(s.model, quorum.OpenOptions{})
 	s.requireError("open on "+members, err, expected)
-	contender.kill()
+	contender.killProcess()
 }
 
 // fillBlocks commits blockCount blocks from firstBlock on, filled with value.
 func (s *session) fillBlocks(firstBlock, blockCount int, value byte) error {
 	t := s.beginTransaction()
 	t.writeBytes(bytes.Repeat([]byte{value}, blockCount*blockSize), firstBlock*blockSize)
-	return t.commit(nil)
+	return t.commitWrites(nil)
 }
 
 // requireCommit commits value to the first bytes of block.
 func (s *session) requireCommit(block int, value string) {
 	t := s.beginTransaction()
 	t.writeBytes([]byte(value), block*blockSize)
-	s.client.cluster.requireSuccess("commit "+value, t.commit(nil))
+	s.client.cluster.requireSuccess("commit "+value, t.commitWrites(nil))
 }
 
 // createStripes creates a database of eight blocks, of which the log holds nothing.
 func (s *scenario) createStripes() {
 	creator := s.openOn(memberLetters)
 	s.requireSuccess("fill the stripes", creator.fillBlocks(0, 8, 'x'))
-	s.requireSuccess("close", creator.close())
+	s.requireSuccess("close", creator.closeSession())
 }
 
 // commitOnlyOnA makes a commit whose outcome is unknown. The client then crashes.
 func (s *scenario) commitOnlyOnA(owner *session) {
 	s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
 	s.requireError("commit on one member", owner.fillBlocks(1, 1, 'p'), quorum.ErrFailed)
-	owner.client.kill()
+	owner.client.killProcess()
 }
 
 // startOperation runs operation in the background. The function that it returns waits for the result.

@@ -109,8 +109,8 @@ func (c *cluster) requireProgress(model *database, clients []*client) {
 	for _, running := range clients {
 		s := running.requireSession(model)
 		c.requireSuccess(running.name+": verify "+model.name, s.verifyContent())
-		c.requireSuccess(running.name+": commit to "+model.name, s.beginTransaction().commit(nil))
-		c.requireSuccess(running.name+": close "+model.name, s.close())
+		c.requireSuccess(running.name+": commit to "+model.name, s.beginTransaction().commitWrites(nil))
+		c.requireSuccess(running.name+": close "+model.name, s.closeSession())
 		content = s.content
 	}
 	c.requireSuccess("replicate "+model.name, c.waitUntil(func() error { return c.checkStripes(model.name, content) }))

@@ -23,7 +23,7 @@ func TestRuleBatchIsUnionOfRanges(t *testing.T) {
 		owner.requireCommit(1, "xxxx")
 		unblock()
 		time.Sleep(checkpointDelay)
-		s.requireSuccess("close", owner.close())
+		s.requireSuccess("close", owner.closeSession())
 		s.requireSuccess("compare the replicas", s.checkStripes(s.model.name, owner.content))
 	})
 }
@@ -36,12 +36,12 @@ func TestRuleTruncationWritesZeros(t *testing.T) {
 		for _, size := range []int{blockSize + 100, 8 * blockSize} {
 			resize := owner.beginTransaction()
 			resize.truncateContent(size)
-			s.requireSuccess("resize", resize.commit(nil))
+			s.requireSuccess("resize", resize.commitWrites(nil))
 		}
-		owner.client.kill()
+		owner.client.killProcess()
 		s.verifyOn(memberLetters, owner)
 		unblock()
-		s.requireSuccess("close", s.openOn(memberLetters).close())
+		s.requireSuccess("close", s.openOn(memberLetters).closeSession())
 		s.requireSuccess("compare the replicas", s.checkStripes(s.model.name, owner.content))
 	})
 }
@@ -53,7 +53,7 @@ func TestRuleReadPinsOverlay(t *testing.T) {
 		unblock := s.blockCheckpoints()
 		writer := s.openOn(memberLetters)
 		writer.requireCommit(5, "only in the log")
-		writer.client.kill()
+		writer.client.killProcess()
 		reader := s.openOn(memberLetters)
 		time.Sleep(checkpointDelay)
 
@@ -76,7 +76,7 @@ func (s *scenario) leaveReplicaBehind() *session {
 	unblock := s.blockMessages(selectTypes("A", &wire.WriteShard{}))
 	defer unblock()
 	owner.requireCommit(1, "missed by A")
-	s.requireSuccess("close", owner.close())
+	s.requireSuccess("close", owner.closeSession())
 	return owner
 }
 
@@ -97,7 +97,7 @@ func TestRuleStaleReplicaRefusesBatches(t *testing.T) {
 		s.leaveReplicaBehind()
 		owner := s.openOn(memberLetters)
 		owner.requireCommit(2, "second batch")
-		s.requireSuccess("close", owner.close())
+		s.requireSuccess("close", owner.closeSession())
 		s.verifyOn(memberLetters, owner)
 	})
 }
@@ -126,7 +126,7 @@ func TestRuleReplicaRefusesOvertakenReader(t *testing.T) {
 		overtaken := s.openFrozenOwner()
 		successor := s.openOn(memberLetters)
 		successor.requireCommit(5, "successor")
-		s.requireSuccess("close", successor.close())
+		s.requireSuccess("close", successor.closeSession())
 		s.requireError("read", overtaken.verifyRange(5*blockSize, blockSize, overtaken.content), wire.StatusShardAhead)
 	})
 }

@@ -49,9 +49,9 @@ func (t *transaction) verifyRange(offset, size int) {
 	t.runStep("read own writes", func() error { return compareRange(t.actual, offset, size, t.content) })
 }
 
-// commit writes the header of a new state and commits. readConcurrently, if it
+// commitWrites writes the header of a new state and commits. readConcurrently, if it
 // is not nil, runs during the commit and receives the new content.
-func (t *transaction) commit(readConcurrently func(content []byte)) error {
+func (t *transaction) commitWrites(readConcurrently func(content []byte)) error {
 	defer t.actual.Rollback()
 	s, c := t.session, t.session.client.cluster
 	t.content = resizeContent(t.content, max(len(t.content), headerSize))

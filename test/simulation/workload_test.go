@@ -55,7 +55,7 @@ func (w *workload) restartClient(index int) {
 	w.mutex.Unlock()
 	if previous != nil {
 		previous.logger.Info("process ends")
-		previous.kill()
+		previous.killProcess()
 	}
 	workerRandom := random.forkGenerator()
 	w.workers.Add(1)
@@ -109,7 +109,7 @@ func (w *worker) runSessions() {
 		}
 		if opened, err := w.client.openSession(w.model, options); err == nil {
 			w.runSession(opened)
-			_ = opened.close() // It may fail as any operation may.
+			_ = opened.closeSession() // It may fail as any operation may.
 		}
 	}
 }
@@ -153,7 +153,7 @@ func (w *worker) requireProgress(s *session) {
 	}
 	err := s.verifyContent()
 	if err == nil {
-		err = s.beginTransaction().commit(nil)
+		err = s.beginTransaction().commitWrites(nil)
 	}
 	if !errors.Is(err, quorum.ErrFailed) && w.client.ctx.Err() == nil {
 		w.cluster.checkSuccess(w.client.name+": use "+s.model.name+" after recovery", err)
@@ -171,10 +171,10 @@ func (w *worker) runTransaction(s *session) error {
 	}
 	w.previousContent = s.content
 	if !w.random.drawBool(0.3) {
-		return t.commit(nil)
+		return t.commitWrites(nil)
 	}
 	before, random := s.content, w.random.forkGenerator()
-	return t.commit(func(after []byte) {
+	return t.commitWrites(func(after []byte) {
 		if size := min(len(before), len(after)); size > 0 {
 			offset := random.IntN(size)
 			time.Sleep(random.drawDuration(2*w.cluster.NetworkDelay+time.Millisecond, 1))

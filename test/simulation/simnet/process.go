@@ -89,20 +89,20 @@ func (p *Process) WaitUntilResumed() (isAlive bool) {
 	return p.WaitUntilResumed()
 }
 
-// transmit sends a message of c as soon as the process is not paused. It does not block.
-func (p *Process) transmit(c *call, message *Message, encoding []byte, deliver func()) {
+// transmitMessage sends a message of c as soon as the process is not paused. It does not block.
+func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, deliver func()) {
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
 	switch {
 	case p.isCrashed:
-		time.AfterFunc(connectionErrorDelay, c.reset)
+		time.AfterFunc(connectionErrorDelay, c.resetConnection)
 	case p.resumed != nil:
 		go func() {
 			p.WaitUntilResumed()
-			p.transmit(c, message, encoding, deliver)
+			p.transmitMessage(c, message, encoding, deliver)
 		}()
 	default:
-		p.network.transmitLocked(message, encoding, deliver, c.reset)
+		p.network.transmitLocked(message, encoding, deliver, c.resetConnection)
 	}
 }
 
@@ -120,16 +120,16 @@ type call struct {
 func (p *Process) Send(endpoint transport.Endpoint, lane transport.Lane, request wire.Message, completion transport.Completion) {
 	c := &call{client: p, lane: lane, completion: completion, encoding: encodeMessage(&wire.Request{Body: request})}
 	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
-	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.complete(nil, ErrTimeout) })
-	p.transmit(c, &c.message, c.encoding, c.deliverRequest)
+	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, ErrTimeout) })
+	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
 }
 
-func (c *call) reset() {
+func (c *call) resetConnection() {
 	c.timeout.Stop()
-	c.complete(nil, ErrReset)
+	c.completeCall(nil, ErrReset)
 }
 
-func (c *call) complete(reply *wire.Reply, err error) {
+func (c *call) completeCall(reply *wire.Reply, err error) {
 	if !c.client.WaitUntilResumed() {
 		reply, err = nil, ErrReset
 	}
@@ -148,7 +148,7 @@ func (c *call) deliverRequest() {
 	server := network.listeners[c.message.Server]
 	network.mutex.Unlock()
 	if server == nil || !server.WaitUntilResumed() {
-		time.AfterFunc(connectionErrorDelay, c.reset)
+		time.AfterFunc(connectionErrorDelay, c.resetConnection)
 		return
 	}
 	request := decodeMessage[wire.Request](bytes.Clone(c.encoding)).Body
@@ -189,9 +189,9 @@ func (r *responder) FlushReplies() {
 		return
 	}
 	r.message.Reply = decodeMessage[wire.Reply](*encoding)
-	r.server.transmit(r.call, &r.message, *encoding, func() {
+	r.server.transmitMessage(r.call, &r.message, *encoding, func() {
 		r.call.timeout.Stop()
-		r.call.complete(decodeMessage[wire.Reply](*encoding), nil)
+		r.call.completeCall(decodeMessage[wire.Reply](*encoding), nil)
 	})
 }
 
