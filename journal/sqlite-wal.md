@@ -30,7 +30,8 @@ store and 64 MiB per process, and then into an unlinked file. The unfolded desig
 
 After these fixes, 1,296 seeds of 1,600 statements and two kills passed on a stand-in volume (720 on SQLite 3.54.1,
 576 on 3.40.1). The long run on a real cluster is
-`go test ./test/sqlite -run Differential -timeout 2h -differential.duration 1h`.
+`go test ./test/sqlite -run Differential -timeout 2h -differential.duration 1h`. At `9f2c9a9` it passed all 1,794 seeds from 1000, in 3,658 s, on 3.54.1.
+That generator entered exclusive mode only without other connections, and the run precedes the fixes in `assumptions.md`.
 
 ## Measurements
 
