@@ -16,6 +16,9 @@ meanwhile, so no source has a fixed snapshot.
   either matches or becomes lost too, and is patched from another peer. Failing the transfer would let one block that is bad
   everywhere keep a replica behind for ever. But it travels only if two sources of that version both have lost blocks; see
   [simulation.md](simulation.md).
+- **A damaged replica discards a version that only it has**, if the database has no owner and no checkpoint needs that version. It then copies the
+  shard again. Lowering only its version would save that copy, but a later hole in its log could restore the higher version over older blocks.
+  The checkpoint test is not needed for one bad disk. With two, it keeps a lost block from becoming a lost shard.
 - **Differences get 200 ms to settle**, and an owner's unfinished batch has priority for 2 s. In the test of checkpoints that
   arrive 70 ms late, repair pulls nothing.
 - **Full copies and short repairs have separate workers**, so that a rebuild cannot delay a catch-up.

@@ -12,7 +12,7 @@ still randomizes `select`, timers that expire together and map iteration, and it
 |---|---|
 | `GOMAXPROCS=1` and one message at a time with `synctest.Wait` | Not built. `select` and equal timers stay random, and handlers would never overlap |
 | Seed the runtime's generator | Not built. The collector and the allocator draw from it too, and a runtime goroutine that wakes displaces the next goroutine in the run queue |
-| Give the bubble a run queue of its own, through `go test -overlay` | Chosen: 15 inserted statements and 90 lines, in `test/simulation/seeded` |
+| Give the bubble a run queue of its own, through `go test -overlay` | Chosen: 16 inserted statements and 100 lines, in `test/simulation/seeded` |
 
 The patched scheduler picks a random runnable goroutine, and preempts at one in eight mutex acquisitions. So seeds also explore
 check-then-act races, which `GOMAXPROCS=1` alone hides. The collector runs only while every goroutine is blocked. The patches name
@@ -22,6 +22,12 @@ Whatever takes a mutex is now part of the schedule. Logging therefore has a hand
 preempt, since they run only in a process's first seed. `TestReplayIsIdentical` compares a hash of every message and its time between a batch
 and a logged replay of each seed. It caught one mistake: `-messages` added a filter, which took a mutex, and 2 of 8 seeds diverged.
 It later caught another: a context with many children cancels them in the order of a map that hashes their addresses. That map now has a constant hash.
+
+A third mistake made the trace depend on when garbage was collected. `sync.Pool` misses, file cleanups and the asynchronous close of spill files
+were suspected, and all were wrong guesses. Printing the stack of every random draw showed one run adding a ticker to the timer heap that the other
+still had there. `select` starts its timers in lock order, which is the order of their channels' addresses, and the log's maintenance loop selects on two
+timers. They now start in source order. At `ae51bfc`, four collection thresholds gave different traces for 4 of 40 seeds, and for none with only that change.
+A passing seed says little about such a bug, so `TestSelectIgnoresChannelAddresses` forces both address orders.
 
 A seed means one run only for the same source code. The seeds below no longer replay; each bug has a directed test instead, where noted.
 
@@ -74,6 +80,11 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | `ChunksFreedUnderOwner` | A checkpoint on a minority that recovery had missed spread by a merge, and freed chunks that the new owner needed. It could neither read nor checkpoint, and did not ask to be reopened | The session fails |
 | `LeaseSurvivesFailedContender`, and seed 29,991 | An open succeeded during another owner's lease. A contender released a higher epoch on one member, and a restarted member merged that as a free lock | Such a grant only expires |
 | `LeaseSurvivesRemovals` | The same, after two quick removals of members that renewed the lease | Every merge assumes a full lease |
+| The review below, then `NewcomerLearnsOfCorruptChunk` | **A commit was lost, by one bad disk and a drain.** A voter forgot a corrupt chunk. A newcomer merged from it and from a member that never had the chunk, and replaced the other holder | A corrupt chunk stays listed, so the merge asks the other members |
+| Seeds 84,850 and 37,109, then `BlankMemberIgnoresOwnCorruptRecord` | A member with a damaged log had the only, corrupt, copy of an uncommitted record. It counted that log against the sources it needed, and never merged | A blank log is not counted at all |
+| `OwnerlessShardReturnsToCheckpoint` | Only a corrupt replica had the newest version of an ownerless shard. The group stayed degraded until the next open | The replica discards a version that no checkpoint needs; see [shard-repair.md](shard-repair.md) |
+| 4 of 100,000 seeds, then `TimeoutIsNoCorruption` | A read timed out after one replica's bad answer, and reported that every copy was corrupt or missing | That needs an answer from every node |
+| Seed 25,575, then `OwnerWaitsForContendersGrant` | An owner gave an error in a recovered cluster. A dead contender's grant, which each merge renews, outlasted the 3 s wait for the lease | It waits for such a grant, up to one lease longer |
 
 The scenario names have the prefix `TestRegression`. In the two lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
 
@@ -89,17 +100,37 @@ With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
 
 ## Wrong checks
 
-The quorum auditor first required a majority to hold each chunk. A voter discards a corrupt chunk, which is safe because chunks are read from any
-member. The auditor now checks chunks only in runs without corruption; reads verify them in all runs.
-
-It also took every chunk sent during a commit for part of it. Once transactions uploaded chunks early and abandoned some, 2 of 15,000 seeds failed. It now
+The quorum auditor took every chunk sent during a commit for part of it. Once transactions uploaded chunks early and abandoned some, 2 of 15,000 seeds failed. It now
 checks the chunks whose checksums are in the record, which includes the early ones. Both seeds pass with the same schedule.
+
+The injector could cut a node's power just after the end of that fault had found the node running (seed 48,417). Nothing started it again.
+It now does; no check changed. The author of this correction is the only one who has checked it.
+
+## Independent review of the exemptions
+
+By a model that had not written the simulation.
+
+| Exemption | Verdict | Change |
+|---|---|---|
+| The audit checks only the chunks that a record indexes | Right: no reader needs the others. But it finds them by searching the payload for checksums, so a new record format would silently turn it off | A run fails with less than one audited chunk per seed. It has about 70 |
+| It checks no chunks once a disk is corrupted | **Too loose.** The reason given was that chunks are read from any member. That holds for reads but not for merges, and a voter that has forgotten a chunk is what lost the commit above | Removed, for the corrupted node too |
+| The operator drains a lost node | Right. It does so only with fewer than five active nodes, so a missing automatic replacement still fails, and `docs/operations.md` prescribes it | None |
+| The operator starts an empty node | Right in principle: the documented step, which adds no data, and every check still applies. But one group could lack disks while another waited for the node, which could hide a needless wait | Both must hold in the same group |
+| A node may stop with `ENOSPC` on a new or damaged disk | Right for the start, which must create files. **Too loose** otherwise: it covered a running node, and lasted for ever after any damage | Only until a process has completed its start on that disk |
+
+## Long runs
+
+| Commit | Failures in 100,000 seeds | Causes |
+|---|---|---|
+| `8f37bae` | 7 | Five were repair spreading a lost block (228, 16,614, 18,969, 63,220, 83,696), then 3,093 and 84,850 |
+| `0da6414` | 7 | Four were the read timeout (3,678, 16,904, 28,149, 83,658), then 25,575, 37,109 and 48,417 |
+
+Each of them but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
+bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
 
 ## Not covered
 
 - SQLite, TLS and etcd. The monitors share an in-memory store with compare-and-swap, delays, lost replies and two leaders at a time.
 - A pause holds a process's messages and call timeouts, but its other timers still run.
 - `AbandonDisks`, `RestoreMap`, read errors, and two bad disks at once.
-- If only a corrupt replica has the newest version of an ownerless shard, the group stays degraded until the next open. The data is safe in the
-  other two replicas and the log. No seed has reached that state; one that does fails for lack of recovery.
 - Overload: databases are at most 200 KiB, with limits scaled to match.
