@@ -26,7 +26,7 @@ It later caught another: a context with many children cancels them in the order 
 A third mistake made the trace depend on when garbage was collected. `sync.Pool` misses, file cleanups and the asynchronous close of spill files
 were suspected, and all were wrong guesses. Printing the stack of every random draw showed one run adding a ticker to the timer heap that the other
 still had there. `select` starts its timers in lock order, which is the order of their channels' addresses, and the log's maintenance loop selects on two
-timers. They now start in source order. At `ae51bfc`, four collection thresholds gave different traces for 4 of 40 seeds, and for none with only that change.
+timers. They now start in source order. At `ae51bfc`, four collection thresholds gave different traces for 4 of 40 seeds, and for none with only that change. At `a938332`, none of 300 differ.
 A passing seed says little about such a bug, so `TestSelectIgnoresChannelAddresses` forces both address orders.
 
 A seed means one run only for the same source code. The seeds below no longer replay; each bug has a directed test instead, where noted.
@@ -124,8 +124,9 @@ By a model that had not written the simulation.
 |---|---|---|
 | `8f37bae` | 7 | Five were repair spreading a lost block (228, 16,614, 18,969, 63,220, 83,696), then 3,093 and 84,850 |
 | `0da6414` | 7 | Four were the read timeout (3,678, 16,904, 28,149, 83,658), then 25,575, 37,109 and 48,417 |
+| `62b23a5` | 0 | |
 
-Each of them but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
+Each failure but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
 
 ## Not covered
