@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	// intervalPerShard stretches the interval, so that idle rounds take a constant share of a core.
+	// These stretch the interval, so that idle rounds take a constant share of a core.
 	intervalPerShard = 500 * time.Microsecond
+	intervalPerPeer  = 250 * time.Millisecond
 	// urgentRoundDivisor is the factor by which a signal shortens the interval.
 	urgentRoundDivisor = 32
 )
@@ -103,8 +104,7 @@ func (r *Repairer) Run(ctx context.Context) {
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
 	}
 	for ctx.Err() == nil {
-		shardCount := r.runRound(ctx)
-		interval := max(r.options.Interval, time.Duration(shardCount)*intervalPerShard)
+		interval := max(r.options.Interval, r.runRound(ctx))
 		if clock.Sleep(ctx, interval/urgentRoundDivisor) != nil {
 			return
 		}

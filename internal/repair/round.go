@@ -29,17 +29,19 @@ type groupProgress struct {
 }
 
 // runRound compares the node's shards with its peers' and queues their repair.
-// It returns the number of shards that it has compared.
-func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
+// It returns the interval that the numbers of shards and peers call for.
+func (r *Repairer) runRound(ctx context.Context) (interval time.Duration) {
 	clusterMap := r.options.GetMap()
 	if clusterMap == nil {
 		return 0
 	}
 	var held []*groupSurvey
 	var differences [][]task
-	for _, survey := range r.surveyGroups(ctx, clusterMap) {
+	surveys, peerCount := r.surveyGroups(ctx, clusterMap)
+	interval = time.Duration(peerCount) * intervalPerPeer
+	for _, survey := range surveys {
 		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
-		shardCount += len(own)
+		interval += time.Duration(len(own)) * intervalPerShard
 		if isHolder(survey.group, r.options.NodeID) {
 			held, differences = append(held, survey), append(differences, r.compareShards(survey, own))
 		} else {
@@ -48,7 +50,7 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
 	if hasDifferences && clock.Sleep(ctx, settleDelay) != nil {
-		return shardCount
+		return interval
 	}
 	var tasks []task
 	progress := make(map[placement.GroupIndex]groupProgress, len(held))
@@ -64,7 +66,7 @@ func (r *Repairer) runRound(ctx context.Context) (shardCount int) {
 	r.progress = progress
 	r.mutex.Unlock()
 	r.queueTasks(tasks)
-	return shardCount
+	return interval
 }
 
 // compareShards returns a task for each shard that is damaged, or that a peer has

@@ -58,8 +58,7 @@ func isHolder(group *placement.Group, node placement.NodeID) bool {
 }
 
 // surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
-func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) []*groupSurvey {
-	var surveys []*groupSurvey
+func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) (surveys []*groupSurvey, peerCount int) {
 	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
 	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
 	for index := range clusterMap.Groups {
@@ -98,7 +97,7 @@ func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) 
 	for _, survey := range surveys {
 		r.keepFormerHolders(survey, formerHolders[survey.group.Index])
 	}
-	return surveys
+	return surveys, len(peers)
 }
 
 // listPeer adds to listings the groups for which node answers.
