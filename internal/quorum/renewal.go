@@ -56,6 +56,9 @@ func (c *Client) runRenewals() {
 			isRetry := time.Since(lastRoundTime) < interval
 			if isRetry {
 				sessions = slices.DeleteFunc(sessions, func(s *Session) bool { return !s.needsRenewal.Load() })
+			} else if lastRoundTime.IsZero() {
+				// A random phase keeps processes that start together from renewing together.
+				lastRoundTime = time.Now().Add(-time.Duration(c.generateRandom() % uint64(interval)))
 			} else {
 				lastRoundTime = time.Now()
 			}
