@@ -70,7 +70,7 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 		record.CPUTime, record.ResidentBytes = clock.ReadCPUTime()-initialCPUTime, readResidentBytes()
 		_ = sleepUntil(ctx, s.getTime(s.Duration+verificationDelay))
 	}
-	if a.role != roleVictim {
+	if a.role != roleFailing {
 		a.visitDatabases(ctx, scanConcurrency, a.verifyDatabase)
 	}
 	for _, d := range a.databases {
@@ -134,7 +134,7 @@ func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
 	return err
 }
 
-// takeOver waits out the victim's lease and commits. The requests that the database has missed are dropped.
+// takeOver waits out the failing process's lease and commits. The requests that the database has missed are dropped.
 func (a *app) takeOver(ctx context.Context, d *appDatabase) error {
 	if err := sleepUntil(ctx, a.scenario.getTime(a.scenario.FailureOffset+takeoverDelay)); err != nil {
 		return err

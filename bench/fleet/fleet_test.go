@@ -23,15 +23,15 @@ func TestAssignmentsCoverEveryDatabaseAtTheMeanRate(t *testing.T) {
 		}
 	}
 	if len(rowCounts) != 50 || sizeCounts[1] != 40 || sizeCounts[2] != 8 || sizeCounts[3] != 2 || math.Abs(totalRate-150) > 1e-6 {
-		t.Errorf("got %d databases, sizes %v and rate %g; expected 50, 40 small, 8 medium, 2 large and 150", len(rowCounts), sizeCounts, totalRate)
+		t.Errorf("the assignments have %d databases, sizes %v and rate %g; expected 50, 40 small, 8 medium, 2 large and 150", len(rowCounts), sizeCounts, totalRate)
 	}
 }
 
-func TestVerificationComparesSuccessorWithVictim(t *testing.T) {
-	victim := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}}
+func TestVerificationComparesSuccessorWithPredecessor(t *testing.T) {
+	predecessor := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}}
 	for eventCount, expectedCount := range map[uint64]int{4: 0, 5: 1, 6: 1, 7: 0} {
-		r := &run{scenario: scenario{AppCount: 1, VictimCount: 1}, apps: map[int]*appRecord{
-			0: {Databases: []databaseRecord{victim}},
+		r := &run{scenario: scenario{AppCount: 1, FailingCount: 1}, apps: map[int]*appRecord{
+			0: {Databases: []databaseRecord{predecessor}},
 			1: {Databases: []databaseRecord{{Inherited: bench.Digest{EventCount: eventCount}}}},
 		}}
 		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != expectedCount || len(problems) != 1-expectedCount {
@@ -39,7 +39,7 @@ func TestVerificationComparesSuccessorWithVictim(t *testing.T) {
 		}
 		delete(r.apps, 0)
 		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != 0 || len(problems) != 1 {
-			t.Errorf("without the victim's record: %d verified with problems %q, expected 0 and one problem", verifiedCount, problems)
+			t.Errorf("without the failing process's record: %d verified with problems %q, expected 0 and one problem", verifiedCount, problems)
 		}
 	}
 }
@@ -60,7 +60,7 @@ func TestSuccessorTakesOverAndEveryDatabaseIsVerified(t *testing.T) {
 		return result
 	}
 	runLoad("--create")
-	result := runLoad("--victims 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
+	result := runLoad("--failing 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
 	if result.Takeover == nil || result.Takeover.DatabaseCount != 3 {
 		t.Errorf("takeover is %+v, expected 3 databases", result.Takeover)
 	}

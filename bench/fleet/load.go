@@ -23,7 +23,7 @@ func newLoadCommand() *cobra.Command {
 		Use:   "load --output DIR --start TIME --duration DURATION",
 		Short: "Run one machine's share of the application processes",
 		Long: `Run one machine's share of the application processes. Give every machine the same flags, except --machine.
-Machines get consecutive processes: first the victims, then the survivors, then the successors.`,
+Machines get consecutive processes: first the failing ones, then the unaffected ones, then the successors.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := s.validate(); err != nil {
@@ -56,27 +56,27 @@ func runProcesses(ctx context.Context, s *scenario, firstIndex, endIndex int) er
 	if err != nil {
 		return err
 	}
-	var processes, victims []*exec.Cmd
+	var processes, failingProcesses []*exec.Cmd
 	for index := firstIndex; index < endIndex; index++ {
 		process := newChildCommand(ctx, executablePath, append(os.Args[1:], "--process", strconv.Itoa(index))...)
-		if processes = append(processes, process); s.getRole(index) == roleVictim {
-			victims = append(victims, process)
+		if processes = append(processes, process); s.getRole(index) == roleFailing {
+			failingProcesses = append(failingProcesses, process)
 		}
 	}
 	return runCommands(processes, func() {
-		if len(victims) > 0 {
-			pauseVictims(ctx, s, victims)
+		if len(failingProcesses) > 0 {
+			pauseProcesses(ctx, s, failingProcesses)
 		}
 	})
 }
 
-// pauseVictims stops the victims without closing their connections, as a power failure would.
+// pauseProcesses stops the failing processes without closing their connections, as a power failure would.
 // Even the dead ones continue after the load, to report which commits were acknowledged.
-func pauseVictims(ctx context.Context, s *scenario, victims []*exec.Cmd) {
+func pauseProcesses(ctx context.Context, s *scenario, failingProcesses []*exec.Cmd) {
 	sendSignal := func(offset time.Duration, signal syscall.Signal) {
-		_ = sleepUntil(ctx, s.getTime(offset)) // The end of ctx kills the victims.
-		for _, victim := range victims {
-			_ = victim.Process.Signal(signal) // A victim that has exited has reported why.
+		_ = sleepUntil(ctx, s.getTime(offset)) // The end of ctx kills the failing processes.
+		for _, command := range failingProcesses {
+			_ = command.Process.Signal(signal) // A failing process that has exited has reported why.
 		}
 	}
 	sendSignal(s.FailureOffset, syscall.SIGSTOP)

@@ -80,14 +80,14 @@ func (r *run) verifyDatabases() (verifiedCount int, problems []string) {
 		if delay := record.SetUpEnd.Sub(s.getTime(s.IdleDuration)); s.Duration > 0 && delay > 0 {
 			problems = append(problems, fmt.Sprintf("process %d was ready %v after the load started", processIndex, delay.Round(time.Millisecond)))
 		}
-		role, victim := s.getRole(processIndex), r.apps[processIndex%s.AppCount]
-		if role == roleVictim || victim == nil {
+		role, predecessor := s.getRole(processIndex), r.apps[processIndex%s.AppCount]
+		if role == roleFailing || predecessor == nil {
 			continue
 		}
 		for rank, database := range record.Databases {
-			problem, previous := database.Error, victim.Databases[rank]
+			problem, previous := database.Error, predecessor.Databases[rank]
 			if problem == "" && role == roleSuccessor && database.Inherited != previous.Acknowledged && database.Inherited != previous.Attempted {
-				problem = fmt.Sprintf("the successor found %+v, expected the victim's acknowledged %+v or attempted %+v",
+				problem = fmt.Sprintf("the successor found %+v, expected the failing process's acknowledged %+v or attempted %+v",
 					database.Inherited, previous.Acknowledged, previous.Attempted)
 			}
 			if problem == "" {

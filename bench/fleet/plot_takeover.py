@@ -10,7 +10,7 @@ from typing import Any
 WIDTH, PANEL_HEIGHT, PLOT_HEIGHT = 760, 190, 130
 LEFT_MARGIN, RIGHT_MARGIN, TOP_MARGIN = 70, 20, 35
 TICK_SECONDS = 10
-COLORS = {"survivor": "#1f77b4", "victim": "#d62728", "successor": "#2ca02c"}
+COLORS = {"unaffected": "#1f77b4", "failing": "#d62728", "successor": "#2ca02c"}
 
 Point = tuple[float, float]
 
@@ -23,9 +23,9 @@ class Panel:
 
 
 PANELS = (
-    Panel("Small commits/s of the failed rack's databases", ("victim", "successor"), "commits_per_second"),
-    Panel("Small commits/s of the other databases", ("survivor",), "commits_per_second"),
-    Panel("p99 of the other databases, ms", ("survivor",), "p99_ms"),
+    Panel("Small commits/s of the failed rack's databases", ("failing", "successor"), "commits_per_second"),
+    Panel("Small commits/s of the other databases", ("unaffected",), "commits_per_second"),
+    Panel("p99 of the other databases, ms", ("unaffected",), "p99_ms"),
 )
 
 
@@ -68,7 +68,7 @@ def draw_panel(panel: Panel, timeline: list[dict[str, Any]], failure_second: int
         points = [project_point(second + end, value) for second, value in enumerate(values) for end in (0, 1)]
         elements.append(format_line(points, COLORS[role]))
         legend_x = WIDTH - RIGHT_MARGIN - 70 * (len(series) - 1 - index)
-        elements.append(format_text((legend_x, top - 10), f"{role}s", "end", COLORS[role]))
+        elements.append(format_text((legend_x, top - 10), role, "end", COLORS[role]))
     return elements
 
 

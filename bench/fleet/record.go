@@ -42,7 +42,7 @@ type databaseRecord struct {
 	HasChangedEpoch bool
 	HedgeCount      uint64
 
-	// A victim's database holds Acknowledged, or Attempted if its last commit had an unknown outcome.
+	// A failing process's database holds Acknowledged, or Attempted if its last commit had an unknown outcome.
 	Acknowledged, Attempted bench.Digest
 
 	// Inherited is the content that a successor has found, and BacklogSize the deltas that it has recovered.

@@ -22,7 +22,7 @@ type report struct {
 	VerifiedCount int      `json:"verified_databases"`
 	ProblemCount  int      `json:"problem_count"`
 	Problems      []string `json:"problems,omitempty"`
-	// The figures up to Takeover describe the survivors.
+	// The figures up to Takeover describe the unaffected processes.
 	OfferedRate       float64         `json:"offered_commits_per_second"`
 	ChangedEpochCount int             `json:"changed_epochs"`
 	HedgeCount        uint64          `json:"hedges"`
@@ -91,8 +91,8 @@ func (r *run) createReport(boundaries []int) *report {
 		Scenario: *s, VerifiedCount: verifiedCount, ProblemCount: len(problems), Problems: problems[:min(len(problems), maxPrintedProblemCount)],
 	}
 	for processIndex, record := range r.apps {
-		if s.getRole(processIndex) == roleSurvivor {
-			result.addSurvivor(record)
+		if s.getRole(processIndex) == roleUnaffected {
+			result.addUnaffectedApp(record)
 		}
 	}
 	secondCount := int(s.Duration / time.Second)
@@ -113,7 +113,7 @@ func (r *run) createReport(boundaries []int) *report {
 	return result
 }
 
-func (r *report) addSurvivor(record *appRecord) {
+func (r *report) addUnaffectedApp(record *appRecord) {
 	r.CPUSeconds += record.CPUTime.Seconds()
 	r.MaxResidentBytes = max(r.MaxResidentBytes, record.ResidentBytes)
 	for _, database := range record.Databases {

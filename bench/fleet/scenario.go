@@ -14,11 +14,11 @@ import (
 type role string
 
 const (
-	// A survivor keeps its databases for the whole run.
-	roleSurvivor role = "survivor"
-	// A victim is stopped at the failure.
-	roleVictim role = "victim"
-	// A successor opens one victim's databases after the failure.
+	// An unaffected process keeps its databases for the whole run.
+	roleUnaffected role = "unaffected"
+	// A failing process is stopped at the failure.
+	roleFailing role = "failing"
+	// A successor opens one failing process's databases after the failure.
 	roleSuccessor role = "successor"
 )
 
@@ -31,8 +31,8 @@ const (
 )
 
 // scenario is the same on every machine of a run. Database i belongs to application
-// i % AppCount, and has rank i / AppCount there. Applications below VictimCount are
-// victims, and process AppCount + i is the successor of victim i.
+// i % AppCount, and has rank i / AppCount there. Applications below FailingCount are
+// failing processes, and process AppCount + i is the successor of failing process i.
 type scenario struct {
 	Prefix           string  `json:"prefix"`
 	AppCount         int     `json:"apps"`
@@ -44,7 +44,7 @@ type scenario struct {
 	Rate             float64 `json:"rate"`
 	RateSkew         float64 `json:"rate_skew"`
 	WideRate         float64 `json:"wide_rate"`
-	VictimCount      int     `json:"victims"`
+	FailingCount     int     `json:"failing"`
 	Creates          bool    `json:"create"`
 	StartUnixSeconds int64   `json:"start"`
 
@@ -66,13 +66,13 @@ func (s *scenario) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.Rate, "rate", 2, "mean small transactions/s per database")
 	flags.Float64Var(&s.RateSkew, "rate-skew", 0.7, "Zipf `exponent` of the rates of one application's databases")
 	flags.Float64Var(&s.WideRate, "wide-rate", 1, "300-page transactions/s per application; 0 for none")
-	flags.IntVar(&s.VictimCount, "victims", 0, "number of applications that stop at --fail-at; as many new processes take over")
+	flags.IntVar(&s.FailingCount, "failing", 0, "number of applications that stop at --fail-at; as many new processes take over")
 	flags.BoolVar(&s.Creates, "create", false, "create and fill the databases, which otherwise must exist with the same sizes")
 	flags.Int64Var(&s.StartUnixSeconds, "start", 0, "Unix `time` of the start, by which every database must be open and scanned")
 	flags.DurationVar(&s.IdleDuration, "idle", 0, "time from the start to the first transaction")
 	flags.DurationVar(&s.Duration, "duration", 0, "time from the start to the end of the load; 0 only verifies")
-	flags.DurationVar(&s.FailureOffset, "fail-at", 20*time.Second, "time from the start to the victims' SIGSTOP")
-	flags.DurationVar(&s.PauseDuration, "pause", 0, "time until the victims continue (default: after the end of the load)")
+	flags.DurationVar(&s.FailureOffset, "fail-at", 20*time.Second, "time from the start to the failing processes' SIGSTOP")
+	flags.DurationVar(&s.PauseDuration, "pause", 0, "time until the failing processes continue (default: after the end of the load)")
 }
 
 func (s *scenario) validate() error {
@@ -84,9 +84,9 @@ func (s *scenario) validate() error {
 			s.SmallRowCount, s.MediumRowCount, s.LargeRowCount, bench.MinWideRowCount)
 	case !(s.Rate > 0):
 		return fmt.Errorf("--rate is %v, expected more than 0", s.Rate)
-	case s.VictimCount < 0 || s.VictimCount > s.AppCount:
-		return fmt.Errorf("--victims is %d, expected 0 to --apps (%d)", s.VictimCount, s.AppCount)
-	case s.VictimCount > 0 && s.FailureOffset >= s.Duration:
+	case s.FailingCount < 0 || s.FailingCount > s.AppCount:
+		return fmt.Errorf("--failing is %d, expected 0 to --apps (%d)", s.FailingCount, s.AppCount)
+	case s.FailingCount > 0 && s.FailureOffset >= s.Duration:
 		return fmt.Errorf("--fail-at is %v, expected less than --duration (%v)", s.FailureOffset, s.Duration)
 	}
 	return nil
@@ -96,14 +96,14 @@ func (s *scenario) getTime(offset time.Duration) time.Time {
 	return time.Unix(s.StartUnixSeconds, 0).Add(offset)
 }
 
-func (s *scenario) countProcesses() int { return s.AppCount + s.VictimCount }
+func (s *scenario) countProcesses() int { return s.AppCount + s.FailingCount }
 
 func (s *scenario) getRole(processIndex int) role {
 	switch {
-	case processIndex < s.VictimCount:
-		return roleVictim
+	case processIndex < s.FailingCount:
+		return roleFailing
 	case processIndex < s.AppCount:
-		return roleSurvivor
+		return roleUnaffected
 	default:
 		return roleSuccessor
 	}
