@@ -54,12 +54,13 @@ func (c *Client) runRenewals() {
 			view := c.view.Load()
 			interval := view.LeaseDuration / renewalsPerLease
 			isRetry := time.Since(lastRoundTime) < interval
-			if isRetry {
+			switch {
+			case isRetry:
 				sessions = slices.DeleteFunc(sessions, func(s *Session) bool { return !s.needsRenewal.Load() })
-			} else if lastRoundTime.IsZero() {
+			case lastRoundTime.IsZero():
 				// A random phase keeps processes that start together from renewing together.
 				lastRoundTime = time.Now().Add(-time.Duration(c.generateRandom() % uint64(interval)))
-			} else {
+			default:
 				lastRoundTime = time.Now()
 			}
 			c.renewLeases(view, sessions, isRetry)
