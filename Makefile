@@ -51,7 +51,8 @@ lint:
 	set -e; for module in $(dir $(call list_files,'*go.mod')); do \
 		(cd $$module && golangci-lint run --allow-parallel-runners ./... && go vet ./...); done
 	CGO_CFLAGS="-O2 $(C_WARNINGS)" go build -buildmode=c-shared -o $(BIN_DIRECTORY)/lint/libpicket.so ./cmd/libpicket
-	$(CC) -fsyntax-only $(C_WARNINGS) $(call list_files,'examples/*.c' 'test/*.c')
+	$(CC) -fsyntax-only $(C_WARNINGS) -isystem "$$(go list -m -f '{{.Dir}}' github.com/mattn/go-sqlite3)" \
+		$(call list_files,'examples/*.c' 'test/*.c')
 	clang-format --dry-run --Werror $(call list_files,'*.c' '*.h')
 	shellcheck -x $(call list_files,'*.sh' .ci/run)
 	flake8 --max-line-length 120 $(call list_files,'*.py')

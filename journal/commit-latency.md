@@ -22,7 +22,7 @@ Timestamps inside `Append`, at 25,600 commits/s, as p50 / p90 / p99 in µs: send
 I assumed that the shared disk was the limit. It is not the only one: `fio` makes 9,600 durable writes a second with three writers, and the
 nodes made 6,100. With the nodes on tmpfs the closed loop still reached only 52,000 commits/s, and the p99 at 400/s was 4.0-6.8 ms.
 
-In the closed loop, the client spends 44% of its samples in SQLite, 25% in futex calls and 17% in sending. A node spends 27% in the write,
+In the closed loop, the client spends 56% of its samples in calls from SQLite into Go, 17% in sending, and 25% in futex calls. A node spends 27% in the write,
 21% in handling requests and 16% in replies. Encryption is under 3% on both.
 
 ## Kept
@@ -44,7 +44,7 @@ wake together and outlast Go's short spin. A goroutine that is locked to its thr
 **The garbage.** I logged every commit above 4 ms beside every slow disk operation and every collection. Nearly each cluster of slow commits
 coincided with a collection in the client, 3.5 a second, and lasted 10-25 ms. A writer with 2.5 ms per commit and 1.5 ms of latency needs
 ten commits to recover from each. The client allocated about 9 KB per commit, mostly in checkpoint buffers that grew by `append`. An
-earlier run with `GOGC=off` had shown little gain and sent me to the disk; a heap that never reuses memory pays for page faults instead.
+earlier run with `GOGC=off` had shown little gain and sent me to the disk; a heap that never reuses memory probably pays for page faults instead.
 
 ## Rejected
 
