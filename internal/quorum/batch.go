@@ -45,12 +45,15 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 	b.part.Deltas, b.part.IsLast = deltas, isLast
 	defer func() { b.part.Deltas = nil }()
 	var acknowledged []placement.NodeID
+	var generation uint64
 	correctionCount := 0
 	err := b.session.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
 		group := view.getShardGroup(b.session.name, b.shard)
-		holders := group.ListShardHolders()
-		acknowledged = slices.DeleteFunc(acknowledged, func(node placement.NodeID) bool { return !slices.Contains(holders, node) })
-		receivers := slices.DeleteFunc(holders, func(node placement.NodeID) bool {
+		if group.Generation != generation {
+			// A replica that acknowledged under an earlier generation may have restarted on an empty disk since.
+			acknowledged, generation = nil, group.Generation
+		}
+		receivers := slices.DeleteFunc(group.ListShardHolders(), func(node placement.NodeID) bool {
 			return slices.Contains(acknowledged, node) || slices.Contains(b.leftBehind, node)
 		})
 		collector := b.sendPart(view, group, receivers)

@@ -128,6 +128,32 @@ func TestRegressionLeavingReplicaIsNoSecondCopy(t *testing.T) {
 	})
 }
 
+// A acknowledges a batch, and is wiped and repaired before C acknowledges it. Then C is wiped.
+func TestRegressionBatchMajorityHasOneGeneration(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn("ABC")
+		unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
+		unblockC := s.blockMessages(selectTypes("C", &wire.WriteShard{}))
+		owner.requireCommit(1, "first on A only")
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		waitForClose := startOperation(owner.closeSession)
+		time.Sleep(100 * time.Millisecond)
+		s.restartOnDisk('A', nil)
+		s.requireHealth()
+		unblockRepair()
+
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockC()
+		s.requireSuccess("close", waitForClose())
+		s.restartOnDisk('C', nil)
+		unblockB()
+		unblockRepair()
+		s.requireSuccess("restore three copies", s.waitUntil(s.checkRedundancy))
+		s.verifyOn("ABC", owner)
+	})
+}
+
 // requireExclusiveLease cuts owner off, calls change, and takes over on members.
 // The owner's lease must have lapsed by then, which the history checks.
 func (s *scenario) requireExclusiveLease(owner *session, members string, change func()) {
