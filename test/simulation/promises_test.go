@@ -99,6 +99,27 @@ func TestPromiseMinorityFailsInBoundedTime(t *testing.T) {
 	})
 }
 
+// P4: the lock's group is reachable, but an open reaches one replica of each stripe, and a read reaches none.
+func TestPromiseUnreachableStripeFailsInBoundedTime(t *testing.T) {
+	const timeout = 15 * time.Second
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		unblock := s.blockMessages(selectTypes("BC", &wire.FenceShard{}))
+		start := time.Now()
+		s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+		s.requireEqual("the open has bounded time", time.Since(start) < timeout, true)
+		unblock()
+
+		owner := s.openOn(memberLetters)
+		unblock = s.blockMessages(selectTypes("", &wire.ReadBlocks{}))
+		start = time.Now()
+		s.requireError("read", owner.verifyContent(), quorum.ErrUnavailable)
+		s.requireEqual("the read has bounded time", time.Since(start) < timeout, true)
+		unblock()
+		s.requireSuccess("read after the partition", owner.verifyContent())
+	})
+}
+
 // P5 holds with every monitor down, and with a member down.
 func TestPromiseTakeoverNeedsNoMonitor(t *testing.T) {
 	runScenario(t, func(s *scenario) {
