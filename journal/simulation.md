@@ -85,6 +85,7 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | `OwnerlessShardReturnsToCheckpoint` | Only a corrupt replica had the newest version of an ownerless shard. The group stayed degraded until the next open | The replica discards a version that no checkpoint needs; see [shard-repair.md](shard-repair.md) |
 | 4 of 100,000 seeds, then `TimeoutIsNoCorruption` | A read timed out after one replica's bad answer, and reported that every copy was corrupt or missing | That needs an answer from every node |
 | Seed 25,575, then `OwnerWaitsForContendersGrant` | An owner gave an error in a recovered cluster. A dead contender's grant, which each merge renews, outlasted the 3 s wait for the lease | It waits for such a grant, up to one lease longer |
+| Seed 45,621, then `BatchMajorityHasOneGeneration` | **Commits were lost, by two wiped disks with a complete repair between them.** A replica acknowledged a batch, and was wiped and repaired from an older replica. Seven seconds later a second one acknowledged. The owner counted both and trimmed the log, and the only copy was wiped before repair had spread it | A batch's majority has one generation, as a commit's has |
 
 The scenario names have the prefix `TestRegression`. In the two lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
 
@@ -97,6 +98,10 @@ Both steps are intended, but the first runs took them for bugs.
   empty node under the lost ID resolved every such run without loss. Before `Group.Replaced`, 1.4% of seeds needed that in groups that had a new member.
 
 With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
+
+A third step is missing, so seed 41,261 fails. It destroys four of eight nodes, three of them in no group, before any is declared lost. With half of the
+nodes silent the monitors move nothing, by design, and the group stays degraded. In two experiments that are not committed, the operator then drained one dead node, or
+started it empty. The cluster recovered within 27 s and every check passed. The test is unchanged.
 
 ## Wrong checks
 
