@@ -34,7 +34,14 @@ the target of 2. Picket writes the data seven times to this one disk: the spill 
 | Load of 2 GB | 211 MB |
 | `VACUUM` of 2 GB | 366 MB (450 MB with 16 transfers in flight instead of 8) |
 
-A later run of 5,000 MiB (`sqlite-wal.md`) had a peak resident size of 419 to 450 MiB, with no memory limit set. No run had a limit of 512 MB.
+A later run of 5,000 MiB (`sqlite-wal.md`) had a peak resident size of 419 to 450 MiB, with no memory limit set.
+At `0e469a7` the writer then ran in a cgroup limited to 512,000,000 bytes, page cache included, with SQLite's temporary files on disk. It passed once in each mode:
+
+| 5,000 MiB | Load | `CREATE INDEX` | `VACUUM` | Peak resident size | Kill to first read, with the 10 s lease |
+|---|---|---|---|---|---|
+| DELETE | 40 s | 21 s | 54 s | 421 MiB | 8.4 s |
+| WAL | 72 s | 30 s | 78 s | 422 MiB | 7.9 s |
+
 Opening after the writer exited without a checkpoint took 0.09 s for 1 GB
 and 0.08 s for 2 GB, against 0.03-0.06 s for a clean database.
 
