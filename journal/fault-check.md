@@ -91,3 +91,43 @@ One 8-core VM runs the whole cluster, 16 writers and the recorder typically at 4
 commits in a run, and 24 gave 22,000 to 56,000, because the reads after each open took a second. The long run therefore uses many
 VMs with 8 databases each. With the race detector on two cores of a machine at load 110, the test failed its traffic minimum with 626 commits.
 On an idle 2-core VM it had 2,512, so the minimum stayed at 1,000.
+
+## Runs
+
+| Run | Commit | Acknowledged commits | Takeovers | Longest time from a kill to an open | Violations |
+|---|---|---|---|---|---|
+| `fault.test -databases 8 -duration 120s`, 4 times on each of 32 8-core VMs; no fault cuts nodes off from monitors | `71e4320` | 12,969,246 | 42,278 | | 0 |
+| `fault.test -databases 8 -duration 330s` on 32 8-core VMs | `cd5fc18` | 6,959,589 | 25,313 | 9.7 s | 0 |
+| Separate machines, 345 s | `71e4320` | 253,611 | 638 | 16.6 s | 0 |
+| Separate machines, 420 s | `3a92661` | 221,621 | 823 | 14.4 s | 0 |
+| One round on 2 cores, in 55 s | `d0b59a1` | 7,661 to 13,652 | about 55 | | 0 |
+| The same with the race detector, in 92 s | `cd5fc18` | 2,723 to 3,039 | about 55 | 6.2 s | 0 |
+| One round with `-nodes 3` on a tmpfs, in 50 s | `0da6414` with the flag | 28,981 | 56 | 5.2 s | 0 |
+| `fault.test -databases 8 -duration 120s`, 4 times on each of 36 8-core VMs | `64db123` | 14,800,699 | 54,146 | 14.5 s | 0 |
+| Separate machines, 345 s | `64db123` | 248,056 | 592 | 17.9 s | 0 |
+| `fault.test -databases 8 -duration 120s`, 4 times on each of 36 8-core VMs | `0e469a7` | 15,102,460 | 54,101 | 18.0 s | 0 |
+| Separate machines, 345 s | `0e469a7` | 282,440 | 637 | 20.7 s | 0 |
+
+The last four are a repetition by someone who wrote neither the product nor the test. Both runs on separate machines declared the outages to the checker.
+
+`64db123` passed although it could lose commits: [the simulation](simulation.md) found that in seed 45,621, at the same time. The bug needs a
+checkpoint's batch to stay incomplete across a wipe and its repair. This test injects one fault at a time, so it is unlikely to reach that state.
+
+A comparison of the promises with the tests found one clause without a directed test: P4 with a reachable lock and unreachable stripes.
+`TestPromiseUnreachableStripeFailsInBoundedTime` now covers it. P5 for 4,000 databases has only the runs of `bench/fleet`, on an earlier commit.
+
+### 50 ms of delay on the busiest node
+
+On the same five servers, `picket bench --databases 32 --rate 100 --timeline 1s --duration 60s`, with the delay from about 30 s on. The round trip is 3 ms,
+through tunnels that use the VMs' cores. The p99 is the median of the seconds' values. All times are in ms, and every run verified its databases.
+
+| Commit | p99 before | p99 after | Maximum before | Maximum after |
+|---|---|---|---|---|
+| `64db123` | 19 | 14 | 49 | 43 |
+| `64db123` | 14 | 15 | 26 | 49 |
+| `0e469a7` | 21 | 42 | 45 | 200 |
+| `0e469a7` | 31 | 34 | 294 | 249 |
+
+In the third run the delayed node's share fell to 241 records in 5 s, against about 17,000 on each of three others. The last two runs have
+seconds with a p99 near 200 ms, in one of them also before the delay. The cause is not established. The commits differ only in what a batch does after a change of generation.
+A further 30 s without delay had a p99 of 16 ms and a maximum of 41 ms, while two of the servers lost 11% and 27% of their time to the hypervisor.

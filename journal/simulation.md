@@ -130,8 +130,10 @@ By a model that had not written the simulation.
 | `8f37bae` | 7 | Five were repair spreading a lost block (228, 16,614, 18,969, 63,220, 83,696), then 3,093 and 84,850 |
 | `0da6414` | 7 | Four were the read timeout (3,678, 16,904, 28,149, 83,658), then 25,575, 37,109 and 48,417 |
 | `62b23a5` | 0 | |
+| `64db123` | 2 | 45,621 lost commits, by a bug that the earlier commits had too; 41,261 needs an operator |
+| `0e469a7` | 1 | 41,261 |
 
-Each failure but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
+Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
 
 ## Not covered
