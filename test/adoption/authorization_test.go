@@ -41,8 +41,11 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	tlsConfig, err := cluster.LoadClientConfig().LoadTLS()
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", node.Address)
-	require.NoError(t, err)
+	var listener net.Listener
+	harness.WaitUntil(t, harness.DefaultTimeout, func() (err error) {
+		listener, err = net.Listen("tcp", node.Address)
+		return err
+	})
 	server := transport.NewServer(tlsConfig, nil, slog.New(slog.DiscardHandler))
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.

@@ -108,7 +108,15 @@ func signalProcess(t testing.TB, processID int, signal syscall.Signal, states st
 	WaitUntil(t, DefaultTimeout, func() error {
 		threads, _ := procfs.AllThreads(processID) // A process that has been reaped has no threads.
 		for _, thread := range threads {
-			if status, err := thread.Stat(); err == nil && !strings.Contains(states, status.State) {
+			status, err := thread.Stat()
+			if err != nil {
+				return err
+			}
+			// A listing can end early while threads exit.
+			if status.NumThreads != len(threads) {
+				return fmt.Errorf("%d of %d threads are listed after signal %q", len(threads), status.NumThreads, signal)
+			}
+			if !strings.Contains(states, status.State) {
 				return fmt.Errorf("thread %d has state %s after signal %q, expected one of %s", thread.PID, status.State, signal, states)
 			}
 		}
