@@ -130,5 +130,6 @@ func (n *Node) writeShard(request *wire.WriteShard) error {
 		return n.counters.countRejection(err)
 	}
 	n.counters.appliedShardParts.Add(1)
-	return nil
+	// A repair that listed this shard during WritePart may have missed the part. The second check then withholds the acknowledgement.
+	return n.checkShardRoute(&request.Route, request.Shard)
 }

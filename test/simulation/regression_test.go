@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -146,6 +148,42 @@ func TestRegressionBatchMajorityHasOneGeneration(t *testing.T) {
 		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
 		unblockC()
 		s.requireSuccess("close", waitForClose())
+		s.restartOnDisk('C', nil)
+		unblockB()
+		unblockRepair()
+		s.requireSuccess("restore three copies", s.waitUntil(s.checkRedundancy))
+		s.verifyOn("ABC", owner)
+	})
+}
+
+// C admits a batch, and flushes it only after A has acknowledged it, been wiped and been repaired. Then C is wiped.
+func TestRegressionBatchFlushSpansRepair(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn("ABC")
+		unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
+		owner.requireCommit(1, "first on A only")
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		flushStarted, flushReleased := make(chan struct{}, 1), make(chan struct{})
+		s.getMember('C').changeDisk(func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+				if operation.Kind == memdisk.OperationSync && strings.HasPrefix(operation.Path, "shards/") {
+					channels.Notify(flushStarted)
+					<-flushReleased
+				}
+				return nil
+			})
+		})
+		<-flushStarted
+		time.Sleep(10 * time.Millisecond)
+		s.restartOnDisk('A', nil)
+		unblockRepair()
+		s.requireHealth()
+
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		close(flushReleased)
+		time.Sleep(time.Second)
+		owner.client.killProcess()
 		s.restartOnDisk('C', nil)
 		unblockB()
 		unblockRepair()
