@@ -44,17 +44,34 @@ func (d *detector) measureSilence(node placement.NodeID, now time.Time) time.Dur
 
 // isOutage reports whether at least half of the active nodes are silent. The
 // cause is then more likely the network or the power than the nodes' disks.
+// Silent nodes that are in no group do not count, since losing them moves no data.
 func (d *detector) isOutage(m *placement.Map, now time.Time) bool {
-	activeCount, silentCount := 0, 0
+	answeringCount, silentCount := 0, 0
+	isSilent := make([]bool, len(m.Nodes)+1)
 	for _, node := range m.Nodes {
-		if node.State == placement.NodeActive {
-			activeCount++
-			if d.measureSilence(node.ID, now) >= d.timeouts.Down {
-				silentCount++
+		switch {
+		case node.State != placement.NodeActive:
+		case d.measureSilence(node.ID, now) >= d.timeouts.Down:
+			isSilent[node.ID] = true
+			silentCount++
+		default:
+			answeringCount++
+		}
+	}
+	return silentCount >= answeringCount && countMembers(m, isSilent) >= answeringCount
+}
+
+// countMembers counts the nodes that are in a group, among those set in isSelected, which it modifies.
+func countMembers(m *placement.Map, isSelected []bool) (count int) {
+	for index := range m.Groups {
+		for _, member := range m.Groups[index].Members {
+			if isSelected[member.Node] {
+				isSelected[member.Node] = false
+				count++
 			}
 		}
 	}
-	return 2*silentCount >= activeCount
+	return count
 }
 
 func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
