@@ -36,7 +36,8 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 	}
 	if collector.newestVersion > m.Version {
 		if newest, err := fetchMap(ctx, network, []transport.Endpoint{collector.newestEndpoint}); err == nil {
-			collector.queryNodes(ctx, listMovedNodes(m, newest))
+			// Silent nodes may have delayed this by requestTimeout. In reports of that age, several new members of a group would not vote.
+			collector.queryNodes(ctx, collector.listOutdatedNodes(m, newest))
 			m = newest
 		}
 	}
@@ -92,14 +93,6 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	return nil, fmt.Errorf("no node or monitor sent the cluster map:\n%w", errors.Join(errs...))
 }
 
-// listMovedNodes returns the nodes of next that previous lacks or has at another address.
-func listMovedNodes(previous, next *placement.Map) []placement.Node {
-	return slices.DeleteFunc(slices.Clone(next.Nodes), func(node placement.Node) bool {
-		row := previous.GetNode(node.ID)
-		return row != nil && row.Address == node.Address
-	})
-}
-
 type collector struct {
 	network transport.Network
 
@@ -107,6 +100,15 @@ type collector struct {
 	reports        Reports
 	newestVersion  uint64
 	newestEndpoint transport.Endpoint
+}
+
+// listOutdatedNodes returns the nodes of next that have answered, or that previous lacks or has at another address.
+func (c *collector) listOutdatedNodes(previous, next *placement.Map) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(next.Nodes), func(node placement.Node) bool {
+		_, hasReport := c.reports[node.ID]
+		row := previous.GetNode(node.ID)
+		return !hasReport && row != nil && row.Address == node.Address
+	})
 }
 
 // queryServer returns the body of the reply, or nil.
