@@ -80,6 +80,14 @@ func (n *Node) installMap(update *placement.Update) error {
 	return nil
 }
 
+// getRegisteredMap returns the cluster map, or nil until it has the generations that this process's start has raised.
+func (n *Node) getRegisteredMap() *placement.Map {
+	if !n.isRegistered.Load() {
+		return nil
+	}
+	return n.clusterMap.Load()
+}
+
 // fetchMapFromNode asks a node that has a newer map for it, so that a merge does not depend on this node reaching a monitor.
 func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	channels.Notify(n.heartbeatRequest)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
@@ -15,6 +16,8 @@ type call struct {
 	node      *Node
 	responder transport.Responder
 	body      wire.Message
+	// mapVersion, if set, replaces the node's current one in the reply.
+	mapVersion uint64
 }
 
 // HandleRequest implements transport.Handler.
@@ -49,6 +52,11 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(n.probeLock(request))
 	case *wire.GetMap:
 		c.queueReply(&wire.MapUpdate{Update: n.getNewestMap().CreateUpdate(request.Since)}, nil)
+	case *wire.ListShards:
+		c.replyInBackground(func() (list wire.Message, err error) {
+			list, c.mapVersion = n.listShards(peer, request)
+			return list, nil
+		})
 	case *wire.ReadBlocks:
 		// Starting a goroutine wakes another thread, which costs more than a read from the page cache.
 		if blocks := n.shards.ReadCachedBlocks(request); blocks != nil {
@@ -78,9 +86,6 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.writeShard(request)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
-	case *wire.ListShards:
-		n.repairer.NoteListRequest(peer.Node, request.Groups)
-		return &wire.ShardList{Shards: n.shards.ListShards(request.Groups)}, nil
 	case *wire.ReportCorruption:
 		n.shards.ReportCorruption(request.Name, request.Block)
 		return nil, nil
@@ -101,7 +106,7 @@ func (c *call) queueReply(body wire.Message, err error) {
 	n := c.node
 	reply := wire.NewReply(body, err)
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
-	reply.MapVersion = n.clusterMap.Load().GetVersion()
+	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	c.responder.QueueReply(&reply)
 }
 

@@ -95,3 +95,16 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	}
 	return list, nil
 }
+
+// listShards returns a list that was made entirely under mapVersion. So it
+// includes every batch that the node acknowledges under an earlier generation.
+func (n *Node) listShards(peer *transport.Peer, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64) {
+	n.repairer.NoteListRequest(peer.Node, request.Groups)
+	for {
+		mapVersion = n.clusterMap.Load().Version
+		list = &wire.ShardList{Shards: n.shards.ListShards(request.Groups)}
+		if n.clusterMap.Load().Version == mapVersion {
+			return list, mapVersion
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 			continue
 		}
 		report := wire.GroupReport{Group: row.Index}
-		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(row.Index)
+		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]
 		g.mutex.Lock()
 		if report.AwaitedNodes = g.awaitedNodes; g.isVoterLocked(row, n.options.ID) {

@@ -143,7 +143,7 @@ func (c *testCluster) getCounter(id placement.NodeID, name string) uint64 {
 func (c *testCluster) requireProgress(id placement.NodeID, expectedGeneration uint64, expectedStaleCount uint32) {
 	c.t.Helper()
 	time.Sleep(10 * time.Second)
-	if generation, staleCount := c.nodes[id].GetProgress(testGroup); generation != expectedGeneration || staleCount != expectedStaleCount {
+	if generation, staleCount := c.nodes[id].GetProgress(c.clusterMap.Load(), testGroup); generation != expectedGeneration || staleCount != expectedStaleCount {
 		c.t.Fatalf("node %d has generation %d and %d stale shards, expected %d and %d",
 			id, generation, staleCount, expectedGeneration, expectedStaleCount)
 	}

@@ -59,7 +59,7 @@ func TestThrottledCopyCatchesUpWhileCheckpointsContinue(t *testing.T) {
 		const blockCount = 2560
 		c.commitTo(blockCount, 0, 1, 2, 3)
 		generation, start := c.setGroup([]placement.NodeID{1, 2, 4}, 3), time.Now()
-		for reported := uint64(0); reported != generation; reported, _ = c.nodes[4].GetProgress(testGroup) {
+		for reported := uint64(0); reported != generation; reported, _ = c.nodes[4].GetProgress(c.clusterMap.Load(), testGroup) {
 			if time.Since(start) > 15*time.Second {
 				t.Fatal("the new replica has not caught up")
 			}

@@ -38,7 +38,7 @@ type Options struct {
 	NodeID  placement.NodeID
 	Store   *shardstore.Store
 	Network transport.Network
-	// GetMap returns the node's current map, or nil if it has none.
+	// GetMap returns the node's current map, or nil until the monitors have registered this process.
 	GetMap func() *placement.Map
 	Seed   uint64
 	Logger *slog.Logger
@@ -67,7 +67,8 @@ type Repairer struct {
 	dropCount     atomic.Uint64
 	scrubbedBytes atomic.Uint64
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// progress is nil until the end of the first round.
 	progress map[placement.GroupIndex]groupProgress
 	// formerHolders are the nodes outside a group that the next round lists.
 	formerHolders map[placement.GroupIndex][]placement.NodeID
@@ -119,13 +120,6 @@ func (r *Repairer) Run(ctx context.Context) {
 
 // NotifyMapChanged starts a round soon. It never blocks.
 func (r *Repairer) NotifyMapChanged() { channels.Notify(r.roundSignal) }
-
-// GetProgress returns the fields of the same names in wire.GroupReport.
-func (r *Repairer) GetProgress(group placement.GroupIndex) (shardGeneration uint64, staleShardCount uint32) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.progress[group].shardGeneration, r.progress[group].staleShardCount
-}
 
 // GetCounters returns the repairer's measurements.
 func (r *Repairer) GetCounters() []wire.Counter {

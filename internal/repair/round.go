@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
@@ -17,16 +16,6 @@ import (
 
 // settleDelay is the time that a checkpoint in flight gets to reach this replica.
 const settleDelay = 200 * time.Millisecond
-
-// groupProgress is the node's progress in a group of which it is a holder.
-type groupProgress struct {
-	shardGeneration uint64
-	staleShardCount uint32
-	// Once no shard in goal is behind, shardGeneration becomes goalGeneration. Keeping
-	// the goal for the next round lets that happen while checkpoints continue.
-	goal           []task
-	goalGeneration uint64
-}
 
 // runRound compares the node's shards with its peers' and queues their repair.
 // It returns the interval that the numbers of shards and peers call for.
@@ -120,35 +109,6 @@ func (r *Repairer) isBehind(t *task) bool {
 func (r *Repairer) isDamaged(key shardstore.Key) bool {
 	_, isFound := r.store.FindDamage(key, 0)
 	return isFound
-}
-
-// isOutstanding reports whether a peer has data of the task that the node lacks.
-func (r *Repairer) isOutstanding(t task) bool {
-	r.mutex.Lock()
-	isUnpatchable := r.unpatchable[t.key]
-	r.mutex.Unlock()
-	return r.isBehind(&t) || r.isDamaged(t.key) && !isUnpatchable
-}
-
-// advanceProgress returns the group's progress after a round that has found the shards in stale.
-func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurvey, stale []task) groupProgress {
-	r.mutex.Lock()
-	progress := r.progress[survey.group.Index]
-	r.mutex.Unlock()
-	checkGoal := func() {
-		if !slices.ContainsFunc(progress.goal, r.isOutstanding) {
-			progress.shardGeneration, progress.goal = progress.goalGeneration, nil
-		}
-	}
-	checkGoal()
-	if survey.coversCheckpoints(clusterMap, r.options.NodeID) {
-		progress.goal, progress.goalGeneration = stale, survey.group.Generation
-		checkGoal()
-	} else if progress.shardGeneration < survey.group.Generation && len(survey.listings) == len(survey.peers) {
-		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
-	}
-	progress.staleShardCount = uint32(len(stale))
-	return progress
 }
 
 // dropHandedOverShards deletes each shard that all three replicas have at the same or a higher version.

@@ -137,6 +137,12 @@ func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request 
 	return list, reply.MapVersion, err
 }
 
+// isComplete reports whether every peer has answered under the group's generation.
+func (s *groupSurvey) isComplete() bool {
+	hasOldMap := func(answer listing) bool { return answer.mapVersion < s.group.Generation }
+	return len(s.listings) == len(s.peers) && !slices.ContainsFunc(s.listings, hasOldMap)
+}
+
 // coversCheckpoints reports whether the listings include every checkpoint that
 // self can have missed. A checkpoint reaches at least two replicas, so one replica
 // that is down may be absent. A peer that answers with an older map could still

@@ -67,11 +67,12 @@ func describeNode(row *placement.Node, report Report) Node {
 func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 	var voterCount, reachableReplicaCount, completeCopyCount int
 	var awaitedNodes []placement.NodeID
-	isMemberMissing := false
+	isMemberMissing, returnVersion := false, getReturnVersion(c.Map, group)
 	for index, member := range group.Members {
 		node := &c.Nodes[member.Node-1]
 		progress := reports.GetProgress(c.Map, group, member)
 		node.MemberCount++
+		isMemberMissing = isMemberMissing || !c.Map.GetNode(member.Node).IsUp
 		if progress.IsVoting {
 			voterCount++
 		} else {
@@ -85,7 +86,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 			if node.IsReachable {
 				reachableReplicaCount++
 			}
-			if node.IsReachable && progress.StaleShardCount == 0 {
+			if node.IsReachable && progress.StaleShardCount == 0 && reports[member.Node].MapVersion >= returnVersion {
 				completeCopyCount++
 			}
 		}
@@ -121,6 +122,17 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 	default:
 		c.Groups.Healthy++
 	}
+}
+
+// getReturnVersion returns the latest map version at which a member of group may have come back up.
+// A replica with an older map does not know that it has to compare its shards with that member.
+func getReturnVersion(m *placement.Map, group *placement.Group) (version uint64) {
+	for _, member := range group.Members {
+		if row := m.GetNode(member.Node); row.State == placement.NodeActive && row.Version > member.Joined {
+			version = max(version, row.Version)
+		}
+	}
+	return version
 }
 
 func (c *Cluster) addAwaitedNodes(awaitedNodes []placement.NodeID) {

@@ -58,6 +58,7 @@ type GroupReport struct {
 	// found that it had caught up with every shard of its peers, or 0.
 	ShardGeneration uint64
 	// StaleShardCount counts the shards that this replica is known to lack or to hold at an old version.
+	// It is at least 1 until a restarted replica has caught up with all of its peers.
 	StaleShardCount uint32
 }
 

@@ -190,8 +190,15 @@ func (s *scenario) requireError(operation string, actual, expected error) {
 
 func (s *scenario) requireEqual(description string, actual, expected any) {
 	if actual != expected {
-		s.requireSuccess(description, fmt.Errorf("is %v, expected %v", actual, expected))
+		s.requireSuccess(description, checkEqual(actual, expected))
 	}
+}
+
+func checkEqual(actual, expected any) error {
+	if actual != expected {
+		return fmt.Errorf("is %v, expected %v", actual, expected)
+	}
+	return nil
 }
 
 // isVoter reports whether the member has merged the group since it started.
