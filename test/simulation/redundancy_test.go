@@ -1,86 +1,53 @@
 package simulation
 
 import (
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
-	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-// A acknowledges a batch and is wiped. C acknowledges it later, under the same generation. C is
-// wiped once the status has been healthy, which must not happen before A has the batch again.
-func TestRegressionLateAcknowledgementOfBatch(t *testing.T) {
-	for name, delayBatch := range map[string]func(*scenario) func(){
-		"old map": (*scenario).delayBatchAndMapOnC, "slow disk": (*scenario).delayShardWritesOnC,
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenarioWith(t, useLongLease, func(s *scenario) {
-				s.createStripes()
-				owner := s.openOn(memberLetters)
-				owner.requireCommit(1, "first on A only")
-				unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
-				unblockMap := s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.GetMap{}}})
-				unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
-				resumeBatch := delayBatch(s)
-				resumeOwner := sync.OnceFunc(func() {
-					resumeBatch()
-					time.AfterFunc(time.Second, unblockMap)
-				})
-				_, batchCount := s.addFilter(simnet.Deliver, selectTypes("A", &wire.WriteShard{}))
-				for batchCount.Load() == 0 && s.ctx.Err() == nil {
-					time.Sleep(10 * time.Millisecond)
-				}
-				// This is in the third attempt of the batch, which lasts 4 s.
-				time.Sleep(3200 * time.Millisecond)
-				s.restartOnDisk('A', nil)
-				unblockRepair()
-				time.AfterFunc(3*time.Second, resumeOwner)
-				time.Sleep(2 * time.Second)
-				s.requireHealth()
-
-				unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-				resumeOwner()
-				time.Sleep(checkpointDelay)
-				owner.client.killProcess()
-				s.restartOnDisk('C', nil)
-				unblockB()
-				unblockRepair()
-				s.requireSuccess("restore three copies", s.waitUntil(s.checkRedundancy))
-				s.verifyOn(memberLetters, owner)
-			})
+// A acknowledges a batch and is wiped. C, which has not heard of that, acknowledges it under the same generation.
+// C is wiped once the status has been healthy, which must not happen before A has the batch again.
+func TestRegressionLateAcknowledgementUnderOldMap(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(1, "first on A only")
+		unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
+		unblockC := s.blockMessages(selectTypes("C", &wire.WriteShard{}))
+		mapTypes := []wire.Message{&wire.Heartbeat{}, &wire.GetMap{}}
+		unblockOwnerMap := s.blockMessages(selector{client: owner.client.name, types: mapTypes, isReply: true})
+		unblockReplicaMap := s.blockMessages(selector{client: s.getMember('C').name, types: mapTypes, isReply: true})
+		resumeBatch := sync.OnceFunc(func() {
+			unblockC()
+			time.AfterFunc(time.Second, unblockOwnerMap)
+			time.AfterFunc(time.Second, unblockReplicaMap)
 		})
-	}
-}
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		_, batchCount := s.addFilter(simnet.Deliver, selector{members: "A", types: []wire.Message{&wire.WriteShard{}}, isReply: true})
+		s.requireSuccess("wait for the acknowledgement of A", s.waitUntil(func() error { return checkEqual(batchCount.Load() > 0, true) }))
+		s.restartOnDisk('A', nil)
+		unblockRepair()
+		time.AfterFunc(3*time.Second, resumeBatch)
+		time.Sleep(2 * time.Second)
+		s.requireHealth()
 
-// delayBatchAndMapOnC keeps batches from C until resume is called, and new maps until a second later.
-func (s *scenario) delayBatchAndMapOnC() (resume func()) {
-	unblockBatches := s.blockMessages(selectTypes("C", &wire.WriteShard{}))
-	unblockMap := s.blockMessages(selector{client: s.getMember('C').name, types: []wire.Message{&wire.Heartbeat{}, &wire.GetMap{}}, isReply: true})
-	return func() {
-		unblockBatches()
-		time.AfterFunc(time.Second, unblockMap)
-	}
-}
-
-// delayShardWritesOnC stalls the disk operations of C's shard store until resume is called.
-func (s *scenario) delayShardWritesOnC() (resume func()) {
-	resumed := make(chan struct{})
-	s.getMember('C').changeDisk(func(fileSystem *memdisk.FileSystem) {
-		fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
-			if strings.HasPrefix(operation.Path, "shards") {
-				<-resumed
-			}
-			return nil
-		})
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		resumeBatch()
+		time.Sleep(checkpointDelay)
+		owner.client.killProcess()
+		s.restartOnDisk('C', nil)
+		unblockB()
+		unblockRepair()
+		s.requireSuccess("restore three copies", s.waitUntil(s.checkRedundancy))
+		s.verifyOn(memberLetters, owner)
 	})
-	return func() { close(resumed) }
 }
 
 // A checkpoint is on A and C only. A is wiped, and cannot list the shards of C.

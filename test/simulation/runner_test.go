@@ -34,6 +34,8 @@ var (
 	seedCountFlag   = flag.Uint64("seeds", uint64(max(200, 20*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
 	workerCountFlag = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
 	isWorkerFlag    = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
+	outputPathFlag  = flag.String("output-worker", "", "make TestSeeds only build its worker program, to this absolute path")
+	workerPathFlag  = flag.String("worker-path", "", "make TestSeeds run this program from -output-worker, on a machine without Go")
 )
 
 const (
@@ -55,7 +57,7 @@ type workerProgram struct {
 }
 
 func buildWorker(t *testing.T, detectsRaces bool, mutations ...harness.Patch) workerProgram {
-	worker := workerProgram{filepath.Join(t.TempDir(), "simulation.test"), fmt.Sprintf("-race=%t", detectsRaces)}
+	worker := workerProgram{cmp.Or(*outputPathFlag, filepath.Join(t.TempDir(), "simulation.test")), fmt.Sprintf("-race=%t", detectsRaces)}
 	overlayPath := harness.WriteOverlay(t, append(seeded.ListPatches(), mutations...)...)
 	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlayPath, "-o", worker.path, worker.raceFlag)
 	if output, err := command.CombinedOutput(); err != nil {
@@ -104,6 +106,10 @@ func TestSeeds(t *testing.T) {
 			}
 			fmt.Printf("%s%s\n", resultPrefix, encoding)
 		}
+	case *outputPathFlag != "":
+		buildWorker(t, false)
+	case *workerPathFlag != "":
+		runSeedRange(t, workerProgram{path: *workerPathFlag}, *firstSeedFlag, *seedCountFlag)
 	case *seedFlag != 0:
 		_, output, err := buildWorker(t, harness.IsRaceEnabled()).runSeeds(t.Context(), *seedFlag, 1, "-log", "-messages="+strconv.FormatBool(*messagesFlag))
 		if fmt.Printf("%s", output); err != nil {
