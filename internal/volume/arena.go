@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"iter"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
@@ -35,6 +36,29 @@ func (a *arena[T]) copyElements(pool *sync.Pool, slabCapacity int, elements ...T
 	start := len(*slab)
 	*slab = append(*slab, elements...)
 	return (*slab)[start:len(*slab):len(*slab)]
+}
+
+// arenaPosition is that of an element in an arena. The zero value is the start.
+type arenaPosition struct{ slabIndex, offset int }
+
+// listElements yields the elements from position on in the order of their allocation, and advances position.
+func (a *arena[T]) listElements(position *arenaPosition) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for position.slabIndex < len(a.slabs) {
+			slab := *a.slabs[position.slabIndex]
+			switch {
+			case position.offset < len(slab):
+				position.offset++
+				if !yield(&slab[position.offset-1]) {
+					return
+				}
+			case position.slabIndex == len(a.slabs)-1:
+				return
+			default:
+				*position = arenaPosition{slabIndex: position.slabIndex + 1}
+			}
+		}
+	}
 }
 
 func (a *arena[T]) releaseSlabs(pool *sync.Pool) {

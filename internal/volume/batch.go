@@ -64,7 +64,7 @@ func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint6
 // createCursors returns, by shard, the changes of source to the blocks below blockCount. The changes are not sorted yet.
 func createCursors(layout placement.Layout, source *layer, blockCount uint64) []cursor {
 	cursors := make([]cursor, layout.ShardCount)
-	for block, latest := range source.latestChanges {
+	for block, latest := range source.getLatestChanges() {
 		if shard := layout.GetShard(block); block < blockCount {
 			cursors[shard].changes = append(cursors[shard].changes, latest)
 			cursors[shard].size += len(latest.Ranges)

@@ -64,7 +64,7 @@ type chunkFinder struct {
 // findChange returns the latest change to block in source, or nil.
 func (f *chunkFinder) findChange(source *layer, block uint64) (*change, error) {
 	if source.chunks == nil {
-		return source.latestChanges[block], nil
+		return source.getLatestChanges()[block], nil
 	}
 	references := source.chunks.chunksByShard[f.volume.layout.GetShard(block)]
 	index, _ := slices.BinarySearchFunc(references, block, func(r chunkReference, block uint64) int { return cmp.Compare(r.lastBlock, block) })

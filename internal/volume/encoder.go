@@ -16,7 +16,7 @@ const (
 	maxRetainedBufferSize = 32 << 10
 )
 
-// inlineEncoder turns a volume's dirty blocks into a payload in formatDeltas.
+// inlineEncoder turns a transaction's blocks into a payload in formatDeltas.
 type inlineEncoder struct {
 	volume *Volume
 	buffer []byte
@@ -24,15 +24,41 @@ type inlineEncoder struct {
 	reservedSize int64
 }
 
-// encodeDeltas returns the payload, unless it is too large for a record or for
-// the memory that is free. The payload is valid until the caller calls releaseMemory.
-func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error) {
+func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], formatDeltas) }
+
+// getPayload returns the deltas since startPayload. They are valid until the next call of it.
+func (e *inlineEncoder) getPayload() []byte {
+	if len(e.buffer) == 1 {
+		return nil
+	}
+	return e.buffer
+}
+
+// getUnreservedSize returns the size of the largest payload that needs no reservation.
+func (e *inlineEncoder) getUnreservedSize() int {
+	limits := &e.volume.manager.limits
+	return min(1+limits.ReservationBlockCount*delta.MaxWholeBlockSize, limits.InlinePayloadSize)
+}
+
+// tryAppendBlock adds the change to a block, unless the payload would then need a reservation.
+func (e *inlineEncoder) tryAppendBlock(index uint64, content []byte) bool {
+	extended := e.volume.appendDelta(e.buffer, index, content)
+	if len(extended) > e.getUnreservedSize() {
+		return false
+	}
+	e.buffer = extended
+	return true
+}
+
+// encodeDirtyBlocks returns the payload, unless it is too large for a record or for
+// the memory that is free. The caller calls releaseReservation once it is sent.
+func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err error) {
 	dirty, limits := &e.volume.dirtyBlocks, &e.volume.manager.limits
 	if dirty.getCount() > limits.BufferedBlockCount {
 		return nil, false, nil
 	}
-	e.buffer = append(e.buffer[:0], formatDeltas)
-	unreservedSize := 1 + limits.ReservationBlockCount*delta.MaxWholeBlockSize
+	e.startPayload()
+	unreservedSize := e.getUnreservedSize()
 	isInline = true
 	indexes := slices.AppendSeq(make([]uint64, 0, 16), dirty.listBlocks())
 	err = dirty.visitBlocks(indexes, func(index uint64, content []byte) {
@@ -45,10 +71,7 @@ func (e *inlineEncoder) encodeDeltas() (payload []byte, isInline bool, err error
 		e.releaseMemory()
 		return nil, false, err
 	}
-	if len(e.buffer) == 1 {
-		return nil, true, nil
-	}
-	return e.buffer, true, nil
+	return e.getPayload(), true, nil
 }
 
 // reserveMemory reserves room for the largest payload that the dirty blocks can

@@ -3,6 +3,7 @@ package volume
 import (
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -20,15 +21,33 @@ type layer struct {
 	position wire.Position
 	// maxSize is the largest volume size before, between and after the records.
 	maxSize uint64
-	// latestChanges is keyed by block index.
-	latestChanges map[uint64]*change
-	chunks        *chunkIndex
+	chunks  *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
 	spill      *os.File
 	memorySize int64
 
 	changes arena[change]
 	ranges  arena[byte]
+
+	// linkMutex guards latestChanges, linkedEnd and the links between the changes.
+	linkMutex sync.Mutex
+	// latestChanges has the last change before linkedEnd for each block index.
+	latestChanges map[uint64]*change
+	linkedEnd     arenaPosition
+}
+
+// getLatestChanges returns the latest change to each block. The result is immutable once the layer is
+// sealed. Commits leave the map to this function: in one pass it stays in the processor's cache.
+func (l *layer) getLatestChanges() map[uint64]*change {
+	l.linkMutex.Lock()
+	defer l.linkMutex.Unlock()
+	for added := range l.changes.listElements(&l.linkedEnd) {
+		if !added.isWhole {
+			added.previous = l.latestChanges[added.Index]
+		}
+		l.latestChanges[added.Index] = added
+	}
+	return l.latestChanges
 }
 
 // overlay holds the committed records above the checkpoint, also called the backlog.
@@ -64,10 +83,6 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 		added := &active.changes.copyElements(&o.pools.changes, changeSlabCapacity, content.changes[index])[0]
 		added.Ranges = active.ranges.copyElements(&o.pools.ranges, rangeSlabCapacity, added.Ranges...)
 		added.lsn = position.LSN
-		if !added.isWhole {
-			added.previous = active.latestChanges[added.Index]
-		}
-		active.latestChanges[added.Index] = added
 	}
 	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
 	active.memorySize += memorySize
@@ -126,7 +141,7 @@ func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
 		if l == nil || l.position.LSN <= lsn {
 			return false
 		}
-		latest := l.latestChanges[block]
+		latest := l.getLatestChanges()[block]
 		return l.chunks != nil || latest != nil && latest.lsn > lsn
 	}
 	return lsn >= o.checkpoint.LSN && !isChangedBy(o.activeLayer) && !slices.ContainsFunc(o.sealedLayers, isChangedBy)
@@ -147,8 +162,9 @@ func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
 	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
 	activeChanges := make([]*change, blocks.getCount())
 	if o.activeLayer != nil {
+		latestChanges := o.activeLayer.getLatestChanges()
 		for offset := range activeChanges {
-			activeChanges[offset] = o.activeLayer.latestChanges[blocks.first+uint64(offset)]
+			activeChanges[offset] = latestChanges[blocks.first+uint64(offset)]
 		}
 	}
 	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}

@@ -47,7 +47,7 @@ func (i *chunkIndex) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &i.chunksByShard, codec.CodeValues[chunkReference])
 }
 
-// change is a block delta, linked to the earlier ones that it builds on. It is immutable once it is in a layer.
+// change is a block delta, linked to the earlier ones that it builds on. It is immutable once its layer has linked it.
 type change struct {
 	delta.Block
 	isWhole  bool

@@ -17,11 +17,13 @@ type Transaction struct {
 	// inheritedBlockCount is the number of committed blocks that no truncation
 	// has removed. A later block is zeros unless it is dirty.
 	inheritedBlockCount uint64
+	stream              blockStream
 }
 
 // Begin starts a transaction. It rolls back the previous one if that is still open.
 func (v *Volume) Begin() *Transaction {
 	v.abortTransaction()
+	v.encoder.startPayload()
 	v.transaction = &Transaction{volume: v, size: v.GetSize(), inheritedBlockCount: v.countBlocks()}
 	return v.transaction
 }
@@ -35,7 +37,10 @@ func (v *Volume) abortTransaction() {
 // Rollback discards the writes. It does nothing if the transaction has finished.
 func (t *Transaction) Rollback() {
 	if v := t.volume; v.transaction == t {
-		v.dirtyBlocks.reset()
+		if t.stream.isEnded {
+			v.dirtyBlocks.reset()
+		}
+		v.encoder.releaseMemory()
 		v.transaction = nil
 	}
 }
@@ -57,6 +62,9 @@ func (t *Transaction) ReadAt(p []byte, offset int64) (int, error) {
 
 func (t *Transaction) readBytes(p []byte, offset int64) error {
 	if err := t.checkOpen(); err != nil {
+		return err
+	}
+	if err := t.endStream(); err != nil {
 		return err
 	}
 	// p[start:end] is a run of committed blocks, which one request can fetch.
@@ -82,7 +90,7 @@ func (t *Transaction) readBytes(p []byte, offset int64) error {
 	return t.volume.readCommitted(p[start:end], offset+int64(start))
 }
 
-// WriteAt buffers a write, and extends the size if necessary. It reads a block that p covers only partly.
+// WriteAt buffers a write, and extends the size if necessary. It may have to read blocks.
 func (t *Transaction) WriteAt(p []byte, offset int64) (int, error) {
 	if err := t.checkExtent(offset, int64(len(p))); err != nil {
 		return 0, err
@@ -109,6 +117,12 @@ func (t *Transaction) checkExtent(offset, length int64) error {
 }
 
 func (t *Transaction) writeSegment(part segment) error {
+	if t.streamSegment(part) {
+		return nil
+	}
+	if err := t.endStream(); err != nil {
+		return err
+	}
 	dirty := &t.volume.dirtyBlocks
 	if len(part.data) == blockSize {
 		return dirty.putBlock(part.block, part.data)
@@ -129,6 +143,9 @@ func (t *Transaction) writeSegment(part segment) error {
 // Truncate sets the size in bytes.
 func (t *Transaction) Truncate(size int64) error {
 	if err := t.checkExtent(size, 0); err != nil {
+		return err
+	}
+	if err := t.endStream(); err != nil {
 		return err
 	}
 	if size < t.size {
@@ -162,12 +179,8 @@ func (t *Transaction) Commit() error {
 
 func (t *Transaction) commitBlocks() error {
 	v := t.volume
-	if err := t.fillHoles(); err != nil {
-		return err
-	}
-	v.dirtyBlocks.sortBuffered()
-	payload, isInline, err := v.encoder.encodeDeltas()
-	defer v.encoder.releaseMemory()
+	payload, isInline, err := t.encodeDeltas()
+	defer v.encoder.releaseReservation()
 	if err != nil {
 		return err
 	}
@@ -183,6 +196,19 @@ func (t *Transaction) commitBlocks() error {
 		}
 	}
 	return v.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
+}
+
+// encodeDeltas returns the payload, unless the commit needs chunks.
+func (t *Transaction) encodeDeltas() (payload []byte, isInline bool, err error) {
+	v := t.volume
+	if !t.stream.isEnded {
+		return v.encoder.getPayload(), true, nil
+	}
+	if err := t.fillHoles(); err != nil {
+		return nil, false, err
+	}
+	v.dirtyBlocks.sortBuffered()
+	return v.encoder.encodeDirtyBlocks()
 }
 
 // fillHoles writes zeros to the new blocks that the transaction skipped, so

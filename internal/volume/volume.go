@@ -25,6 +25,9 @@ import (
 // releaseTimeout bounds the release of the lease after Close has failed to write the backlog or its context has ended.
 const releaseTimeout = time.Second
 
+// maxRetainedChangeCount caps the decoded changes whose memory a volume keeps between commits.
+const maxRetainedChangeCount = 512
+
 // Errors of this package. All others wrap those of package quorum or of the spill file.
 var (
 	// ErrCorrupt reports data of which no replica has a valid copy.
@@ -57,7 +60,7 @@ type Volume struct {
 	// dirtyBlocks, encoder and decodedChanges belong to the current transaction. They are kept for their allocations.
 	dirtyBlocks    dirtyBlocks
 	encoder        inlineEncoder
-	decodedChanges [8]change
+	decodedChanges []change
 	transaction    *Transaction
 
 	// size is overlay.head.Size. It is stored after the cache has a commit's blocks.
@@ -191,13 +194,15 @@ func (v *Volume) Close(ctx context.Context) error {
 	return nil
 }
 
-// appendRecord commits a record that changes the blocks in dirtyBlocks, and
-// makes it visible to reads.
+// appendRecord commits the record of the current transaction, and makes it visible to reads.
 func (v *Volume) appendRecord(record quorum.Commit) error {
-	defer clear(v.decodedChanges[:])
-	content, err := decodePayload(record.Payload, v.layout, v.decodedChanges[:])
+	content, err := decodePayload(record.Payload, v.layout, v.decodedChanges)
 	if err != nil {
 		return err
+	}
+	defer clear(content.changes)
+	if count := len(content.changes); count > len(v.decodedChanges) && count <= maxRetainedChangeCount {
+		v.decodedChanges = content.changes
 	}
 	position, err := v.session.Append(record)
 	if err != nil {
@@ -236,15 +241,18 @@ func (v *Volume) updateCacheLocked(content commit) {
 		v.cacheSpilledBlocksLocked()
 	}
 	for index := range content.changes {
-		changed := &content.changes[index]
-		isUpdated := false
-		if !changed.isWhole {
-			// Applying the delta touches a tenth of the memory that a copy would.
-			_, isUpdated = v.cache.Visit(v.getKey(changed.Index), changed.Apply)
-		}
-		if !isUpdated {
-			v.replaceCachedBlock(changed.Index, blockcache.Written)
-		}
+		v.cacheChange(&content.changes[index])
+	}
+}
+
+func (v *Volume) cacheChange(changed *change) {
+	key := v.getKey(changed.Index)
+	if changed.isWhole {
+		var content [blockSize]byte
+		changed.Apply(content[:])
+		v.cache.Put(key, content[:], blockcache.Written)
+	} else if _, isUpdated := v.cache.Visit(key, changed.Apply); !isUpdated {
+		v.replaceCachedBlock(changed.Index, blockcache.Written)
 	}
 }
 
