@@ -14,6 +14,10 @@ import (
 // rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
 const rollbackInterval = 50 * time.Millisecond
 
+// leaseCheckInterval is how long a check of the lease, which costs a system call, covers the reads
+// and writes that follow it. The start of a transaction and its commit always check.
+const leaseCheckInterval = time.Millisecond
+
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
 	errRecentOutage = errors.New("the cluster was unavailable a moment ago")
@@ -32,8 +36,9 @@ type file struct {
 	transaction *volume.Transaction // Nil unless there are uncommitted writes.
 	wal         *walHandle          // Nil in the rollback modes.
 
-	lastError     error
-	lastErrorTime time.Time
+	lastError      error
+	lastErrorTime  time.Time
+	leaseCheckTime time.Time
 }
 
 // checkLease fails at once for the rollback that follows an ErrUnavailable,
@@ -47,7 +52,19 @@ func (f *file) checkLease() error {
 			return err
 		}
 	}
-	return f.database.CheckLease()
+	if time.Since(f.leaseCheckTime) < leaseCheckInterval {
+		return f.database.GetFailure()
+	}
+	return f.checkLeaseNow()
+}
+
+func (f *file) checkLeaseNow() error {
+	now := time.Now()
+	err := f.database.CheckLease()
+	if err == nil {
+		f.leaseCheckTime = now
+	}
+	return err
 }
 
 func (f *file) close() error {
@@ -159,7 +176,7 @@ func (f *file) discardTransaction() {
 
 func (f *file) lock(level lockLevel) (err error) {
 	if level == lockShared {
-		if err := f.database.CheckLease(); err != nil {
+		if err := f.checkLeaseNow(); err != nil {
 			return err
 		}
 	}

@@ -78,6 +78,14 @@ func (s *pageStore) read(data []byte, offset int64) error {
 	return nil
 }
 
+// viewBytes is read without a copy if the bytes are in memory. The result has the length of scratch, and may be scratch.
+func (s *pageStore) viewBytes(scratch []byte, offset int64) ([]byte, error) {
+	if index := int(offset / chunkSize); index < len(s.chunks) {
+		return s.chunks[index][offset%chunkSize:][:len(scratch)], nil
+	}
+	return scratch, s.read(scratch, offset)
+}
+
 // reset empties s. It keeps the first chunk, so small transactions touch no process-wide state.
 func (s *pageStore) reset() {
 	for len(s.chunks) > 1 {

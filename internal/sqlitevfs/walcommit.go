@@ -73,10 +73,11 @@ func (h *walHandle) copyFrames(transaction *volume.Transaction, size, volumeSize
 				return err
 			}
 		}
-		if err := h.frames.read(h.page, h.getFrameOffset(frameIndex)); err != nil {
+		page, err := h.frames.viewBytes(h.page, h.getFrameOffset(frameIndex))
+		if err != nil {
 			return err
 		}
-		if _, err := transaction.WriteAt(h.page, offset); err != nil {
+		if _, err := transaction.WriteAt(page, offset); err != nil {
 			return err
 		}
 	}
