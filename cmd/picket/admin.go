@@ -40,6 +40,17 @@ func runWithAdminClient(flags *globalFlags, action func(*adminClient) error) err
 	return action(&adminClient{settings: settings, network: network})
 }
 
+// runWithStatus is runWithAdminClient for an action that starts from the status of the cluster.
+func runWithStatus(ctx context.Context, flags *globalFlags, action func(*adminClient, *status.Cluster) error) error {
+	return runWithAdminClient(flags, func(client *adminClient) error {
+		cluster, err := client.collectStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return action(client, cluster)
+	})
+}
+
 func (c *adminClient) collectStatus(ctx context.Context) (*status.Cluster, error) {
 	return status.Collect(ctx, c.network, c.settings)
 }

@@ -41,14 +41,10 @@ data directory and run this command. Commits continue throughout.`,
 		Example: "  picket monitor restore-map --config admin.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithAdminClient(flags, func(client *adminClient) error {
-				cluster, err := client.collectStatus(command.Context())
-				if err != nil {
-					return err
-				}
+			return runWithStatus(command.Context(), flags, func(client *adminClient, cluster *status.Cluster) (err error) {
 				for _, node := range cluster.Nodes {
 					if !isForced && !node.IsReachable && node.State != status.NodeDrained && node.State != status.NodeLost {
-						return fmt.Errorf("node %d does not answer and may hold a newer map; start it, or add --force", node.ID)
+						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
 					}
 				}
 				if _, err = client.callLeader(command.Context(), &wire.RestoreMap{Update: cluster.Map.CreateUpdate(0)}); err == nil {

@@ -26,11 +26,7 @@ Exit status: 0 healthy or rebalancing, 2 degraded, 3 some data is unavailable,
   picket status --json | jq '.nodes[] | select(.state != "up")'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithAdminClient(flags, func(client *adminClient) error {
-				cluster, err := client.collectStatus(command.Context())
-				if err != nil {
-					return err
-				}
+			return runWithStatus(command.Context(), flags, func(_ *adminClient, cluster *status.Cluster) (err error) {
 				if isJSON {
 					err = printJSON(command.OutOrStdout(), cluster)
 				} else {
