@@ -1,8 +1,8 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -10,8 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-const serverSyntax = "HOST[:PORT][,rack=NAME][,data=DIRECTORY]"
 
 func newClusterInitCommand(directory *string) *cobra.Command {
 	var settings deployment.Settings
@@ -23,7 +21,7 @@ func newClusterInitCommand(directory *string) *cobra.Command {
 
 A SERVER is %s, or @FILE with one server per line.
 The default port is %d for a node and %d for a monitor. Monitors also reach each other on
-PORT+%d, and every server has its metrics on loopback at PORT+%d.`, serverSyntax,
+PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.ServerSyntax,
 			deployment.DefaultNodePort, deployment.DefaultMonitorPort, deployment.PeerPortOffset, deployment.MetricsPortOffset),
 		Example: `  picket cluster init --dir prod \
     --node 10.0.1.1,rack=a,data=/var/lib/picket/node --node 10.0.2.1,rack=b,data=/var/lib/picket/node \
@@ -31,11 +29,11 @@ PORT+%d, and every server has its metrics on loopback at PORT+%d.`, serverSyntax
   picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt --groups 4096`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			nodes, err := parseServers(nodeTexts, deployment.DefaultNodePort)
+			nodes, err := deployment.ParseServers(nodeTexts, deployment.DefaultNodePort)
 			if err != nil {
 				return err
 			}
-			monitors, err := parseServers(monitorTexts, deployment.DefaultMonitorPort)
+			monitors, err := deployment.ParseServers(monitorTexts, deployment.DefaultMonitorPort)
 			if err != nil {
 				return err
 			}
@@ -56,36 +54,12 @@ Keep authority/ and certificates/admin.key secret.
 	return command
 }
 
-func parseServers(texts []string, defaultPort int) ([]deployment.Server, error) {
-	var servers []deployment.Server
-	for _, text := range texts {
-		if path, isFile := strings.CutPrefix(text, "@"); isFile {
-			content, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			text = string(content)
-		}
-		for line := range strings.Lines(text) {
-			if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-				continue
-			}
-			server, err := deployment.ParseServer(line, defaultPort)
-			if err != nil {
-				return nil, err
-			}
-			servers = append(servers, server)
-		}
-	}
-	return servers, nil
-}
-
 func newClusterAddNodeCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
-		Use:     "add-node --dir DIR " + serverSyntax,
+		Use:     "add-node --dir DIR " + deployment.ServerSyntax,
 		Short:   "Write the configuration and certificate of one more node",
 		Example: "  picket cluster add-node --dir prod 10.0.1.2,rack=a,data=/var/lib/picket/node",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			node, err := deployment.ParseServer(arguments[0], deployment.DefaultNodePort)
 			if err != nil {
@@ -107,8 +81,11 @@ func newClusterAddClientCommand(directory *string) *cobra.Command {
 		Use:     "add-client --dir DIR NAME",
 		Short:   "Write the configuration and certificate of one more client",
 		Example: "  picket cluster add-client --dir prod billing --prefix billing/",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("prefix") && peer.NamePrefix == "" {
+				return errors.New("--prefix is empty; omit it to allow every database")
+			}
 			if isAdmin {
 				peer.Role = transport.RoleAdmin
 			}

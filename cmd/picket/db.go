@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,16 +40,6 @@ func (f *databaseFlags) bindCatalog(action func(*cobra.Command, *catalog.Catalog
 		defer databases.Close()
 		if err := action(command, databases, arguments); err != nil {
 			return explainError(err)
-		}
-		return nil
-	}
-}
-
-// requireArguments is cobra.RangeArgs with the usage line in its error.
-func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if len(arguments) < minCount || len(arguments) > maxCount {
-			return fmt.Errorf("argument count is %d; usage: %s", len(arguments), command.UseLine())
 		}
 		return nil
 	}

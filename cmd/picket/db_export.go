@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,9 @@ The export takes the lease, so a database that a live process has open is refuse
 		Example: "  picket db export orders orders.db",
 		Args:    requireArguments(2, 2),
 		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+			if arguments[1] == "-" {
+				return errors.New(`FILE is "-", expected a path: standard output cannot be verified`)
+			}
 			startTime := time.Now()
 			progress, stopProgress := startProgress("Exporting")
 			transfer, err := databases.ExportDatabase(command.Context(), arguments[0], arguments[1], overwrites, progress)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -36,8 +38,9 @@ func newImportCommand(parent *databaseFlags) *cobra.Command {
 Commits in a -wal file are included and a hot journal is rolled back. The source is
 never modified. $TMPDIR needs room for twice the files in flight.
 
-NAME defaults to the file's base name. A file below DIRECTORY is named PREFIX followed by
-its relative path. A file that fails does not stop the others, and sets exit status 1.`,
+NAME defaults to the file's base name, which is also appended to a NAME that ends with /.
+A file below DIRECTORY is named PREFIX followed by its relative path. A file that fails
+does not stop the others, and sets exit status 1.`,
 		Example: `  picket db import orders.db orders
   picket db import /srv/tenants tenants/ --pattern '*.db' --skip-existing`,
 		Args: requireArguments(1, 2),
@@ -62,10 +65,13 @@ func (f *importFlags) planImport(arguments []string) ([]catalog.Transfer, error)
 		return nil, err
 	}
 	if info.IsDir() {
+		if last, _ := utf8.DecodeLastRuneInString(name); unicode.In(last, unicode.Letter, unicode.Digit) {
+			return nil, fmt.Errorf("PREFIX is %q, expected one that ends with a separator, such as %q", name, name+"/")
+		}
 		return catalog.PlanDirectoryImport(path, name, f.pattern)
 	}
-	if len(arguments) == 1 {
-		name = filepath.Base(path)
+	if len(arguments) == 1 || strings.HasSuffix(name, "/") {
+		name += filepath.Base(path)
 	}
 	return []catalog.Transfer{{Path: path, Name: name, Size: info.Size()}}, nil
 }

@@ -33,10 +33,15 @@ func newRootCommand() *cobra.Command {
   export PICKET_CONFIG=/tmp/demo/client.json
   picket status
   picket cluster down --dir /tmp/demo`,
+		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.SetOut(os.Stdout)
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
 	flags := &globalFlags{}
 	root.PersistentFlags().StringVar(&flags.configPath, "config", "", "configuration `file` (default $PICKET_CONFIG)")
 	root.AddCommand(
@@ -56,6 +61,16 @@ func newParentCommand(name, description string) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
+// requireArguments is cobra.RangeArgs with the usage line in its error.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("argument count is %d; usage: %s", len(arguments), command.UseLine())
+		}
+		return nil
 	}
 }
 

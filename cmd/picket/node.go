@@ -34,6 +34,9 @@ func newNodeCommand(flags *globalFlags) *cobra.Command {
 }
 
 func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) error {
+	if err := settings.CheckCertificate(); err != nil {
+		return err
+	}
 	tlsConfig, err := settings.LoadTLS()
 	if err != nil {
 		return err

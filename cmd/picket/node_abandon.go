@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func newNodeAbandonCommand(flags *globalFlags) *cobra.Command {
 Acknowledged commits that only those disks held are LOST. Use it only if the disks cannot be
 brought back. Without --force the command changes nothing, and counts the groups.`,
 		Example: "  picket node abandon node-1 node-2 --force --config admin.json",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    requireArguments(1, math.MaxInt),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			for _, argument := range arguments {
 				id, err := parseNodeID(argument)

@@ -25,7 +25,7 @@ func newNodeDrainCommand(flags *globalFlags) *cobra.Command {
 or a name from ` + "`picket status`" + `. The drain continues if this command is interrupted.`,
 		Example: `  picket node drain node-3 --config admin.json
   picket node drain node-3 --cancel --config admin.json`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if request.Node, err = parseNodeID(arguments[0]); err != nil {
 				return err

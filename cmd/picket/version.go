@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
@@ -12,11 +13,12 @@ import (
 // version is set for a release with -ldflags "-X main.version=VERSION".
 var version string
 
-func getVersion() string {
-	if info, hasInfo := debug.ReadBuildInfo(); version == "" && hasInfo {
-		return info.Main.Version
+func describeVersion() string {
+	release := version
+	if info, hasInfo := debug.ReadBuildInfo(); release == "" && hasInfo {
+		release = info.Main.Version
 	}
-	return version
+	return fmt.Sprintf("picket %s (protocol %s, %s)", release, wire.Protocol, runtime.Version())
 }
 
 func newVersionCommand() *cobra.Command {
@@ -24,8 +26,6 @@ func newVersionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print the release and the wire protocol version",
 		Args:  cobra.NoArgs,
-		Run: func(command *cobra.Command, _ []string) {
-			command.Printf("picket %s (protocol %s, %s)\n", getVersion(), wire.Protocol, runtime.Version())
-		},
+		Run:   func(command *cobra.Command, _ []string) { command.Println(describeVersion()) },
 	}
 }

@@ -29,7 +29,7 @@ func LoadClient(path string) (*Client, error) {
 		path = os.Getenv(EnvironmentVariable)
 	}
 	if path == "" {
-		return nil, fmt.Errorf("no configuration file given: set %s to the path of client.json", EnvironmentVariable)
+		return nil, fmt.Errorf("no configuration file given: set %s or the config option to the path of client.json", EnvironmentVariable)
 	}
 	return Load[Client](path)
 }

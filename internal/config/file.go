@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
+	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/durable"
 )
@@ -31,7 +33,7 @@ type Validator interface {
 func Load[T any](path string) (*T, error) {
 	value := new(T)
 	if err := decodeFile(path, value); err != nil {
-		return nil, fmt.Errorf("load configuration %s: %w", path, err)
+		return nil, fmt.Errorf("load %s as a %s configuration: %w", path, strings.ToLower(reflect.TypeFor[T]().Name()), err)
 	}
 	return value, nil
 }
@@ -48,7 +50,7 @@ func decodeFile(path string, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("decode JSON: %w", explainDecodingError(content, err))
+		return explainDecodingError(content, err)
 	}
 	endOffset := decoder.InputOffset()
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -30,6 +31,15 @@ func LoadNode(path string) (*Node, error) {
 		node.ListenAddress = node.Address
 	}
 	return node, err
+}
+
+// CheckCertificate returns an error unless the certificate is that of this node, which its peers would otherwise reject.
+func (n *Node) CheckCertificate() error {
+	peer, err := n.LoadPeer()
+	if expected := (transport.Peer{Role: transport.RoleNode, Node: n.ID}); err == nil && peer != expected {
+		return fmt.Errorf("certificate_file %s has the identity %s, expected %s", n.CertificateFile, peer.GetURI(), expected.GetURI())
+	}
+	return err
 }
 
 // ListMonitorEndpoints returns the endpoints of Monitors.

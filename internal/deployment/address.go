@@ -1,11 +1,9 @@
 package deployment
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
 	"strconv"
-	"strings"
 )
 
 // The ports of a server whose address has none.
@@ -30,30 +28,6 @@ type Server struct {
 	DataDirectory string
 }
 
-// ParseServer parses HOST[:PORT][,rack=NAME][,data=DIRECTORY].
-func ParseServer(text string, defaultPort int) (Server, error) {
-	fields := strings.Split(text, ",")
-	server := Server{Host: strings.Trim(fields[0], "[]"), Port: defaultPort}
-	if host, port, err := net.SplitHostPort(fields[0]); err == nil {
-		server.Host = host
-		server.Port, _ = strconv.Atoi(port)
-	}
-	if maxPort := 1<<16 - 1 - MetricsPortOffset; server.Host == "" || server.Port < 1 || server.Port > maxPort {
-		return Server{}, fmt.Errorf("address is %q, expected HOST or HOST:PORT with a port from 1 to %d", fields[0], maxPort)
-	}
-	for _, field := range fields[1:] {
-		switch key, value, _ := strings.Cut(field, "="); key {
-		case "rack":
-			server.Rack = value
-		case "data":
-			server.DataDirectory = value
-		default:
-			return Server{}, fmt.Errorf("server %q has the option %q, expected rack=NAME or data=DIRECTORY", text, field)
-		}
-	}
-	return server, nil
-}
-
 // GetAddress returns the address of the port at portOffset.
 func (s Server) GetAddress(portOffset int) string {
 	return net.JoinHostPort(s.Host, strconv.Itoa(s.Port+portOffset))
@@ -76,24 +50,4 @@ func (s Server) getMetricsAddress() string {
 		s.Host = "127.0.0.1"
 	}
 	return s.GetAddress(MetricsPortOffset)
-}
-
-// checkAddresses rejects two servers that would bind the same port of one host.
-func checkAddresses(nodes, monitors []Server) error {
-	var addresses []string
-	for _, node := range nodes {
-		addresses = append(addresses, node.GetAddress(0), node.GetAddress(MetricsPortOffset))
-	}
-	for _, monitor := range monitors {
-		addresses = append(addresses, monitor.GetAddress(0), monitor.GetAddress(PeerPortOffset), monitor.GetAddress(MetricsPortOffset))
-	}
-	isUsed := map[string]bool{}
-	for _, address := range addresses {
-		if isUsed[address] {
-			return fmt.Errorf("two servers would use %s; a server uses its port, port+%d for metrics, and a monitor port+%d",
-				address, MetricsPortOffset, PeerPortOffset)
-		}
-		isUsed[address] = true
-	}
-	return nil
 }

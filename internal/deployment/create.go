@@ -34,7 +34,7 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	if len(monitors)%2 == 0 {
 		return fmt.Errorf("monitor count is %d, expected an odd number such as 3 or 5", len(monitors))
 	}
-	if err := checkAddresses(nodes, monitors); err != nil {
+	if err := checkServers(nodes, monitors); err != nil {
 		return err
 	}
 	var client config.Client
@@ -121,6 +121,9 @@ func (d Directory) FindUnusedNodeIndex() (int, error) {
 func (d Directory) AddNode(node Server) (string, error) {
 	authority, admin, err := d.loadIssuer()
 	if err != nil {
+		return "", err
+	}
+	if err := d.checkNewNode(node); err != nil {
 		return "", err
 	}
 	index, err := d.FindUnusedNodeIndex()

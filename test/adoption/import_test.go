@@ -202,6 +202,10 @@ func TestDirectoryImportContinuesAfterAFailureAndResumes(t *testing.T) {
 	expectEqual(t, "database count", len(queryPicket[[]catalog.Summary](t, cluster, "list", "tenants/")), fileCount+1)
 	cluster.StartClient(harness.Driver, "tenants/eu/7.db").ExpectOutput(selectRows, formatRows(8))
 
+	expectPicketError(t, cluster, `such as "tenants/"`, "db", "import", directory, "tenants")
+	cluster.MustRunPicket("db", "import", filepath.Join(directory, "eu", "7.db"), "copies/")
+	cluster.StartClient(harness.Driver, "copies/7.db").ExpectOutput(selectRows, formatRows(8))
+
 	cluster.MustRunPicket("db", "delete", "tenants/eu/3.db")
 	results := queryPicket[[]struct{ Name, Status string }](t, cluster, "import", directory, "tenants/", "--pattern", "[3-4].db", "--skip-existing")
 	expectEqual(t, "results", fmt.Sprint(results), "[{tenants/eu/3.db imported} {tenants/eu/4.db skipped}]")
