@@ -9,7 +9,7 @@ list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 export CGO_ENABLED := 1
 
-.PHONY: build dist dist-check test fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+.PHONY: build dist dist-check test test-unit test-simulation test-cluster fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
 build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
@@ -20,9 +20,18 @@ $(BIN_DIRECTORY)/libpicket.so:
 	go build $(BUILD_FLAGS) -buildmode=c-shared -o $@ ./cmd/libpicket
 
 # -count=1 because the test cache does not see the sources of the programs that the tests build.
-test: build
-	go test -count=1 $(TEST_FLAGS) $$(go list ./... | grep -v /picket/test/)
-	go test -count=1 -timeout 30m -p 1 -parallel $(CLUSTER_TEST_PARALLELISM) $(TEST_FLAGS) ./test/...
+GO_TEST = go test -count=1 -timeout 30m $(TEST_FLAGS)
+
+test: build test-unit test-simulation test-cluster
+
+test-unit:
+	$(GO_TEST) $$(go list ./... | grep -v /picket/test/)
+
+test-simulation:
+	$(GO_TEST) -parallel $(CLUSTER_TEST_PARALLELISM) ./test/simulation/...
+
+test-cluster:
+	$(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM) $$(go list ./test/... | grep -v /picket/test/simulation)
 
 # A longer run: make fault-check FAULT_FLAGS='-duration 1h -databases 32'
 fault-check:
