@@ -9,7 +9,9 @@ package blockcache
 
 import (
 	"fmt"
+	"math/bits"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -66,7 +68,8 @@ func New(size int64) (*Cache, error) {
 			memory:   memory[index*blockSize:],
 			stride:   partitionCount * blockSize,
 			capacity: blockCount / partitionCount,
-			slots:    map[Key]int32{},
+			buckets:  make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
+			entries:  make([]entry, 1, 1+blockCount/partitionCount),
 		}
 	}
 	return cache, nil
@@ -75,21 +78,37 @@ func New(size int64) (*Cache, error) {
 // GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
 func (c *Cache) GetProbationBlockCount() int { return len(c.memory) / blockSize / probationDivisor }
 
+// CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.
+func (c *Cache) CountUnprotectedBlocks() int {
+	count := 0
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		count += p.capacity - p.protected.length
+		p.mutex.Unlock()
+	}
+	return count
+}
+
 // Close frees the memory. From then on the cache is empty and stores nothing.
 func (c *Cache) Close() error {
 	for index := range c.partitions {
 		p := &c.partitions[index]
 		p.mutex.Lock()
-		p.capacity, p.slots, p.entries = 0, nil, nil
+		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
 		p.mutex.Unlock()
 	}
 	return unix.Munmap(c.memory)
 }
 
-func (c *Cache) lockPartition(key Key) *partition {
+// computeHash returns 32 bits. The high ones select the partition, and the low ones the bucket.
+func (k Key) computeHash() uint64 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	hash := (key.Block + key.Namespace<<20) * oddMultiplier >> 32
-	p := &c.partitions[hash*uint64(len(c.partitions))>>32]
+	return (k.Block + k.Namespace<<20) * oddMultiplier >> 32
+}
+
+func (c *Cache) lockPartition(key Key) *partition {
+	p := &c.partitions[key.computeHash()*uint64(len(c.partitions))>>32]
 	p.mutex.Lock()
 	return p
 }
@@ -99,8 +118,8 @@ func (c *Cache) lockPartition(key Key) *partition {
 func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
-	slot, isFound := p.slots[key]
-	if !isFound {
+	slot := *p.findLink(key)
+	if slot == noSlot {
 		return 0, false
 	}
 	visit(p.getContent(slot))
@@ -113,8 +132,7 @@ func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, i
 func (c *Cache) Contains(key Key) bool {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
-	_, isFound := p.slots[key]
-	return isFound
+	return *p.findLink(key) != noSlot
 }
 
 // Put stores or replaces a block. It never lowers the priority of a cached block.
@@ -124,12 +142,12 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	if p.capacity == 0 {
 		return
 	}
-	slot, isFound := p.slots[key]
-	if isFound {
+	slot := *p.findLink(key)
+	if slot != noSlot {
 		p.entries[slot].priority = max(p.entries[slot].priority, priority)
 	} else {
 		slot = p.allocateSlot()
-		p.slots[key] = slot
+		*p.findLink(key) = slot
 		p.entries[slot] = entry{key: key, priority: priority}
 		p.probation.pushSlot(p.entries, slot)
 	}
@@ -140,37 +158,57 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 func (c *Cache) Remove(key Key) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
-	if slot, isFound := p.slots[key]; isFound {
-		delete(p.slots, key)
+	if slot := *p.findLink(key); slot != noSlot {
+		p.unlinkSlot(slot)
 		p.entries[slot].isRemoved = true
 	}
 }
 
 // partition is an independent cache for a part of the key space.
 type partition struct {
-	mutex                spin.Mutex
-	memory               []byte
-	stride, capacity     int
-	slots                map[Key]int32
+	mutex            spin.Mutex
+	memory           []byte
+	stride, capacity int
+	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
+	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-cache.md.
+	buckets []int32
+	// entries is indexed by slot.
 	entries              []entry
 	probation, protected queue
+	_                    cpu.CacheLinePad
 }
 
+// noSlot ends a bucket's chain. Slots start at 1.
+const noSlot = 0
+
 type entry struct {
-	key      Key
-	next     int32
-	priority Priority
+	key                Key
+	next, nextInBucket int32
+	priority           Priority
 	// isRemoved marks a slot that is reused when it reaches the head of its queue.
 	isRemoved bool
 }
 
 func (p *partition) getContent(slot int32) []byte {
-	return p.memory[int(slot)*p.stride:][:blockSize]
+	return p.memory[int(slot-1)*p.stride:][:blockSize]
+}
+
+// findLink returns the link that holds the slot of key, or else the noSlot that ends its chain.
+func (p *partition) findLink(key Key) *int32 {
+	link := &p.buckets[key.computeHash()&uint64(len(p.buckets)-1)]
+	for *link != noSlot && p.entries[*link].key != key {
+		link = &p.entries[*link].nextInBucket
+	}
+	return link
+}
+
+func (p *partition) unlinkSlot(slot int32) {
+	*p.findLink(p.entries[slot].key) = p.entries[slot].nextInBucket
 }
 
 // allocateSlot returns a slot that is in neither queue, evicting a block if necessary.
 func (p *partition) allocateSlot() int32 {
-	if len(p.entries) < p.capacity {
+	if len(p.entries) <= p.capacity {
 		p.entries = append(p.entries, entry{})
 		return int32(len(p.entries) - 1)
 	}
@@ -185,7 +223,7 @@ func (p *partition) allocateSlot() int32 {
 			return slot
 		}
 		if candidate.priority <= UsedOnce {
-			delete(p.slots, candidate.key)
+			p.unlinkSlot(slot)
 			return slot
 		}
 		candidate.priority--
