@@ -259,7 +259,7 @@ func (v *Volume) cacheChange(changed *change) {
 // cacheSpilledBlocksLocked caches the spilled blocks of a transaction that is too small to displace protected blocks.
 func (v *Volume) cacheSpilledBlocksLocked() {
 	dirty := &v.dirtyBlocks
-	if dirty.getCount() <= v.cache.GetProbationBlockCount() {
+	if dirty.getCount() <= max(v.cache.GetProbationBlockCount(), v.cache.CountUnprotectedBlocks()) {
 		// After a read error the remaining blocks stay uncached.
 		_ = dirty.visitBlocks(slices.Collect(dirty.spill.listBlocks()), func(index uint64, content []byte) {
 			v.cache.Put(v.getKey(index), content, blockcache.UsedOnce)
