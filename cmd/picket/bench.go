@@ -47,7 +47,7 @@ and disk figures come from the nodes' counters, so they include other clients' w
 	flags.IntVar(&options.RowCount, "rows", 10000, "rows of about 200 bytes that each database starts with")
 	flags.StringVar(&options.JournalMode, "journal-mode", "delete", "SQLite journal `mode`")
 	flags.Float64Var(&options.Rate, "rate", 0, "mean transactions/s per database (default closed loop)")
-	flags.Float64Var(&options.KeySkew, "key-skew", 0.99, "Zipf `exponent` of the row IDs; 0 is uniform")
+	flags.Float64Var(&options.KeySkew, "key-skew", 0.99, "Zipf `exponent` of the row IDs; 0 is uniform, and the default of read and cold")
 	flags.Float64Var(&options.DatabaseSkew, "database-skew", 0, "Zipf `exponent` of the databases' rates (default equal rates)")
 	flags.IntVar(&options.BurstSize, "burst", 1, "transactions of a database that arrive together, at the same mean rate")
 	flags.Float64Var(&options.DeleteFraction, "delete-fraction", 0, "fraction of the small transactions that also delete the oldest inserted row")
@@ -76,6 +76,9 @@ func runBench(command *cobra.Command, options bench.Options, printsJSON bool) er
 	}
 	if options.Prefix == "" && !options.Reuses {
 		options.Prefix = fmt.Sprintf("bench-%08x", rand.Uint32())
+	}
+	if options.Workload.IsReadOnly() && !command.Flags().Changed("key-skew") {
+		options.KeySkew = 0
 	}
 	if !command.Flags().Changed("seed") {
 		options.Seed = uint64(rand.Uint32())

@@ -169,7 +169,7 @@ func (d *Database) computeDigest() (Digest, error) {
 		result.AccountCount++
 		result.AccountHashSum += hashRow(accountID, payload)
 		result.addIncrements(accountID, uint64(counter-counterBase))
-		if d.options.Workload.isReadOnly() {
+		if d.options.Workload.IsReadOnly() {
 			d.accountHashes = append(d.accountHashes, hashRow(accountID, payload))
 		}
 	}, &accountID, &counter, &payload)

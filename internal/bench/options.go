@@ -22,7 +22,8 @@ const (
 	WorkloadCold Workload = "cold"
 )
 
-func (w Workload) isReadOnly() bool { return w == WorkloadRead || w == WorkloadCold }
+// IsReadOnly reports whether the workload only selects.
+func (w Workload) IsReadOnly() bool { return w == WorkloadRead || w == WorkloadCold }
 
 // Options describes a run.
 type Options struct {
@@ -67,7 +68,7 @@ func (o *Options) Validate() error {
 		isValid  bool
 		expected string
 	}{
-		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload.isReadOnly(), "small, wide, read or cold"},
+		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload.IsReadOnly(), "small, wide, read or cold"},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},

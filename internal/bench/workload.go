@@ -53,7 +53,7 @@ func (d *Database) executeStatement(id statementID, arguments ...any) error {
 
 // RunTransaction runs one transaction of the workload. After an error, expected is undefined.
 func (d *Database) RunTransaction() error {
-	if d.options.Workload.isReadOnly() {
+	if d.options.Workload.IsReadOnly() {
 		return d.readAccount()
 	}
 	if err := d.executeStatement(beginTransaction); err != nil {

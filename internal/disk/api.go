@@ -29,8 +29,8 @@ const (
 	// OpenDirect bypasses the page cache, and makes each write durable before it returns.
 	// The offset, size and memory of all I/O must be aligned to the sector size.
 	OpenDirect
-	// OpenCachedOnly opens for reading. The open and each read fail instead of waiting for the disk.
-	OpenCachedOnly
+	// OpenRandom disables the kernel's read-ahead.
+	OpenRandom
 )
 
 // FileSystem is one directory tree. Paths are relative to its root. A missing
@@ -57,6 +57,10 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadCachedAt is ReadAt that fails instead of waiting for the disk. It may start the read from the disk.
+	ReadCachedAt(p []byte, offset int64) (int, error)
+	// IsLinked reports whether the file is open, and has been neither removed nor replaced by a rename.
+	IsLinked() bool
 	GetSize() (int64, error)
 	Truncate(size int64) error
 	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.

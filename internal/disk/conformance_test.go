@@ -80,6 +80,23 @@ func TestFileOperations(t *testing.T) {
 	})
 }
 
+func TestOpenFileDetectsRemovalAndReplacement(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, fileSystem disk.FileSystem) {
+		files := map[string]disk.File{}
+		for _, path := range []string{"removed", "replaced", "renamed"} {
+			file, err := fileSystem.OpenFile(path, disk.OpenCreate|disk.OpenRandom)
+			require.NoError(t, err)
+			files[path] = file
+		}
+		require.NoError(t, errors.Join(fileSystem.RemoveFile("removed"), fileSystem.RenameFile("renamed", "replaced")))
+		for path, file := range files {
+			require.Equal(t, path == "renamed", file.IsLinked(), path)
+			require.NoError(t, file.Close())
+			require.False(t, file.IsLinked(), path)
+		}
+	})
+}
+
 func TestOpenDirectoryIsExclusive(t *testing.T) {
 	path := t.TempDir()
 	for range 2 {

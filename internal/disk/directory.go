@@ -72,9 +72,6 @@ func (d *Directory) resolvePath(path string) string { return filepath.Join(d.pat
 
 // OpenFile implements FileSystem.
 func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
-	if flags&OpenCachedOnly != 0 {
-		return openCachedFile(d.resolvePath(path))
-	}
 	mode := os.O_RDWR
 	if flags&OpenCreate != 0 {
 		mode |= os.O_CREATE
@@ -89,6 +86,9 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	}
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.resolvePath(path), Err: err}
+	}
+	if flags&OpenRandom != 0 {
+		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It is only a hint.
 	}
 	return osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}, nil
 }

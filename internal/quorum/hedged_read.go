@@ -34,13 +34,17 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 	collector.Check = read.check
 	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
 	signal := transport.NewSignal(c.options.Network)
-	for _, node := range read.nodes {
+	for index, node := range read.nodes {
 		completion := collector.AddRequest(node)
 		c.sendRequest(view, node, read.lane, read.buildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		signal.Wait(read.hedgeDelay)
+		if index == 0 && read.lane == transport.LaneControl {
+			transport.AwaitReply(c.options.Network, view.endpoints[node-1], read.lane, signal, read.hedgeDelay)
+		} else {
+			signal.Wait(read.hedgeDelay)
+		}
 		if collector.ReceiveReadyResponses(); len(collector.Successes) > 0 || ctx.Err() != nil {
 			break
 		}

@@ -35,6 +35,7 @@ type Client struct {
 	lanes       [LaneCount]*laneGroup
 	counters    trafficCounters
 	wakeQueue   wakeQueue
+	replyPoller replyPoller
 
 	// ctx ends when the client is closed.
 	ctx    context.Context

@@ -110,6 +110,10 @@ func (p *poller) handleInterrupt() (isStopped bool) {
 }
 
 func (p *poller) readStream(s *stream) {
+	if !s.readMutex.TryLock() {
+		return
+	}
+	defer s.readMutex.Unlock()
 	if len(p.batch) == 0 && p.startBatch != nil {
 		p.startBatch()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -41,8 +42,9 @@ type stream struct {
 	queuedSize atomic.Int64
 	// progressCount increases when the peer sends data or drains a full socket buffer.
 	progressCount atomic.Uint64
-	// Only the poller accesses reader.
-	reader frameReader
+	// readMutex guards reader. The poller holds it, or a caller that has borrowed the input.
+	readMutex sync.Mutex
+	reader    frameReader
 
 	mutex spin.Mutex
 	link
@@ -61,6 +63,7 @@ type stream struct {
 	// input that has already arrived is consumed.
 	discardsOutput bool
 	isPaused       bool
+	isBorrowed     bool
 	isClosed       bool
 }
 
@@ -187,7 +190,7 @@ func (s *stream) updateEventsLocked() {
 		s.poller.scheduleRead(s)
 	}
 	var events uint32
-	if !s.isPaused {
+	if !s.isPaused && !s.isBorrowed {
 		events |= unix.EPOLLIN
 	}
 	if s.isDelegated {

@@ -49,6 +49,16 @@ func (f *file) ReadAt(buffer []byte, offset int64) (size int, err error) {
 	return size, err
 }
 
+func (f *file) ReadCachedAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
+
+func (f *file) IsLinked() bool {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	return f.node != nil && f.node.isLinked
+}
+
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	end := offset + int64(len(data))
 	err := f.runOperation(OperationWrite, func(node *inode) error {

@@ -147,24 +147,18 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 
 // DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.
 func (s *Store) DiscardVersion(key Key, version uint64) error {
-	shard := s.findShard(key)
-	if shard == nil {
+	return s.modifyShard(key, func(shard *shard) error {
+		if shard.header.Version != version {
+			return nil
+		}
+		if err := s.resetShard(shard, errNoIntactCopy); err != nil {
+			return fmt.Errorf("discard version %d of %v: %w", version, key, err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		shard.damage = nil
 		return nil
-	}
-	shard.lockFile()
-	defer shard.fileLock.release()
-	shard.writeLock.acquire()
-	defer shard.writeLock.release()
-	if shard.header.Version != version {
-		return nil
-	}
-	if err := s.resetShard(shard, errNoIntactCopy); err != nil {
-		return fmt.Errorf("discard version %d of %v: %w", version, key, err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	shard.damage = nil
-	return nil
+	})
 }
 
 // VerifyBlocks checks about 1 MiB of a shard's blocks from firstBlock on, and
@@ -181,7 +175,7 @@ func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, bloc
 }
 
 func (s *Store) verifyWindow(shard *shard, first slot) (lostCount, blockCount int, err error) {
-	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), func(w *window, blocks span) error {
+	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readByPath, func(w *window, blocks span) error {
 		if blocks.first < blocks.end {
 			w.loadTable(blocks, selectAll)
 			lostCount, blockCount = s.loadContent(w, w.getBuffer()), blocks.getSize()

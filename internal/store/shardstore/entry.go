@@ -103,6 +103,9 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	if next.Version != shard.header.Version {
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
+	if next.FileExtent == 0 {
+		shard.closePointReadFile() // An open file would keep its space after the removal.
+	}
 	next.Name = shard.key.Name
 	shard.header, shard.headerLocation, shard.oldestSegment = next, nil, location.Segment
 	switch {

@@ -77,12 +77,14 @@ func encodeFileHeader(path string, generation uint64) []byte {
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)^xxh3.HashString(path))
 }
 
-// shardFile is an open shard file. There is no cache of descriptors: opening by
-// path for each operation detects a file that was deleted or replaced meanwhile.
+// shardFile is an open shard file. Every operation but a point read opens it by
+// path, which detects a file that was deleted or replaced meanwhile.
 type shardFile struct {
 	disk.File
 	path       string
 	generation uint64
+	// isCachedOnly makes reads fail instead of waiting for the disk.
+	isCachedOnly bool
 }
 
 // openFile opens the file that expected describes, and verifies its header.
@@ -95,14 +97,22 @@ func (s *Store) openFile(expected *header, flags disk.OpenFlags) (*shardFile, er
 		return nil, err
 	}
 	result := &shardFile{File: file, path: path}
-	data := make([]byte, fileHeaderSize)
-	result.readOrClear(data, 0)
-	result.generation = binary.LittleEndian.Uint64(data[8:])
-	if string(data) != string(encodeFileHeader(path, result.generation)) || result.generation < expected.FileGeneration {
-		return nil, errors.Join(fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
-			errInvalidFile, path, data, fileFormatVersion, expected.FileGeneration), file.Close())
+	if err := result.verifyHeader(expected); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return result, nil
+}
+
+// verifyHeader reads f.generation.
+func (f *shardFile) verifyHeader(expected *header) error {
+	data := make([]byte, fileHeaderSize)
+	f.readOrClear(data, 0)
+	f.generation = binary.LittleEndian.Uint64(data[8:])
+	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < expected.FileGeneration {
+		return fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
+			errInvalidFile, f.path, data, fileFormatVersion, expected.FileGeneration)
+	}
+	return nil
 }
 
 // createFile replaces whatever an interrupted write or removal has left at the shard's path.
@@ -129,7 +139,9 @@ func (s *Store) removeFile(name string) error {
 // unreadable, which the checksums then reveal. f may be nil.
 func (f *shardFile) readOrClear(data []byte, offset int64) {
 	size := 0
-	if f != nil {
+	if f != nil && f.isCachedOnly {
+		size, _ = f.ReadCachedAt(data, offset)
+	} else if f != nil {
 		size, _ = f.ReadAt(data, offset)
 	}
 	clear(data[size:])

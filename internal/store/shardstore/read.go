@@ -6,49 +6,63 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
-	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
 const maxScannedWindowCount = 256
 
-// maxCachedReadBlockCount bounds the CPU time of ReadCachedBlocks.
-const maxCachedReadBlockCount = 4
+// maxPointReadBlockCount bounds the CPU time of ReadCachedBlocks.
+const maxPointReadBlockCount = 4
+
+type readMode int
+
+const (
+	// readByPath opens the file, and is the only mode that reports damage.
+	readByPath readMode = iota
+	// readPoint uses the shard's pointReadFile, which has no read-ahead.
+	readPoint
+	// readCachedOnly is readPoint that never waits.
+	readCachedOnly
+)
+
+// errNotReadable reports that a read must be repeated in another mode.
+var errNotReadable = errors.New("shard file is not open, or busy")
 
 // readSnapshot calls read with a window on the slots of blocks below the
 // replica's BlockCount. The replica's state does not change during the call.
-func (s *Store) readSnapshot(shard *shard, blocks span, read func(*window, span) error) error {
-	shard.mutex.RLock()
-	err := s.readSnapshotLocked(shard, blocks, 0, read)
+func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func(*window, span) error) error {
+	if mode != readCachedOnly {
+		shard.mutex.RLock()
+	} else if !shard.mutex.TryRLock() {
+		return errNotReadable
+	}
+	err := s.readSnapshotLocked(shard, blocks, mode, read)
 	shard.mutex.RUnlock()
 	if errors.Is(err, errInvalidFile) {
-		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.resetIfInvalid(shard))
+		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.modifyShard(shard.key, s.resetIfInvalid))
 	}
 	return err
 }
 
-// readCachedSnapshot is readSnapshot that neither waits nor reports damage.
-func (s *Store) readCachedSnapshot(shard *shard, blocks span, read func(*window, span) error) error {
-	if !shard.mutex.TryRLock() {
-		return wire.StatusOverloaded
-	}
-	defer shard.mutex.RUnlock()
-	return s.readSnapshotLocked(shard, blocks, disk.OpenCachedOnly, read)
-}
-
-func (s *Store) readSnapshotLocked(shard *shard, blocks span, flags disk.OpenFlags, read func(*window, span) error) (err error) {
+func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, read func(*window, span) error) (err error) {
 	var file *shardFile
-	if shard.header.FileExtent > 0 {
-		if file, err = s.openFile(&shard.header, flags); err != nil {
+	switch {
+	case shard.header.FileExtent == 0:
+	case mode == readByPath:
+		if file, err = s.openFile(&shard.header, 0); err != nil {
 			return err
 		}
 		defer file.closeFile()
+	default:
+		if file = s.getPointReadFile(shard, mode); file == nil {
+			return errNotReadable
+		}
 	}
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
 	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
 	defer s.returnWindow(buffer)
-	buffer.isCachedOnly = flags&disk.OpenCachedOnly != 0
+	buffer.reportsDamage = mode == readByPath
 	return read(buffer, blocks)
 }
 
@@ -63,23 +77,30 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
 // is lost, or beyond the replica's BlockCount, has checksum 0.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
-	return s.readBlocks(request, s.readSnapshot)
+	if result := s.tryPointRead(request, readPoint); result != nil {
+		return result, nil
+	}
+	return s.readBlocks(request, readByPath)
 }
 
-// ReadCachedBlocks is ReadBlocks for a caller that must not wait for the disk.
-// It returns nil unless the request is small and every block is valid and in memory.
+// ReadCachedBlocks is ReadBlocks for a caller that must not wait for the disk. It returns nil
+// unless the request is small, the file is open, and every block is valid and in memory.
 func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
-	if request.BlockCount > maxCachedReadBlockCount {
+	return s.tryPointRead(request, readCachedOnly)
+}
+
+func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode) *wire.BlockRange {
+	if request.BlockCount > maxPointReadBlockCount {
 		return nil
 	}
-	result, err := s.readBlocks(request, s.readCachedSnapshot)
+	result, err := s.readBlocks(request, mode)
 	if err != nil || slices.Contains(result.Checksums, 0) {
 		return nil
 	}
 	return result
 }
 
-func (s *Store) readBlocks(request *wire.ReadBlocks, readSnapshot func(*shard, span, func(*window, span) error) error) (*wire.BlockRange, error) {
+func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode) (*wire.BlockRange, error) {
 	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
 	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
 		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
@@ -92,7 +113,7 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, readSnapshot func(*shard, s
 	}
 	var result *wire.BlockRange
 	firstSlot := shard.countSlots(first)
-	err = readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, func(w *window, blocks span) error {
+	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, mode, func(w *window, blocks span) error {
 		state := &shard.header
 		if state.Version < request.MinVersion {
 			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)
@@ -131,7 +152,7 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	page := &wire.ChangePage{}
 	next := shard.countSlots(request.FirstBlock)
 	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
-	err = s.readSnapshot(shard, scanned, func(w *window, blocks span) error {
+	err = s.readSnapshot(shard, scanned, readByPath, func(w *window, blocks span) error {
 		for blockCount, limit := 0, s.options.PageBlockCount; next < blocks.end && blockCount < limit; next = w.end {
 			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), isChanged)
 			s.loadContent(w, w.getBuffer())

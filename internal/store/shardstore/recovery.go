@@ -94,12 +94,8 @@ func (s *Store) reconcileShards() error {
 	return nil
 }
 
-// resetIfInvalid resets the shard if its file is still invalid.
+// resetIfInvalid resets the shard if its file is still invalid. The caller holds fileLock and writeLock.
 func (s *Store) resetIfInvalid(shard *shard) error {
-	shard.lockFile()
-	defer shard.fileLock.release()
-	shard.writeLock.acquire()
-	defer shard.writeLock.release()
 	if shard.header.FileExtent == 0 {
 		return nil
 	}

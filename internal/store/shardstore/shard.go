@@ -64,6 +64,10 @@ type shard struct {
 	// oldestSegment is the first log segment with a live entry of the shard.
 	oldestSegment uint64
 
+	// pointReadFile is nil unless it is open. descriptorCache.mutex guards isInDescriptorCache.
+	pointReadFile       atomic.Pointer[shardFile]
+	isInDescriptorCache bool
+
 	refusedTarget atomic.Uint64
 	// damage is sorted and has at most one span per window. Store.mutex guards it.
 	damage []span

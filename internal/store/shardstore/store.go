@@ -52,6 +52,8 @@ type Options struct {
 	BulkBlockCount int
 	// PageBlockCount is the number of blocks at which a ChangePage ends. The default and maximum is 256.
 	PageBlockCount int
+	// OpenFileCount limits the files that stay open for point reads. The default is a quarter of the process's limit, up to 16,384.
+	OpenFileCount int
 }
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
@@ -61,6 +63,7 @@ type Store struct {
 	fileDirectory string
 	log           *wal.Log
 	windows       sync.Pool
+	descriptors   descriptorCache
 	counters      counters
 
 	pendingSize atomic.Int64
@@ -101,6 +104,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
 		trimSignal:    make(chan struct{}, 1),
+		descriptors:   descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		pauseLock:     make(ioLock, 1),
 		groups:        make(map[placement.GroupIndex]map[Key]*shard),
 		memoryFreed:   make(chan struct{}),
@@ -127,6 +131,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
+	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(error) {}
@@ -137,6 +142,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 func (s *Store) Close() error {
 	s.stopTasks()
 	s.tasks.Wait()
+	s.descriptors.closeFiles()
 	return s.log.Close()
 }
 
@@ -229,6 +235,22 @@ func (s *Store) lockShard(key Key) (*shard, error) {
 		}
 		shard.writeLock.release()
 	}
+}
+
+// modifyShard calls modify with the shard's fileLock and writeLock held, unless the shard is absent.
+func (s *Store) modifyShard(key Key, modify func(*shard) error) error {
+	shard := s.findShard(key)
+	if shard == nil {
+		return nil
+	}
+	shard.lockFile()
+	defer shard.fileLock.release()
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	if shard.header.IsDropped {
+		return nil
+	}
+	return modify(shard)
 }
 
 func (s *Store) validateKey(key Key) error {

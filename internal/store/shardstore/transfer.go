@@ -123,24 +123,15 @@ func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
 
 // DropShard deletes a replica with its epoch, unless its version is above maxVersion.
 func (s *Store) DropShard(key Key, maxVersion uint64) error {
-	shard := s.findShard(key)
-	if shard == nil {
-		return nil
-	}
-	shard.lockFile()
-	defer shard.fileLock.release()
-	shard.writeLock.acquire()
-	defer shard.writeLock.release()
-	if shard.header.IsDropped {
-		return nil
-	}
-	if version := shard.header.Version; version > maxVersion {
-		return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
-	}
-	// The file goes first: once the drop is published, a new replica can create the same path.
-	if err := s.removeFile(getFileName(key)); err != nil {
-		return fmt.Errorf("remove the file of %v: %w", key, err)
-	}
-	tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}
-	return s.commitHeader(shard, tombstone, nil, s.log.AppendReserved)
+	return s.modifyShard(key, func(shard *shard) error {
+		if version := shard.header.Version; version > maxVersion {
+			return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
+		}
+		// The file goes first: once the drop is published, a new replica can create the same path.
+		if err := s.removeFile(getFileName(key)); err != nil {
+			return fmt.Errorf("remove the file of %v: %w", key, err)
+		}
+		tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}
+		return s.commitHeader(shard, tombstone, nil, s.log.AppendReserved)
+	})
 }

@@ -33,8 +33,8 @@ type window struct {
 	// begun is the highest valid stamp. A higher one means that the log has lost entries.
 	begun   uint64
 	overlay overlay
-	// isCachedOnly says that a block may fail its checksum only because it is not in the page cache.
-	isCachedOnly bool
+	// reportsDamage is false if a block that fails its checksum may be intact on disk.
+	reportsDamage bool
 
 	span
 	table  [blockSize]byte
@@ -58,7 +58,7 @@ type windowBlock struct {
 
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
 	w := s.windows.Get().(*window)
-	w.shard, w.file, w.begun, w.overlay, w.isCachedOnly = shard, file, begun, deltas, false
+	w.shard, w.file, w.begun, w.overlay, w.reportsDamage = shard, file, begun, deltas, true
 	return w
 }
 
@@ -118,7 +118,7 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 			block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index)) {
 			block.isLost = true
 			lostCount++
-			if !w.isCachedOnly {
+			if w.reportsDamage {
 				s.markDamage(w.shard, blockSlot)
 			}
 		}

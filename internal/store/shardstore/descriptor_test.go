@@ -1,0 +1,71 @@
+package shardstore_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+func createPointRead(history *shardtest.History) *wire.ReadBlocks {
+	return &wire.ReadBlocks{Route: wire.Route{Name: history.Key.Name}, FirstBlock: 12, BlockCount: 1, MaxVersion: history.GetLSN()}
+}
+
+func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
+	for _, fault := range []string{"deleted", "overwritten", "replaced"} {
+		t.Run(fault, func(t *testing.T) {
+			r, stale, history := createPair(t, 48)
+			commitToAll(t, history, 12, r)
+			require.NoError(t, r.FoldAll())
+			request := createPointRead(history)
+			_, err := r.ReadBlocks(request)
+			require.NoError(t, err)
+			require.NotNil(t, r.ReadCachedBlocks(request))
+
+			path, _, _ := r.GetBlockLocation(testKey, 12)
+			if fault != "overwritten" {
+				require.NoError(t, r.fileSystem.RemoveFile(path))
+			}
+			if fault != "deleted" {
+				copyFile(t, stale.fileSystem, r.fileSystem, path)
+			}
+			require.Nil(t, r.ReadCachedBlocks(request))
+			_, err = r.ReadBlocks(request)
+			require.ErrorIs(t, err, wire.StatusCorrupt)
+			require.Zero(t, r.getState().Version)
+		})
+	}
+}
+
+func TestOpenFileCountEvictsOldestFile(t *testing.T) {
+	options := lateFoldOptions
+	options.OpenFileCount = 2
+	r := openReplica(t, memdisk.New(memdisk.Options{}), options)
+	var requests []*wire.ReadBlocks
+	for _, name := range []string{"a", "b", "c"} {
+		history := shardtest.NewHistory(shardstore.Key{Name: name, Shard: 1}, testLayout, 1)
+		history.Commit(48)
+		require.NoError(t, history.WriteBatch(r.Store, 0))
+		requests = append(requests, createPointRead(history))
+	}
+	var openCount atomic.Int64
+	r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+		if operation.Kind == memdisk.OperationOpen && strings.HasPrefix(operation.Path, "shards/files/") {
+			openCount.Add(1)
+		}
+		return nil
+	})
+	for _, index := range []int{0, 0, 1, 0, 2, 1} {
+		_, err := r.ReadBlocks(requests[index])
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 3, openCount.Load())
+	require.Nil(t, r.ReadCachedBlocks(requests[0]))
+	require.NotNil(t, r.ReadCachedBlocks(requests[1]))
+}

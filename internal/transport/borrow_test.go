@@ -1,0 +1,74 @@
+package transport_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// awaitCall returns the outcome of one request whose caller waits with AwaitReply.
+func awaitCall(client *transport.Client, endpoint transport.Endpoint, request wire.Message) (body wire.Message, isCompleted bool, err error) {
+	signal := transport.NewSignal(client)
+	client.Send(endpoint, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, callErr error) {
+		if err = callErr; err == nil {
+			body = reply.Body
+		}
+		signal.Notify()
+	}))
+	isCompleted = transport.AwaitReply(client, endpoint, transport.LaneControl, signal, testTimeout)
+	return body, isCompleted, err
+}
+
+// The larger replies are still incomplete when the caller returns the connection to the poller.
+func TestAwaitReplySharesConnectionWithPoller(t *testing.T) {
+	f := newFixture(t)
+	_, endpoint := f.startServer(echoHandler)
+	client := f.createClient()
+	var callers sync.WaitGroup
+	callers.Go(func() {
+		for range 500 {
+			if err := f.callServer(client, endpoint); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for _, callCount := range []int{1000, 100} {
+		callers.Go(func() {
+			for index := range callCount {
+				expected := createChunk(1<<(index%19), byte(index))
+				body, isCompleted, err := awaitCall(client, endpoint, expected)
+				if actual, isChunk := body.(*wire.Chunk); !isCompleted || !isChunk || !bytes.Equal(actual.Payload, expected.Payload) {
+					t.Errorf("call %d: completed %t, error %v, expected an echo of %d bytes", index, isCompleted, err, len(expected.Payload))
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestAwaitReplyEndsAtTimeoutAndAtClose(t *testing.T) {
+	f := newFixture(t)
+	handler, requests := newHoldingHandler()
+	server, endpoint := f.startServer(handler)
+	client := f.createClient()
+	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
+	held := receiveValue(t, requests)
+	require.False(t, transport.AwaitReply(client, endpoint, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
+	held.sendEcho()
+	require.NoError(t, receiveValue(t, result))
+
+	go func() {
+		<-requests
+		server.Close()
+	}()
+	_, isCompleted, err := awaitCall(client, endpoint, createChunk(1, 0))
+	require.True(t, isCompleted)
+	require.Error(t, err)
+}
