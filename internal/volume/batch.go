@@ -116,18 +116,20 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	defer panics.Capture(&err)
 	manager := v.manager
-	buffer := manager.partPool.Get().(*[]byte)
-	part := (*buffer)[:0]
-	defer func() {
-		*buffer = part
-		manager.partPool.Put(buffer)
-	}()
+	var buffer *[]byte
 	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
 		if err := acquireSlot(ctx, manager.batchSlots); err != nil {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
+		buffer = manager.acquireBuffer()
+		defer manager.bufferPool.Put(buffer)
+	} else {
+		buffer = manager.partPool.Get().(*[]byte)
+		defer manager.partPool.Put(buffer)
 	}
+	part := (*buffer)[:0]
+	defer func() { *buffer = part }()
 	defer plan.releaseCursors(manager)
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
@@ -147,10 +149,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 			}
 			part = part[:0]
 		}
-		if cap(part)-len(part) < delta.MaxWholeBlockSize {
-			// Doubling leaves less garbage than the growth of append.
-			part = slices.Grow(part, len(part)+delta.MaxWholeBlockSize)
-		}
+		part = growForBlock(part)
 		if len(changes) == 1 {
 			part = delta.AppendBlock(part, changes[0].Block)
 			continue

@@ -87,7 +87,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 		e.releaseReservation()
 		return false
 	}
-	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0))
+	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0)+delta.MaxWholeBlockSize)
 	return true
 }
 
@@ -105,9 +105,18 @@ func (e *inlineEncoder) releaseMemory() {
 	}
 }
 
+// growForBlock returns buffer with room for a block's delta. Doubling leaves less garbage than the growth of append.
+func growForBlock(buffer []byte) []byte {
+	if cap(buffer)-len(buffer) >= delta.MaxWholeBlockSize {
+		return buffer
+	}
+	return append(make([]byte, 0, 2*max(len(buffer), delta.MaxWholeBlockSize)), buffer...)
+}
+
 // appendDelta appends the change to a block, if any. It never waits for a read:
 // a block that is not cached is logged whole.
 func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+	dst = growForBlock(dst)
 	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
 	// The cache can hold stale blocks past the committed size.
 	if index < v.countBlocks() {

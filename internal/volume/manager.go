@@ -46,7 +46,7 @@ type Manager struct {
 	blockPool    sync.Pool
 	runPool      sync.Pool
 	bufferPool   sync.Pool
-	// partPool holds the buffers of checkpoint batches, which grow as needed.
+	// partPool holds the buffers of the checkpoint batches that need no slot, which grow as needed.
 	partPool  sync.Pool
 	slabPools slabPools
 
