@@ -6,6 +6,11 @@ package main
 // #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/sqlitevfs
 import "C"
 
-import _ "github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Defines what extension.c calls.
+import (
+	"github.com/pumice-fleetworks/picket/internal/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Also defines what extension.c calls.
+)
+
+func init() { heapgoal.Follow(sqlitevfs.GetHeapGoal) }
 
 func main() {}

@@ -49,6 +49,8 @@ type registry struct {
 	lastError atomic.Pointer[error]
 
 	failureCount atomic.Uint64
+	// memoryBudget is the sum of the managers' budgets, in bytes.
+	memoryBudget atomic.Int64
 }
 
 var processRegistry = registry{
@@ -74,6 +76,12 @@ func GetLastError() error {
 // GetFailureCount returns the number of databases that have failed in the process.
 func GetFailureCount() uint64 {
 	return processRegistry.failureCount.Load()
+}
+
+// GetHeapGoal returns the bytes of Go heap, garbage included, that the memory budgets of the process call for.
+func GetHeapGoal() int64 {
+	const minHeapGoal = 64 << 20 // Connections need memory whatever the budget.
+	return max(processRegistry.memoryBudget.Load()/2, minHeapGoal)
 }
 
 func setLastError(err error) error {
@@ -151,7 +159,9 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	manager := volume.NewManager(client, volume.Options{MemoryBudget: int64(clientConfig.MemoryBudgetMiB) << 20, Logger: logger})
+	budget := cmp.Or(int64(clientConfig.MemoryBudgetMiB)<<20, volume.DefaultMemoryBudget)
+	r.memoryBudget.Add(budget)
+	manager := volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger})
 	r.managers[configPath] = manager
 	return manager, nil
 }

@@ -1,0 +1,51 @@
+// Package heapgoal limits the garbage that the collector lets a large heap accumulate. It changes
+// the whole Go runtime, so it is for libpicket, which has its own, and not for the Go driver.
+//
+// debug.SetMemoryLimit would instead collect continuously once the live heap is above the limit.
+package heapgoal
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	defaultPercent = 100
+	minPercent     = 20
+)
+
+// Follow sets GOGC after each collection so that the heap stays within the bytes that getGoal
+// returns, as far as minPercent allows. It does nothing if $GOGC is set.
+func Follow(getGoal func() int64) {
+	if os.Getenv("GOGC") == "" {
+		(&controller{getGoal: getGoal, percent: defaultPercent}).watchCollection()
+	}
+}
+
+type controller struct {
+	getGoal func() int64
+	percent int
+}
+
+func (c *controller) watchCollection() {
+	// An object without pointers could share its allocation with a live one.
+	runtime.AddCleanup(new(*byte), (*controller).adjustPercent, c)
+}
+
+func (c *controller) adjustPercent() {
+	defer c.watchCollection()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	if percent := computePercent(int64(samples[0].Value.Uint64()), c.getGoal()); percent != c.percent {
+		c.percent = percent
+		debug.SetGCPercent(percent)
+	}
+}
+
+// computePercent returns a multiple of minPercent, because each change stops the world.
+func computePercent(liveSize, goal int64) int {
+	percent := (goal - liveSize) * 100 / max(liveSize, 1)
+	return int(min(max(percent-percent%minPercent, minPercent), defaultPercent))
+}
