@@ -67,6 +67,19 @@ By someone who wrote neither the tests nor the changes.
 | Simulation: the quorum audit ignores chunks once a run has corrupted a disk | **Loosened after a failure.** The old check was wrong for the corrupt node, but the new one excuses every node for the rest of the run. Runs without corruption and all reads still check chunks. Not narrowed |
 | Simulation: the audit takes a record's chunks from its payload | As strict, and it adds early uploads. It searches for checksums as bytes, so a change of that encoding would empty it silently |
 | Simulation: fewer fault types per run, fewer permanent drains, a default of at least 200 seeds instead of 400, a tenth of them under the race detector | Same commit as two new faults, for coverage and time. I saw no sign that it hid a failure: seed 228 failed afterwards, and the product was fixed |
+| `408b33b`: `Kill` and `Pause` compare the listed threads with the thread count, and one test retries a `Listen` | As strict. They wait for more than before, and the `Listen` is set-up, not a check of the product |
+| `62b23a5`: `failAtDiskOperation` restarts a node whose power it cuts just after the fault has ended | As strict. The power loss comes at the same operation, with the same random draws. Only the restart that ends every such fault is no longer lost, and a node that stops by itself still fails the run |
+
+### Review of `0e469a7`, one generation for a batch's majority
+
+**Right, but incomplete: commits could still be lost.** The owner counted by the generation in its requests, and a node compared that with its own only before it
+wrote. So: A acknowledges, C's flush stalls, A is wiped and repaired while C still lists its old version, the status is healthy, C acknowledges under the old
+generation, the log is trimmed, and C is wiped. `writeChunk` already checked again after its write, and `writeShard` now does (`ac322fc`).
+`TestRegressionBatchFlushSpansRepair` loses the commit without that.
+
+- My first version of the scenario passed without the fix. It checkpointed by closing, and a close does not retry a `SetCheckpoint` that has a stale generation, so the log was never trimmed.
+- By reading only: a reply took its map version after the shards were listed. `02d75c8` closes that, and a third path, on which the status was healthy before the wiped replica had compared its shards.
+- The fix's own scenario failed 2 of 1,000 runs before `02d75c8`, both with the wiped replica still behind after a healthy status, and 0 of 1,000 with it.
 
 ## Does it find bugs
 

@@ -19,6 +19,8 @@ const (
 
 func newClusterCommand() *cobra.Command {
 	command := newParentCommand("cluster", "Run a local cluster, or write the configuration of a real one")
+	command.Example = `  picket cluster up --dir /tmp/demo --detach
+  picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt`
 	var directory string
 	command.PersistentFlags().StringVar(&directory, "dir", "", "`directory` of the cluster's files (required)")
 	for _, subcommand := range []*cobra.Command{

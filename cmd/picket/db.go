@@ -20,6 +20,9 @@ type databaseFlags struct {
 
 func newDatabaseCommand(global *globalFlags) *cobra.Command {
 	command := newParentCommand("db", "List, import, export and delete databases")
+	command.Example = `  picket db import orders.db orders
+  picket db list
+  picket db export orders copy.db`
 	flags := &databaseFlags{globalFlags: global}
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
 	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags))
