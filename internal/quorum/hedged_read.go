@@ -41,7 +41,7 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 			signal.Notify()
 		}))
 		if index == 0 && read.lane == transport.LaneControl {
-			transport.AwaitReply(c.options.Network, view.endpoints[node-1], read.lane, signal, read.hedgeDelay)
+			transport.AwaitReplies(c.options.Network, view.endpoints[node-1:node], read.lane, signal, read.hedgeDelay)
 		} else {
 			signal.Wait(read.hedgeDelay)
 		}

@@ -129,10 +129,8 @@ func (s *Session) newRound(w write, start time.Time) *round {
 
 func (r *round) runRound(deadline time.Time) error {
 	r.sendFirstCopies()
-	// The first examination is due when a third copy would be late for a typical write.
-	wait := min(getHedgeDelay(time.Duration(r.session.typicalLatency.Load())), pollInterval)
+	r.awaitFirstCopies()
 	for {
-		r.signal.Wait(wait)
 		elapsed := time.Since(r.start)
 		r.mutex.Lock()
 		if r.hasQuorumLocked(elapsed) {
@@ -149,7 +147,7 @@ func (r *round) runRound(deadline time.Time) error {
 			r.session.client.requestMapFromAnyNode()
 		}
 		r.sendCopies(additions)
-		wait = min(max(elapsed/2, hedgeMargin), pollInterval)
+		r.signal.Wait(min(max(elapsed/2, hedgeMargin), pollInterval))
 	}
 }
 
@@ -165,6 +163,20 @@ func (r *round) sendFirstCopies() {
 		}
 	}
 	r.sendCopies(receivers)
+}
+
+// awaitFirstCopies waits for the preferred members, until a third copy would be late for a typical write.
+func (r *round) awaitFirstCopies() {
+	timeout := min(getHedgeDelay(time.Duration(r.session.typicalLatency.Load())), pollInterval)
+	if r.lane != transport.LaneCommit {
+		r.signal.Wait(timeout)
+		return
+	}
+	endpoints := make([]transport.Endpoint, 0, placement.ReplicaCount)
+	for index := range min(len(r.copies), placement.ReplicaCount) {
+		endpoints = append(endpoints, r.view.endpoints[r.copies[index].member.Node-1])
+	}
+	transport.AwaitReplies(r.session.client.options.Network, endpoints, r.lane, r.signal, timeout)
 }
 
 func (r *round) sendCopies(receivers []*memberCopy) {

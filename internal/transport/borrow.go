@@ -3,68 +3,105 @@ package transport
 import (
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxPollDuration covers a read from a node's page cache on a local network.
-	maxPollDuration = 250 * time.Microsecond
-	// maxSkippedPollCount bounds the share of waits that poll while replies are slow.
-	maxSkippedPollCount = 63
-	pollBufferSize      = 32 << 10
+	// maxSpinDuration covers a read from a node's page cache on a local
+	// network, and the time from a commit's first acknowledgement to its third.
+	maxSpinDuration = 250 * time.Microsecond
+	// maxSkippedSpinCount bounds the share of waits that spin while replies are slow.
+	maxSkippedSpinCount = 63
+	replyBufferSize     = 32 << 10
 )
 
-// replyPoller lets the only waiting caller of a Client poll its connection. That
-// saves the wake-ups of the poller and of the caller, for one busy core; see journal/client-cache.md.
-type replyPoller struct {
+// replyReader lets the only waiting caller of a Client read its own replies, which
+// saves the pollers' wake-ups. While the last reply is imminent it spins, which saves
+// its own; see journal/client-cache.md and journal/commit-latency.md.
+type replyReader struct {
 	waiterCount atomic.Int32
 
 	// The other fields belong to the caller that raised waiterCount to 1.
-	ciphertext, scratch [pollBufferSize]byte
-	// skipCount waits do not poll. After each poll without a reply it starts at a doubled backoffCount.
-	skipCount, backoffCount int
+	ciphertext, scratch [replyBufferSize]byte
+	// streams are borrowed, and descriptors has the socket of each.
+	streams     []*stream
+	descriptors []unix.PollFd
+	backoffs    [LaneCount]spinBackoff
 }
 
-// AwaitReply is signal.Wait for a signal from NewSignal(network) that the completion of a request
-// to endpoint sets. It may run other completions of that connection on the caller's goroutine.
-func AwaitReply(network Network, endpoint Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
+// spinBackoff skips skipCount spins. After each spin without a reply, that starts at a doubled nextSkipCount.
+type spinBackoff struct{ skipCount, nextSkipCount int }
+
+func (b *spinBackoff) allowSpin() bool {
+	if b.skipCount == 0 {
+		return true
+	}
+	b.skipCount--
+	return false
+}
+
+// AwaitReplies is signal.Wait for a signal from NewSignal(network) that the completions of requests
+// to endpoints set. It may run other completions of those connections on the caller's goroutine.
+func AwaitReplies(network Network, endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
 	if client, isClient := network.(*Client); isClient {
-		defer client.replyPoller.waiterCount.Add(-1)
-		if client.replyPoller.waiterCount.Add(1) == 1 {
-			client.pollReply(connectionKey{endpoint, lane}, signal.(*futexSignal))
+		defer client.replyReader.waiterCount.Add(-1)
+		if client.replyReader.waiterCount.Add(1) == 1 {
+			deadline := time.Now().Add(timeout)
+			client.readReplies(endpoints, lane, signal.(*futexSignal), deadline)
+			timeout = time.Until(deadline)
 		}
 	}
 	return signal.Wait(timeout)
 }
 
-func (c *Client) pollReply(key connectionKey, signal *futexSignal) {
-	p := &c.replyPoller
-	if p.skipCount > 0 {
-		p.skipCount--
-		return
-	}
-	c.mutex.RLock()
-	connection := c.connections[key]
-	c.mutex.RUnlock()
-	if connection == nil || !connection.borrowInput() {
-		return
-	}
-	defer connection.returnInput()
-	for startTime := time.Now(); ; {
-		// The first call also consumes any input for which the poller was scheduled in vain.
-		connection.poller.serveStream(&connection.stream, func() { connection.readFrames(p.ciphertext[:], p.scratch[:]) })
-		if signal.state.Load() == signalSet {
-			p.backoffCount /= 2
+// readReplies returns when signal is set, at deadline, or when the pollers should take over.
+func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSignal, deadline time.Time) {
+	r := &c.replyReader
+	defer r.returnStreams()
+	for _, endpoint := range endpoints {
+		if connection := c.findConnection(connectionKey{endpoint, lane}); connection == nil || !r.borrowStream(&connection.stream) {
 			return
 		}
-		if time.Since(startTime) > maxPollDuration || p.waiterCount.Load() > 1 {
-			p.skipCount, p.backoffCount = p.backoffCount, min(2*p.backoffCount+1, maxSkippedPollCount)
-			return
+	}
+	// The first of several replies shows that the others are imminent.
+	if len(endpoints) > 1 && !signal.isSet() {
+		r.readStreams(time.Until(deadline))
+	}
+	if backoff := &r.backoffs[lane]; !signal.isSet() && backoff.allowSpin() {
+		for spinEnd := time.Now().Add(maxSpinDuration); r.isAwaited(signal, spinEnd); {
+			r.readStreams(0)
+		}
+		if signal.isSet() {
+			backoff.nextSkipCount /= 2
+		} else {
+			*backoff = spinBackoff{backoff.nextSkipCount, min(2*backoff.nextSkipCount+1, maxSkippedSpinCount)}
+		}
+	}
+	for r.isAwaited(signal, deadline) {
+		r.readStreams(time.Until(deadline))
+	}
+}
+
+func (r *replyReader) isAwaited(signal *futexSignal, deadline time.Time) bool {
+	return !signal.isSet() && r.waiterCount.Load() == 1 && time.Until(deadline) > 0
+}
+
+// readStreams waits up to timeout for input, and handles it.
+func (r *replyReader) readStreams(timeout time.Duration) {
+	// After an error, such as EINTR, the caller checks its deadline and calls again.
+	if count, err := unix.Ppoll(r.descriptors, new(unix.NsecToTimespec(max(timeout, 0).Nanoseconds())), nil); err != nil || count == 0 {
+		return
+	}
+	for index, s := range r.streams {
+		if r.descriptors[index].Revents != 0 {
+			s.poller.serveStream(s, func() { s.readFrames(r.ciphertext[:], r.scratch[:]) })
 		}
 	}
 }
 
-// borrowInput takes the reading of s from its poller until returnInput, unless the poller is reading.
-func (s *stream) borrowInput() (isBorrowed bool) {
+// borrowStream takes the reading of s from its poller until returnStreams, unless the poller is reading.
+func (r *replyReader) borrowStream(s *stream) (isBorrowed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.poller == nil || s.isClosed || !s.readMutex.TryLock() {
@@ -72,13 +109,19 @@ func (s *stream) borrowInput() (isBorrowed bool) {
 	}
 	s.isBorrowed = true
 	s.updateEventsLocked()
+	r.streams = append(r.streams, s)
+	r.descriptors = append(r.descriptors, unix.PollFd{Fd: int32(s.socket.descriptor), Events: unix.POLLIN})
 	return true
 }
 
-func (s *stream) returnInput() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.readMutex.Unlock()
-	s.isBorrowed = false
-	s.updateEventsLocked()
+func (r *replyReader) returnStreams() {
+	for _, s := range r.streams {
+		s.mutex.Lock()
+		s.readMutex.Unlock()
+		s.isBorrowed = false
+		s.updateEventsLocked()
+		s.mutex.Unlock()
+	}
+	clear(r.streams)
+	r.streams, r.descriptors = r.streams[:0], r.descriptors[:0]
 }

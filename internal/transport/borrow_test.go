@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// awaitCall returns the outcome of one request whose caller waits with AwaitReply.
+// awaitCall returns the outcome of one request whose caller waits with AwaitReplies.
 func awaitCall(client *transport.Client, endpoint transport.Endpoint, request wire.Message) (body wire.Message, isCompleted bool, err error) {
 	signal := transport.NewSignal(client)
 	client.Send(endpoint, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, callErr error) {
@@ -21,12 +22,12 @@ func awaitCall(client *transport.Client, endpoint transport.Endpoint, request wi
 		}
 		signal.Notify()
 	}))
-	isCompleted = transport.AwaitReply(client, endpoint, transport.LaneControl, signal, testTimeout)
+	isCompleted = transport.AwaitReplies(client, []transport.Endpoint{endpoint}, transport.LaneControl, signal, testTimeout)
 	return body, isCompleted, err
 }
 
 // The larger replies are still incomplete when the caller returns the connection to the poller.
-func TestAwaitReplySharesConnectionWithPoller(t *testing.T) {
+func TestAwaitRepliesSharesConnectionWithPoller(t *testing.T) {
 	f := newFixture(t)
 	_, endpoint := f.startServer(echoHandler)
 	client := f.createClient()
@@ -53,14 +54,14 @@ func TestAwaitReplySharesConnectionWithPoller(t *testing.T) {
 	callers.Wait()
 }
 
-func TestAwaitReplyEndsAtTimeoutAndAtClose(t *testing.T) {
+func TestAwaitRepliesEndsAtTimeoutAndAtClose(t *testing.T) {
 	f := newFixture(t)
 	handler, requests := newHoldingHandler()
 	server, endpoint := f.startServer(handler)
 	client := f.createClient()
 	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
 	held := receiveValue(t, requests)
-	require.False(t, transport.AwaitReply(client, endpoint, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
+	require.False(t, transport.AwaitReplies(client, []transport.Endpoint{endpoint}, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
 	held.sendEcho()
 	require.NoError(t, receiveValue(t, result))
 
@@ -71,4 +72,28 @@ func TestAwaitReplyEndsAtTimeoutAndAtClose(t *testing.T) {
 	_, isCompleted, err := awaitCall(client, endpoint, createChunk(1, 0))
 	require.True(t, isCompleted)
 	require.Error(t, err)
+}
+
+func TestAwaitRepliesReadsSeveralConnections(t *testing.T) {
+	f := newFixture(t)
+	handler, requests := newHoldingHandler()
+	_, slowEndpoint := f.startServer(handler)
+	_, fastEndpoint := f.startServer(echoHandler)
+	endpoints := []transport.Endpoint{fastEndpoint, slowEndpoint}
+	client := f.createClient()
+	signal := transport.NewSignal(client)
+	// The first iteration dials, so only the later ones borrow.
+	for range 20 {
+		var replyCount atomic.Int32
+		for _, endpoint := range endpoints {
+			client.Send(endpoint, transport.LaneCommit, createChunk(1, 0), transport.CompletionFunc(func(_ *wire.Reply, err error) {
+				if err == nil && int(replyCount.Add(1)) == len(endpoints) {
+					signal.Notify()
+				}
+			}))
+		}
+		require.False(t, transport.AwaitReplies(client, endpoints, transport.LaneCommit, signal, time.Millisecond))
+		go receiveValue(t, requests).sendEcho()
+		require.True(t, transport.AwaitReplies(client, endpoints, transport.LaneCommit, signal, testTimeout))
+	}
 }

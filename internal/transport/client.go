@@ -35,7 +35,7 @@ type Client struct {
 	lanes       [LaneCount]*laneGroup
 	counters    trafficCounters
 	wakeQueue   wakeQueue
-	replyPoller replyPoller
+	replyReader replyReader
 
 	// ctx ends when the client is closed.
 	ctx    context.Context
@@ -96,10 +96,14 @@ func (c *Client) Close() {
 	}
 }
 
-func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
+func (c *Client) findConnection(key connectionKey) *clientConnection {
 	c.mutex.RLock()
-	connection := c.connections[key]
-	c.mutex.RUnlock()
+	defer c.mutex.RUnlock()
+	return c.connections[key]
+}
+
+func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
+	connection := c.findConnection(key)
 	if connection != nil {
 		return connection, nil
 	}

@@ -66,6 +66,8 @@ func (s *futexSignal) Notify() {
 	}
 }
 
+func (s *futexSignal) isSet() bool { return s.state.Load() == signalSet }
+
 func (s *futexSignal) Wait(timeout time.Duration) bool {
 	if s.state.CompareAndSwap(signalClear, signalWaiting) {
 		startTime := time.Now()
