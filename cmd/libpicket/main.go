@@ -11,6 +11,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Also defines what extension.c calls.
 )
 
-func init() { heapgoal.Follow(sqlitevfs.GetHeapGoal) }
+// The host does not use this Go runtime, so the extension may tune it.
+func init() {
+	heapgoal.Follow(sqlitevfs.GetHeapGoal)
+	sqlitevfs.EnableProcessorScaling()
+}
 
 func main() {}

@@ -43,11 +43,12 @@ type databaseKey struct{ configPath, name string }
 // registry holds the clusters and open databases of the process. Only opening
 // and closing lock it.
 type registry struct {
-	mutex     sync.Mutex
-	managers  map[string]*volume.Manager // By configuration path. They last as long as the process.
-	databases map[databaseKey]*Database
-	lastError atomic.Pointer[error]
+	mutex      sync.Mutex
+	managers   map[string]*volume.Manager // By configuration path. They last as long as the process.
+	databases  map[databaseKey]*Database
+	processors processorScaler
 
+	lastError    atomic.Pointer[error]
 	failureCount atomic.Uint64
 	// memoryBudget is the sum of the managers' budgets, in bytes.
 	memoryBudget atomic.Int64
@@ -184,6 +185,7 @@ func (r *registry) addReference(key databaseKey) (database *Database, isNew bool
 		r.databases[key] = database
 	}
 	database.referenceCount++
+	r.processors.addConnection()
 	return database, isNew
 }
 
@@ -193,6 +195,7 @@ func (r *registry) removeReference(database *Database) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	database.referenceCount--
+	r.processors.removeConnection()
 	if database.referenceCount == 0 {
 		database.setFailure(errClosed)
 	}
