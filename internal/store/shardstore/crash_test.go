@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -28,15 +27,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	for crashIndex, hasCrashed := int64(1), true; hasCrashed && !t.Failed(); crashIndex++ {
 		synctest.Test(t, func(t *testing.T) {
 			r := openReplica(t, memdisk.New(memdisk.Options{Seed: uint64(crashIndex)}), earlyFoldOptions)
-			var operationCount atomic.Int64
-			var survivor atomic.Pointer[memdisk.FileSystem]
-			original := r.fileSystem
-			original.SetFaultHook(func(memdisk.Operation) error {
-				if operationCount.Add(1) == crashIndex {
-					survivor.Store(original.Crash())
-				}
-				return nil
-			})
+			survivor := crashAtOperation(r.fileSystem, crashIndex)
 			var acknowledged uint64
 			for _, part := range parts {
 				if history.WriteParts(r.Store, part) != nil {
@@ -49,7 +40,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			}
 			_ = r.Close()
 			if hasCrashed = survivor.Load() != nil; !hasCrashed {
-				t.Logf("the workload has %d operations", operationCount.Load())
+				t.Logf("the workload has %d operations", crashIndex-1)
 				return
 			}
 			r.openStore(survivor.Load())

@@ -122,6 +122,12 @@ func TestDamagedLogNeverServesStaleBlocks(t *testing.T) {
 			require.NoError(t, original.FoldAll())
 		}
 	}
+	requireRecoveryFromLogDamage(t, original, peer, history)
+}
+
+// requireRecoveryFromLogDamage flips bits throughout the start of original's log, one in each copy of its disk.
+func requireRecoveryFromLogDamage(t *testing.T, original, peer *replica, history *shardtest.History) {
+	t.Helper()
 	loweredCount := 0
 	for _, path := range original.fileSystem.ListFiles() {
 		for offset := int64(0); offset < 16<<10 && strings.HasPrefix(path, "shards/log/"); offset += 211 {

@@ -8,6 +8,11 @@ import (
 // FoldAll folds every shard.
 func (s *Store) FoldAll() error { return s.evacuateSegment(context.Background(), math.MaxUint64) }
 
+// FoldLargeDeltas folds a shard as a lack of memory does.
+func (s *Store) FoldLargeDeltas(key Key) error {
+	return s.foldShard(context.Background(), s.findShard(key), true)
+}
+
 // GetBlockLocation returns the file of a block, and the offsets of its content and table entry.
 func (s *Store) GetBlockLocation(key Key, block uint64) (path string, blockOffset, tableOffset int64) {
 	index := newShard(key, s.options.Layout).countSlots(block)

@@ -6,16 +6,32 @@ import (
 	"fmt"
 )
 
+// errNotRetained reports a fold that must be repeated for the deltas that it meant to retain.
+var errNotRetained = errors.New("cannot retain deltas")
+
 // foldShard moves the shard's runs into its file, trims the file, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
-func (s *Store) foldShard(ctx context.Context, shard *shard) error {
+func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
+	err := s.foldShardLocked(ctx, shard, retainsSmallDeltas)
+	if errors.Is(err, errNotRetained) {
+		return s.foldShardLocked(ctx, shard, false)
+	}
+	return err
+}
+
+func (s *Store) foldShardLocked(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
 	shard.mutex.RLock()
 	folded, runs, extent := shard.header, shard.runs, shard.extent
 	shard.mutex.RUnlock()
 	if folded.IsDropped {
 		return nil
+	}
+	var retained slotSet
+	if retainsSmallDeltas {
+		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
+		runs = excludeSlots(runs, retained)
 	}
 	err := s.writeRuns(shard, &folded, runs, extent, &pacer{ctx: ctx, store: s, shard: shard})
 	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
@@ -31,14 +47,32 @@ func (s *Store) foldShard(ctx context.Context, shard *shard) error {
 		return err
 	}
 	next := shard.header
-	next.FoldedSerial, next.FoldedVersion = folded.Serial, folded.Version
-	next.FileGeneration, next.FileExtent = folded.FileGeneration, min(folded.FileExtent, extent)
-	if err := s.commitHeader(shard, next, nil, s.log.AppendCopy); err != nil {
+	next.FoldedSerial, next.FileGeneration, next.FileExtent = folded.Serial, folded.FileGeneration, min(folded.FileExtent, extent)
+	if len(retained) > 0 {
+		err = s.commitRetainedSlots(shard, next, retained)
+	} else {
+		next.FoldedVersion = folded.Version
+		err = s.commitHeader(shard, next, nil, s.log.AppendCopy)
+	}
+	if err != nil {
 		return err
 	}
 	s.counters.folds.Add(1)
 	if extent == 0 && folded.FileExtent > 0 {
 		return s.removeFile(getFileName(shard.key))
+	}
+	return nil
+}
+
+// commitRetainedSlots ends a fold with one entry, which both drops the folded runs and adds the
+// retained deltas. FoldedVersion stays, because the file alone lacks those.
+func (s *Store) commitRetainedSlots(shard *shard, next header, retained slotSet) error {
+	added, err := shard.mergeRetainedSlots(retained)
+	if err == nil {
+		err = s.commitHeader(shard, next, added, s.log.Append)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotRetained, err)
 	}
 	return nil
 }

@@ -77,6 +77,7 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
 // is lost, or beyond the replica's BlockCount, has checksum 0.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
+	s.counters.blockingReads.Add(1)
 	if result := s.tryPointRead(request, readPoint); result != nil {
 		return result, nil
 	}
@@ -86,7 +87,11 @@ func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 // ReadCachedBlocks is ReadBlocks for a caller that must not wait for the disk. It returns nil
 // unless the request is small, the file is open, and every block is valid and in memory.
 func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
-	return s.tryPointRead(request, readCachedOnly)
+	result := s.tryPointRead(request, readCachedOnly)
+	if result != nil {
+		s.counters.cachedReads.Add(1)
+	}
+	return result
 }
 
 func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode) *wire.BlockRange {

@@ -21,7 +21,12 @@ type run struct {
 	filter [filterBitCount / 64]uint64
 }
 
-const filterBitCount = 2048
+const (
+	filterBitCount = 2048
+	// runFixedSize and runElementSize are the bytes of memory that a run uses beside its deltas.
+	runFixedSize   = 512
+	runElementSize = 8
+)
 
 type runElement struct {
 	slot slot
@@ -50,12 +55,27 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 		result.filter[index%filterBitCount/64] |= 1 << (index % 64)
 		minIndex, remaining = block.Index+1, rest
 	}
+	result.index = slices.Clone(result.index) // Growth can leave half of the capacity unused.
 	return result, nil
 }
 
 func (r *run) getMemorySize() int64 {
-	const fixedSize, elementSize = 512, 8
-	return int64(fixedSize + len(r.deltas) + cap(r.index)*elementSize)
+	return int64(runFixedSize + len(r.deltas) + cap(r.index)*runElementSize)
+}
+
+func getRunsMemorySize(runs []*run) (size int64) {
+	for _, r := range runs {
+		size += r.getMemorySize()
+	}
+	return size
+}
+
+// getDeltaSize returns the size of the encoding of the delta at a position in r.index.
+func (r *run) getDeltaSize(position int) int {
+	if position+1 == len(r.index) {
+		return len(r.deltas) - int(r.index[position].offset)
+	}
+	return int(r.index[position+1].offset - r.index[position].offset)
 }
 
 func (r *run) getEnd() slot { return r.index[len(r.index)-1].slot + 1 }

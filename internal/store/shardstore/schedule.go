@@ -69,6 +69,8 @@ type foldCandidate struct {
 	pendingSize   int64
 	runCount      int
 	needsTrim     bool
+	// retainsSmallDeltas is set by the predicate that selects the candidate.
+	retainsSmallDeltas bool
 }
 
 // foldDueShards folds the shards with too many runs, and the oldest others until
@@ -78,13 +80,18 @@ func (s *Store) foldDueShards(ctx context.Context) error {
 	if s.isOverBudget() {
 		excessSize = s.pendingSize.Load() - s.options.MemoryBudget*31/32
 	}
-	return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
+	err := s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
 		if candidate.runCount < maxRunCount && (excessSize <= 0 || candidate.runCount == 0) {
 			return false
 		}
 		excessSize -= candidate.pendingSize
+		candidate.retainsSmallDeltas = !candidate.needsTrim
 		return true
 	})
+	if err == nil && s.isOverBudget() {
+		channels.Notify(s.foldSignal) // The folds have retained a part.
+	}
+	return err
 }
 
 // evacuateSegment frees the log's entries up to segment.
@@ -98,7 +105,7 @@ func (s *Store) foldSelectedShards(ctx context.Context, predicate func(*foldCand
 	workers.SetLimit(foldConcurrency)
 	for _, candidate := range s.listFoldCandidates() {
 		if ctx.Err() == nil && predicate(&candidate) {
-			workers.Go(func() error { return s.foldShard(ctx, candidate.shard) })
+			workers.Go(func() error { return s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas) })
 		}
 	}
 	return workers.Wait()
@@ -111,9 +118,7 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 		shard.mutex.RLock()
 		candidates[index] = foldCandidate{
 			shard: shard, oldestSegment: shard.oldestSegment, runCount: len(shard.runs), needsTrim: shard.needsTrim(),
-		}
-		for _, r := range shard.runs {
-			candidates[index].pendingSize += r.getMemorySize()
+			pendingSize: getRunsMemorySize(shard.runs),
 		}
 		shard.mutex.RUnlock()
 	}

@@ -84,10 +84,11 @@ type Store struct {
 }
 
 type counters struct {
-	folds            atomic.Uint64
-	fileWrittenBytes atomic.Uint64
-	lostBlocks       atomic.Uint64
-	loweredVersions  atomic.Uint64
+	folds                      atomic.Uint64
+	cachedReads, blockingReads atomic.Uint64
+	fileWrittenBytes           atomic.Uint64
+	lostBlocks                 atomic.Uint64
+	loweredVersions            atomic.Uint64
 }
 
 // Open recovers the store in directory, or creates it.
@@ -149,6 +150,8 @@ func (s *Store) Close() error {
 // GetCounters returns the store's measurements.
 func (s *Store) GetCounters() []wire.Counter {
 	return append(s.log.GetCounters("shard_log"),
+		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
+		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
 		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},
 		wire.Counter{Name: "shard_file_written_bytes", Value: s.counters.fileWrittenBytes.Load()},
 		wire.Counter{Name: "shard_unfolded_bytes", Value: uint64(s.pendingSize.Load())},
