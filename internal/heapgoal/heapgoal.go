@@ -1,5 +1,5 @@
 // Package heapgoal limits the garbage that the collector lets a large heap accumulate. It changes
-// the whole Go runtime, so it is for libpicket, which has its own, and not for the Go driver.
+// the whole Go runtime, so it is for a node and for libpicket, which have their own, and not for the Go driver.
 //
 // debug.SetMemoryLimit would instead collect continuously once the live heap is above the limit.
 package heapgoal

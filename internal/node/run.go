@@ -12,6 +12,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -34,6 +36,8 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
 	defer network.Close()
 
+	// The unfolded deltas are most of the heap, and by default the collector would double their cost.
+	heapgoal.Follow(func() int64 { return shardstore.DefaultMemoryBudget })
 	failures := make(chan error, 1)
 	var server atomic.Pointer[transport.Server]
 	options := Options{

@@ -28,9 +28,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// DefaultMemoryBudget is Options.MemoryBudget on a disk of at least 8 GiB.
+const DefaultMemoryBudget = 256 << 20
+
 const (
 	defaultSegmentSize    = 16 << 20
-	defaultMemoryBudget   = 256 << 20
 	defaultBulkBlockCount = 64
 )
 
@@ -124,7 +126,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 
 func (o *Options) setDefaults(diskCapacity uint64) {
 	if o.MemoryBudget == 0 {
-		o.MemoryBudget = int64(min(defaultMemoryBudget, diskCapacity/32))
+		o.MemoryBudget = int64(min(DefaultMemoryBudget, diskCapacity/32))
 		if o.SegmentSize != 0 {
 			o.MemoryBudget = min(o.MemoryBudget, 4*o.SegmentSize)
 		}
