@@ -27,6 +27,20 @@ Wrong guess: the members of a group and its leaving node are all the sources. Th
 leaving node and one replica, ended the move, and wiped that replica. The last copy was on a node that nobody asked. A node
 that still has shards of a group keeps listing its replicas, and they now list it in return.
 
+## When a restarted replica is a copy again
+
+A replica can acknowledge a batch and be wiped, and a second one can acknowledge it later. No check on the client prevents that, since it cannot be told from a wipe just after
+both acknowledgements. The checkpoint has one copy either way, which one bad disk may cause. What matters is that the wiped replica is not called repaired
+before it has the batch again, because the next disk may fail from then on. That takes three rules:
+
+1. A replica acknowledges a batch only if the generation is still current after the flush.
+2. A list of shards names the map version under which all of it was made. With rule 1, a list under a generation includes every batch acknowledged under an earlier one.
+3. A restarted replica reports at least one stale shard until it has caught up with such lists from all its peers, at or above the generation that its start raised.
+
+Rule 3 was missing altogether: a replica that could list no peer was healthy. A new field in the report would have been plainer than a count of one, but would have
+changed the wire format. While a member is down the replica reports only what it knows, so that it does not stay `catching_up` for as long. The group is degraded then, and until
+the replicas have the map in which that member is up.
+
 ## Measurements
 
 On a VM shared with other work (load average 17 to 60).

@@ -86,6 +86,8 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | 4 of 100,000 seeds, then `TimeoutIsNoCorruption` | A read timed out after one replica's bad answer, and reported that every copy was corrupt or missing | That needs an answer from every node |
 | Seed 25,575, then `OwnerWaitsForContendersGrant` | An owner gave an error in a recovered cluster. A dead contender's grant, which each merge renews, outlasted the 3 s wait for the lease | It waits for such a grant, up to one lease longer |
 | Seed 45,621, then `BatchMajorityHasOneGeneration` | **Commits were lost, by two wiped disks with a complete repair between them.** A replica acknowledged a batch, and was wiped and repaired from an older replica. Seven seconds later a second one acknowledged. The owner counted both and trimmed the log, and the only copy was wiped before repair had spread it | A batch's majority has one generation, as a commit's has |
+| Reading the code after that, then `LateAcknowledgementUnderOldMap` and `UncomparedReplicaIsNoCopy` | **The same loss.** The second replica had not heard of the restart, and acknowledged under the old generation. The status had been healthy since the wiped replica merged: it knew of no stale shard, having compared none | A restarted replica counts as a copy only after it has caught up with lists that all peers made under the new generation |
+| Seed 41,261, then `SilentSparesAreNoOutage` | Four of eight nodes were destroyed, three of them in no group. The monitors took that for an outage, and never replaced the fourth | Silent nodes that are in no group do not count |
 
 The scenario names have the prefix `TestRegression`. In the two lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
 
@@ -99,9 +101,8 @@ Both steps are intended, but the first runs took them for bugs.
 
 With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
 
-A third step is missing, so seed 41,261 fails. It destroys four of eight nodes, three of them in no group, before any is declared lost. With half of the
-nodes silent the monitors move nothing, by design, and the group stays degraded. In two experiments that are not committed, the operator then drained one dead node, or
-started it empty. The cluster recovered within 27 s and every check passed. The test is unchanged.
+Seed 41,261 seemed to need a third step, a drain after half of the nodes are lost. The monitors were fixed instead, and the operator is unchanged.
+If half of the nodes that do hold data are silent, they still move nothing: copying it all to the other half could fill those disks, which is an operator's decision.
 
 ## Wrong checks
 
