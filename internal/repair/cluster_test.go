@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
@@ -65,6 +66,7 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 			c.requireSuccess(node.store.Close())
 		}
 	})
+	synctest.Wait() // The first round determines the groups in which a node counts as restarted.
 	return c
 }
 
