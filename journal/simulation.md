@@ -88,8 +88,9 @@ asking, after a random failure, what else the same gap allows, and writing that 
 | Seed 45,621, then `BatchMajorityHasOneGeneration` | **Commits were lost, by two wiped disks with a complete repair between them.** A replica acknowledged a batch, and was wiped and repaired from an older replica. Seven seconds later a second one acknowledged. The owner counted both and trimmed the log, and the only copy was wiped before repair had spread it | A batch's majority has one generation, as a commit's has |
 | Reading the code after that, then `LateAcknowledgementUnderOldMap` and `UncomparedReplicaIsNoCopy` | **The same loss.** The second replica had not heard of the restart, and acknowledged under the old generation. The status had been healthy since the wiped replica merged: it knew of no stale shard, having compared none | A restarted replica counts as a copy only after it has caught up with lists that all peers made under the new generation |
 | Seed 41,261, then `SilentSparesAreNoOutage` | Four of eight nodes were destroyed, three of them in no group. The monitors took that for an outage, and never replaced the fourth | Silent nodes that are in no group do not count |
+| Seed 393,588, then `AssumedLeaseHasNoHolder` | An open succeeded during another owner's lease. A new member merged the higher epoch that a contender had on a minority, and took the lease that it assumed for that contender's own | Only an owner whose grant or claim the process has seen may replace or end a lease early. `OwnerWaitsForAssumedLease` covers the wait that this adds |
 
-The scenario names have the prefix `TestRegression`. In the two lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
+The scenario names have the prefix `TestRegression`. In the three lease bugs epochs still protected the data, but the earlier owner could serve stale reads.
 
 ## What the simulation does as the operator
 

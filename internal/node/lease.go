@@ -15,8 +15,11 @@ const maxHostSize = 255
 
 // lease is the volatile part of a lock object.
 type lease struct {
-	database     *lockstore.Database
-	expiry       time.Duration
+	database *lockstore.Database
+	expiry   time.Duration
+	// holderToken is the owner that may replace or end the lease before expiry, or 0. It is not the
+	// lock's: a merge can store the lock of a contender while an owner with a lower epoch is alive.
+	holderToken  uint64
 	renewalCount uint64
 }
 
@@ -70,7 +73,7 @@ func (l *lease) getState(now time.Duration) *wire.LockState {
 func (v *voter) grantLease(l *lease, lock wire.Lock) (wal.Sequence, error) {
 	sequence, err := l.database.SetLock(lock)
 	if err == nil {
-		l.expiry = v.now + v.leaseDuration
+		l.expiry, l.holderToken = v.now+v.leaseDuration, lock.Owner.Token
 	}
 	return sequence, err
 }
@@ -88,9 +91,11 @@ func (v *voter) admitOwner(claim *wire.Claim) (*lease, error) {
 		return nil, fmt.Errorf("%w: epoch %d of %q; the lock has epoch %d, released: %t",
 			wire.StatusStaleEpoch, claim.Epoch, v.name, lock.Epoch, lock.IsReleased)
 	}
-	if !isHolder {
-		_, err = v.grantLease(l, wire.Lock{Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}})
+	if isHolder {
+		l.holderToken = claim.Token
+		return l, nil
 	}
+	_, err = v.grantLease(l, wire.Lock{Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}})
 	return l, err
 }
 
@@ -121,7 +126,7 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 	}
 	lock := l.database.GetLock()
 	isSameOwner := request.Owner.Token == lock.Owner.Token
-	if remaining := l.getRemaining(lock, v.now); remaining > 0 && !isSameOwner {
+	if remaining := l.getRemaining(lock, v.now); remaining > 0 && (!isSameOwner || l.holderToken != request.Owner.Token) {
 		return nil, 0, fmt.Errorf("%w: epoch %d of %q, for another %v", wire.StatusLeaseHeld, lock.Epoch, v.name, remaining)
 	}
 	if request.Epoch < lock.Epoch || request.Epoch == lock.Epoch && !isSameOwner || isSameOwner && lock.IsReleased {
@@ -171,7 +176,9 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 	if lock := l.database.GetLock(); lock.Owner.Token == request.Token && lock.Epoch > request.Epoch {
 		// The sender never won this epoch, so an earlier owner may be alive. A released
 		// lock would tell a merging member that there is no lease to assume.
-		l.expiry = v.now
+		if l.holderToken == request.Token {
+			l.expiry = v.now
+		}
 		return 0, nil
 	}
 	return l.releaseLock(request.Token)

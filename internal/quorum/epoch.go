@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -90,9 +91,7 @@ func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 		return permanentError{failure}
 	}
 	if err != nil {
-		for _, state := range listStates(probes.Failures) {
-			s.foreignGrantEnd.Store(new(time.Now().Add(state.RemainingLease)))
-		}
+		s.noteForeignGrants(probes.Failures)
 		return err
 	}
 	// A member that refused the current epoch may not be among the first to answer.
@@ -101,7 +100,10 @@ func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 	cancel()
 	epoch, sendTime := max(chooseEpoch(probes), s.epoch.Load()+1), s.client.options.Clock()
 	grants, err := s.acquireEpoch(ctx, view, epoch)
-	if err == nil {
+	if errors.Is(err, wire.StatusLeaseHeld) {
+		// A member that has merged an epoch that this session did not win assumes that the lease is another's.
+		s.noteForeignGrants(probes.Successes)
+	} else if err == nil {
 		if failure := s.checkNoForeignRecord(listStates(grants)); failure != nil {
 			err = permanentError{failure}
 		} else {
@@ -113,6 +115,17 @@ func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 		s.releaseGrants(ctx)
 	}
 	return err
+}
+
+// noteForeignGrants makes CheckLease wait for the longest lease in probes.
+func (s *Session) noteForeignGrants(probes []fanout.Response) {
+	var remaining time.Duration
+	for _, state := range listStates(probes) {
+		remaining = max(remaining, state.RemainingLease)
+	}
+	if remaining > 0 {
+		s.foreignGrantEnd.Store(new(time.Now().Add(remaining)))
+	}
 }
 
 // checkNoForeignRecord fails the session if another owner has appended to the log.
