@@ -31,6 +31,8 @@ const (
 	OpenDirect
 	// OpenRandom disables the kernel's read-ahead.
 	OpenRandom
+	// OpenUncached makes reads add nothing to the page cache, from Linux 6.14 on and if the file system can.
+	OpenUncached
 )
 
 // FileSystem is one directory tree. Paths are relative to its root. A missing

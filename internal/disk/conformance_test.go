@@ -63,7 +63,7 @@ func TestFileOperations(t *testing.T) {
 
 		expected := make([]byte, 3*sectorSize+1)
 		copy(expected[sectorSize:], "abc")
-		file, err := fileSystem.OpenFile("file", 0)
+		file, err := fileSystem.OpenFile("file", disk.OpenUncached)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(file.Truncate(int64(sectorSize+3)), file.Allocate(int64(len(expected))), file.Allocate(1), file.Sync()))
 		actual := bytes.Repeat([]byte{1}, 4*sectorSize)

@@ -90,7 +90,11 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	if flags&OpenRandom != 0 {
 		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It is only a hint.
 	}
-	return osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}, nil
+	file := osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}
+	if flags&OpenUncached != 0 {
+		return uncachedFile{file}, nil
+	}
+	return file, nil
 }
 
 // openDescriptor avoids the four system calls with which os.OpenFile tries to add a file to the poller.

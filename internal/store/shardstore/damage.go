@@ -175,7 +175,7 @@ func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, bloc
 }
 
 func (s *Store) verifyWindow(shard *shard, first slot) (lostCount, blockCount int, err error) {
-	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readByPath, func(w *window, blocks span) error {
+	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readOnce, func(w *window, blocks span) error {
 		if blocks.first < blocks.end {
 			w.loadTable(blocks, selectAll)
 			lostCount, blockCount = s.loadContent(w, w.getBuffer()), blocks.getSize()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/disk"
 )
 
 // errNotRetained reports a fold that must be repeated for the deltas that it meant to retain.
@@ -91,7 +93,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 	if isNew {
 		file, err = s.createFile(state)
 	} else {
-		file, err = s.openFile(state, 0)
+		file, err = s.openFile(state, disk.OpenRandom)
 	}
 	if err != nil {
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))

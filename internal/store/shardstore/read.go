@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -18,13 +19,17 @@ const maxPointReadBlockCount = 4
 type readMode int
 
 const (
-	// readByPath opens the file, and is the only mode that reports damage.
+	// readByPath opens the file, and reports damage.
 	readByPath readMode = iota
-	// readPoint uses the shard's pointReadFile, which has no read-ahead.
+	// readOnce is readByPath that displaces nothing from the page cache.
+	readOnce
+	// readPoint uses the shard's pointReadFile, which has no read-ahead. It reports no damage.
 	readPoint
 	// readCachedOnly is readPoint that never waits.
 	readCachedOnly
 )
+
+func (m readMode) opensFile() bool { return m == readByPath || m == readOnce }
 
 // errNotReadable reports that a read must be repeated in another mode.
 var errNotReadable = errors.New("shard file is not open, or busy")
@@ -49,8 +54,12 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 	var file *shardFile
 	switch {
 	case shard.header.FileExtent == 0:
-	case mode == readByPath:
-		if file, err = s.openFile(&shard.header, 0); err != nil {
+	case mode.opensFile():
+		var flags disk.OpenFlags
+		if mode == readOnce {
+			flags = disk.OpenRandom | disk.OpenUncached
+		}
+		if file, err = s.openFile(&shard.header, flags); err != nil {
 			return err
 		}
 		defer file.closeFile()
@@ -62,7 +71,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
 	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
 	defer s.returnWindow(buffer)
-	buffer.reportsDamage = mode == readByPath
+	buffer.reportsDamage = mode.opensFile()
 	return read(buffer, blocks)
 }
 
