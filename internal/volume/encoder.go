@@ -120,7 +120,7 @@ func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
 	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
 	// The cache can hold stale blocks past the committed size.
 	if index < v.countBlocks() {
-		_, isCached := v.cache.Visit(v.getKey(index), func(previous []byte) {
+		isCached := v.cache.Inspect(v.getKey(index), func(previous []byte) {
 			if !bytes.Equal(previous, content) {
 				dst = delta.AppendDifference(dst, index, checksum, previous, content)
 			}

@@ -251,7 +251,7 @@ func (v *Volume) cacheChange(changed *change) {
 		var content [blockSize]byte
 		changed.Apply(content[:])
 		v.cache.Put(key, content[:], blockcache.Written)
-	} else if _, isUpdated := v.cache.Visit(key, changed.Apply); !isUpdated {
+	} else if !v.cache.Update(key, changed.Apply) {
 		v.replaceCachedBlock(changed.Index, blockcache.Written)
 	}
 }

@@ -113,19 +113,42 @@ func (c *Cache) lockPartition(key Key) *partition {
 	return p
 }
 
-// Visit passes a cached block to visit, and returns the priority it had before.
-// visit runs under a lock. It may modify content, but not retain it or call the cache.
+// Visit passes a cached block to visit, counts a use, and returns the priority that the block had before.
+// visit runs under a lock. It must not retain content or call the cache.
 func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
+	isFound = c.accessBlock(key, visit, func(used *entry) {
+		priority = used.priority
+		used.countUse()
+	})
+	return priority, isFound
+}
+
+// Inspect is Visit that counts no use.
+func (c *Cache) Inspect(key Key, visit func(content []byte)) (isFound bool) {
+	return c.accessBlock(key, visit, func(*entry) {})
+}
+
+// Update is Visit for a function that modifies content. The first update of a block is no use of its
+// own: it follows the read that cached the block, and would protect every block that is written once.
+func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
+	return c.accessBlock(key, modify, func(used *entry) {
+		if used.isUpdated {
+			used.countUse()
+		}
+		used.isUpdated = true
+	})
+}
+
+func (c *Cache) accessBlock(key Key, visit func(content []byte), recordAccess func(*entry)) (isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
 	slot := *p.findLink(key)
 	if slot == noSlot {
-		return 0, false
+		return false
 	}
 	visit(p.getContent(slot))
-	priority = p.entries[slot].priority
-	p.entries[slot].priority = min(priority+1, maxPriority)
-	return priority, true
+	recordAccess(&p.entries[slot])
+	return true
 }
 
 // Contains reports whether the block is cached. It does not count as a use.
@@ -187,7 +210,10 @@ type entry struct {
 	priority           Priority
 	// isRemoved marks a slot that is reused when it reaches the head of its queue.
 	isRemoved bool
+	isUpdated bool
 }
+
+func (e *entry) countUse() { e.priority = min(e.priority+1, maxPriority) }
 
 func (p *partition) getContent(slot int32) []byte {
 	return p.memory[int(slot-1)*p.stride:][:blockSize]

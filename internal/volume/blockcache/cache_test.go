@@ -84,3 +84,27 @@ func TestScanKeepsWrittenAndRereadBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksWrittenOnceDoNotDisplaceReusedBlocks(t *testing.T) {
+	const capacity, reusedCount = 2048, 1000
+	cache := createCache(t, capacity)
+	writeBlock := func(key Key) (isHit bool) {
+		if _, isHit = readValue(cache, key); !isHit {
+			putValue(cache, key, 1, UsedOnce)
+		}
+		cache.Inspect(key, func([]byte) {})
+		cache.Update(key, func([]byte) {})
+		return isHit
+	}
+	for index := range uint64(2 * reusedCount) {
+		writeBlock(Key{1, index % reusedCount})
+	}
+	for block := range uint64(20 * capacity) {
+		writeBlock(Key{2, block})
+	}
+	for block := range uint64(reusedCount) {
+		if !cache.Contains(Key{1, block}) {
+			t.Fatalf("reused block %d was evicted", block)
+		}
+	}
+}
