@@ -1,36 +1,41 @@
 #!/usr/bin/env bash
-# Commits to databases of 1 GB, one process each, with a client cache of 5% of the data: with skewed
-# keys, with uniform keys, and in bursts, always with deletes. Prints each interval and the totals. Needs jq.
+# Commits to databases of 1 GB, one process each, with a client cache of 5% of the data, in five phases
+# without a pause. One transaction in five also deletes. The last phase repeats the first, so that their
+# difference is the decay. Prints each interval and the totals, once every database is verified. Needs jq.
 #   bench/sustained.sh DATABASE_COUNT SECONDS_PER_PHASE [PICKET_BENCH_FLAG...]
-# Each database takes 3.3 GB of disk. If NODE_CGROUP names a cgroup that limits memory, the nodes join it.
+# Each database takes 3.1 GB of disk, the logs 5 GB, and a million commits 0.6 GB.
+# If NODE_CGROUP names a cgroup that limits memory, the nodes join it. Otherwise they may cache all data.
 # shellcheck source=bench/cluster.sh
 . bench/cluster.sh
 database_count=${1:?usage: bench/sustained.sh DATABASE_COUNT SECONDS_PER_PHASE [PICKET_BENCH_FLAG...]}
 phase_seconds=${2:?SECONDS_PER_PHASE is missing}
 shift 2
+phases=('--key-skew 0' '--key-skew 0.99' '--key-skew 0 --rate 400' '--key-skew 0 --rate 200 --burst 4 --database-skew 0.3' '--key-skew 0')
 
 start_cluster
+mapfile -t node_pids < <(awk 1 "$cluster_directory"/node-*.pid)
 if [[ -n ${NODE_CGROUP:-} ]]; then
-    for pid_path in "$cluster_directory"/node-*.pid; do
-        cat "$pid_path" >"$NODE_CGROUP/cgroup.procs"
+    for pid in "${node_pids[@]}"; do
+        echo "$pid" >"$NODE_CGROUP/cgroup.procs"
     done
 fi
 # The block cache gets 5/8 of the budget.
 jq '.memory_budget_mib = 80' "$PICKET_CONFIG" >"$cluster_directory/small-cache.json"
-flags=(--config "$cluster_directory/small-cache.json" --databases "$database_count" --processes "$database_count"
-    --rows 4700000 --prefix sustained --keep --delete-fraction 0.2
-    --duration "${phase_seconds}s" --timeline $((phase_seconds / 6))s --json "$@")
-
-run_phase() {
-    local report
-    report=$("$picket" bench "${flags[@]}" "$@")
-    echo "$*"
-    jq -c '.timeline[]' <<<"$report" | print_fields start_seconds commits_per_second p50_ms p99_ms max_ms
-    print_fields verified commits_per_second p50_ms p99_ms max_ms storage_cpu_us_per_commit client_cpu_us_per_commit disk_bytes_per_commit <<<"$report"
-}
+reports=$("$picket" bench --config "$cluster_directory/small-cache.json" --databases "$database_count" --processes "$database_count" \
+    --rows 4700000 --keep --delete-fraction 0.2 --warmup 0s --duration "${phase_seconds}s" --timeline $((phase_seconds / 6))s \
+    --json "${phases[@]/#/--phase=}" "$@" | jq -s)
 
 echo "intervals: start, commits/s, p50 ms, p99 ms, max ms"
-echo "totals: verified, commits/s, p50 ms, p99 ms, max ms, storage CPU us, client CPU us, disk bytes"
-run_phase --key-skew 0.99
-run_phase --key-skew 0 --reuse
-run_phase --key-skew 0 --reuse --rate 200 --burst 4 --database-skew 0.3
+echo "totals: verified, commits/s, mean ms, p50 ms, p99 ms, max ms"
+echo "per commit: storage CPU us, client CPU us, disk bytes, reads; at the end: commit logs MiB, unfolded deltas MiB"
+for index in "${!phases[@]}"; do
+    report=$(jq ".[$index]" <<<"$reports")
+    echo "${phases[index]}"
+    jq -c '.timeline[]' <<<"$report" | print_fields start_seconds commits_per_second p50_ms p99_ms max_ms
+    print_fields verified commits_per_second mean_ms p50_ms p99_ms max_ms <<<"$report"
+    print_fields storage_cpu_us_per_commit client_cpu_us_per_commit disk_bytes_per_commit node_reads_per_commit commit_log_mib unfolded_mib <<<"$report"
+done
+echo "peak resident size of each node, MiB"
+for pid in "${node_pids[@]}"; do
+    awk '/^VmHWM/ { printf "%d\n", $2 / 1024 }' "/proc/$pid/status"
+done | xargs

@@ -14,6 +14,7 @@ import (
 type Summary struct {
 	CommitCount      int64   `json:"commits"`
 	CommitsPerSecond float64 `json:"commits_per_second"`
+	MeanMilliseconds float64 `json:"mean_ms"`
 	P50Milliseconds  float64 `json:"p50_ms"`
 	P99Milliseconds  float64 `json:"p99_ms"`
 	P999Milliseconds float64 `json:"p999_ms"`
@@ -38,8 +39,12 @@ type Report struct {
 	// NetworkBytes counts what the nodes received and sent.
 	NetworkBytes          float64 `json:"network_bytes_per_commit"`
 	DiskBytes             float64 `json:"disk_bytes_per_commit"`
+	ReadCount             float64 `json:"node_reads_per_commit"`
 	CommitsPerStorageCore float64 `json:"commits_per_second_per_storage_core"`
-	NodeCount             int     `json:"nodes"`
+	// CommitLogMiB awaits checkpoints, and UnfoldedMiB folds, at the end of the load.
+	CommitLogMiB float64 `json:"commit_log_mib"`
+	UnfoldedMiB  float64 `json:"unfolded_mib"`
+	NodeCount    int     `json:"nodes"`
 	// SampledNodeCount omits the nodes that were down or restarted, as do the storage figures.
 	SampledNodeCount int `json:"sampled_nodes"`
 	// LoadAverage is the one-minute load average of the client machine at the end of the load.
@@ -53,6 +58,7 @@ func summarizeHistogram(histogram *hdrhistogram.Histogram, period time.Duration)
 	return Summary{
 		CommitCount:      histogram.TotalCount(),
 		CommitsPerSecond: float64(histogram.TotalCount()) / period.Seconds(),
+		MeanMilliseconds: histogram.Mean() / 1e6,
 		P50Milliseconds:  getMilliseconds(50),
 		P99Milliseconds:  getMilliseconds(99),
 		P999Milliseconds: getMilliseconds(99.9),
@@ -94,6 +100,8 @@ func createReport(options *Options, responses []workerResponse, usage storageUsa
 	report.ClientCPUMicroseconds = float64(clientCPUTime.Microseconds()) / commitCount
 	report.NetworkBytes = float64(usage.networkBytes) / commitCount
 	report.DiskBytes = float64(usage.diskBytes) / commitCount
+	report.ReadCount = float64(usage.readCount) / commitCount
+	report.CommitLogMiB, report.UnfoldedMiB = float64(usage.commitLogSize)/(1<<20), float64(usage.unfoldedSize)/(1<<20)
 	if usage.cpuTime > 0 {
 		report.CommitsPerStorageCore = commitCount / usage.cpuTime.Seconds()
 	}
@@ -126,12 +134,14 @@ func (r *Report) FormatText() string {
 	addLine("Workload", "%s, %s, journal mode %s", r.Workload, offeredLoad, r.JournalMode)
 	addLine("Databases", "%d named %s-N, %d rows each, client processes: %d", r.DatabaseCount, r.Prefix, r.RowCount, r.ProcessCount)
 	addLine("Throughput", "%.0f commits/s (%d in %.1f s, load average %.1f)", r.CommitsPerSecond, r.CommitCount, r.Seconds, r.LoadAverage)
-	addLine("Latency", "p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms, max %.3f ms", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
+	addLine("Latency", "p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms, max %.3f ms, mean %.3f ms",
+		r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.MeanMilliseconds)
 	addLine("Storage CPU", "%.1f µs per commit, %.0f commits/s per core (%d of %d nodes sampled)",
 		r.StorageCPUMicroseconds, r.CommitsPerStorageCore, r.SampledNodeCount, r.NodeCount)
 	addLine("Client CPU", "%.1f µs per commit", r.ClientCPUMicroseconds)
-	addLine("Network", "%.0f bytes per commit", r.NetworkBytes)
+	addLine("Network", "%.0f bytes and %.2f reads per commit", r.NetworkBytes, r.ReadCount)
 	addLine("Disk", "%.0f bytes written per commit", r.DiskBytes)
+	addLine("Backlog", "%.0f MiB of commit logs and %.0f MiB of unfolded deltas", r.CommitLogMiB, r.UnfoldedMiB)
 	addLine("Verified", "%t (every row after reopening, and integrity_check)", r.IsVerified)
 	return text.String()
 }

@@ -17,6 +17,9 @@ type storageUsage struct {
 	nodeCount, sampledNodeCount int
 	cpuTime                     time.Duration
 	networkBytes, diskBytes     uint64
+	readCount                   uint64
+	// commitLogSize and unfoldedSize are the live bytes at the second sample.
+	commitLogSize, unfoldedSize uint64
 }
 
 // usageSample has one report for each node of the map, which is nil if the node did not answer.
@@ -53,6 +56,12 @@ func (s usageSample) subtractSample(initial usageSample) storageUsage {
 				usage.cpuTime += time.Duration(increase)
 			case name == "network_received_bytes" || name == "network_sent_bytes":
 				usage.networkBytes += increase
+			case name == "shard_cached_reads" || name == "shard_blocking_reads":
+				usage.readCount += increase
+			case name == "commit_log_live_bytes":
+				usage.commitLogSize += counter.Value
+			case name == "shard_unfolded_bytes":
+				usage.unfoldedSize += counter.Value
 			case strings.HasSuffix(name, "_written_bytes"):
 				usage.diskBytes += increase
 			}

@@ -22,9 +22,19 @@ import (
 // setUpConcurrency bounds the databases that one worker fills, verifies or deletes at a time.
 const setUpConcurrency = 4
 
-// A worker answers three requests in order: set up, generate load, and verify.
-// The end of its input cancels the run.
+// A worker sets up, then configures and generates the load of each phase, and then verifies.
+type workerStep int
+
+const (
+	stepSetUp workerStep = iota
+	stepConfigure
+	stepGenerateLoad
+	stepVerify
+)
+
+// workerRequest starts a step. The end of a worker's input cancels the run.
 type workerRequest struct {
+	Step        workerStep
 	Options     Options
 	WorkerIndex int
 	// StartTime is the start of the warmup, in the request to generate load.
@@ -39,7 +49,9 @@ type workerResponse struct {
 }
 
 type worker struct {
+	// The databases point to options and keys, which change with each phase.
 	options   Options
+	keys      KeySampler
 	databases []*Database
 	schedules []schedule
 }
@@ -60,13 +72,16 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		}
 	}()
 	w, encoder := &worker{}, gob.NewEncoder(output)
-	for _, runPhase := range []func(context.Context, *workerRequest, *workerResponse) error{w.setUp, w.generateLoad, w.verifyDatabases} {
+	steps := map[workerStep]func(context.Context, *workerRequest, *workerResponse) error{
+		stepSetUp: w.setUp, stepConfigure: w.configureLoad, stepGenerateLoad: w.generateLoad, stepVerify: w.verifyDatabases,
+	}
+	for {
 		select {
 		case <-ctx.Done():
 			return w.cleanUp()
 		case request := <-requests:
 			var response workerResponse
-			if err := runPhase(ctx, &request, &response); err != nil {
+			if err := steps[request.Step](ctx, &request, &response); err != nil {
 				response.Error = err.Error()
 			}
 			if encoder.Encode(response) != nil {
@@ -74,7 +89,6 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 			}
 		}
 	}
-	return w.cleanUp()
 }
 
 // visitDatabases calls visit for each database, at most concurrency at a time, until a call fails.
@@ -97,12 +111,19 @@ func (w *worker) visitDatabases(ctx context.Context, concurrency int, visit func
 
 func (w *worker) setUp(ctx context.Context, request *workerRequest, _ *workerResponse) error {
 	w.options = request.Options
-	keys, schedules := NewKeySampler(&w.options), createSchedules(&w.options)
 	for index := request.WorkerIndex; index < w.options.DatabaseCount; index += w.options.ProcessCount {
-		w.schedules = append(w.schedules, schedules[index])
-		w.databases = append(w.databases, NewDatabase(&w.options, keys, index))
+		w.databases = append(w.databases, NewDatabase(&w.options, &w.keys, index))
 	}
 	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.SetUp() })
+}
+
+func (w *worker) configureLoad(_ context.Context, request *workerRequest, _ *workerResponse) error {
+	w.options, w.keys, w.schedules = request.Options, *NewKeySampler(&request.Options), nil
+	schedules := createSchedules(&w.options)
+	for index := request.WorkerIndex; index < w.options.DatabaseCount; index += w.options.ProcessCount {
+		w.schedules = append(w.schedules, schedules[index])
+	}
+	return nil
 }
 
 func (w *worker) generateLoad(ctx context.Context, request *workerRequest, response *workerResponse) error {

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"strings"
 	"testing"
@@ -46,4 +47,20 @@ func TestBenchReusesKeptDatabases(t *testing.T) {
 	}
 	runBench(t, cluster, "--prefix kept --reuse --workload wide")
 	runBench(t, cluster, "--prefix kept --reuse --workload read")
+}
+
+func TestBenchReportsEachPhase(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	output := cluster.MustRunPicket("bench", "--json", "--warmup=0s", "--duration=500ms", "--rate=20", "--phase=--key-skew 0", "--phase=--rate 40")
+	decoder := json.NewDecoder(bytes.NewReader(output))
+	for _, expectedCount := range []int64{10, 20} {
+		var report bench.Report
+		if err := decoder.Decode(&report); err != nil || !report.IsVerified || report.CommitCount != expectedCount {
+			t.Fatalf("bench printed %s (%v), expected a verified report of %d commits", output, err, expectedCount)
+		}
+	}
+	if _, err := cluster.RunPicket("bench", "--phase=--rows 5"); err == nil || !strings.Contains(err.Error(), "--phase") {
+		t.Errorf("a phase with --rows returned %v, expected an error that names --phase", err)
+	}
 }
