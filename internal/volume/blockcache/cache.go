@@ -12,7 +12,6 @@ import (
 	"math/bits"
 
 	"golang.org/x/sys/cpu"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/spin"
@@ -48,7 +47,7 @@ const (
 
 // Cache is safe for concurrent use. Its methods retain no argument.
 type Cache struct {
-	memory     []byte
+	memory     *mapping
 	partitions []partition
 }
 
@@ -56,8 +55,7 @@ type Cache struct {
 func New(size int64) (*Cache, error) {
 	blockCount := max(int(size/blockSize), 1)
 	partitionCount := min(max(blockCount/minPartitionSize, 1), maxPartitionCount)
-	memory, err := unix.Mmap(-1, 0, blockCount*blockSize, unix.PROT_READ|unix.PROT_WRITE,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	memory, err := createMapping(blockCount * blockSize)
 	if err != nil {
 		return nil, fmt.Errorf("map a block cache of %d bytes: %w", size, err)
 	}
@@ -65,7 +63,7 @@ func New(size int64) (*Cache, error) {
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
-			memory:   memory[index*blockSize:],
+			memory:   memory.bytes[index*blockSize:],
 			stride:   partitionCount * blockSize,
 			capacity: blockCount / partitionCount,
 			buckets:  make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
@@ -76,7 +74,7 @@ func New(size int64) (*Cache, error) {
 }
 
 // GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
-func (c *Cache) GetProbationBlockCount() int { return len(c.memory) / blockSize / probationDivisor }
+func (c *Cache) GetProbationBlockCount() int { return len(c.memory.bytes) / blockSize / probationDivisor }
 
 // CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.
 func (c *Cache) CountUnprotectedBlocks() int {
@@ -98,7 +96,7 @@ func (c *Cache) Close() error {
 		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
 		p.mutex.Unlock()
 	}
-	return unix.Munmap(c.memory)
+	return c.memory.unmapMemory()
 }
 
 // computeHash returns 32 bits. The high ones select the partition, and the low ones the bucket.
@@ -170,6 +168,7 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 		p.entries[slot].priority = max(p.entries[slot].priority, priority)
 	} else {
 		slot = p.allocateSlot()
+		c.memory.prefaultAfter(int(slot) * p.stride)
 		*p.findLink(key) = slot
 		p.entries[slot] = entry{key: key, priority: priority}
 		p.probation.pushSlot(p.entries, slot)

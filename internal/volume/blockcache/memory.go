@@ -1,0 +1,53 @@
+package blockcache
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageSize = 2 << 20
+	// smallPagesSize is the start of the mapping that has no huge pages, so that a small database stays cheap.
+	smallPagesSize = 4 * hugePageSize
+	// prefaultDistance is how far the committed memory runs ahead of the used memory.
+	prefaultDistance = 2 * hugePageSize
+)
+
+// mapping is anonymous memory that is used from its start. Huge pages save a commit a TLB miss for
+// each block, but faulting one in can take milliseconds, so a goroutine does that in advance.
+// The kernel may refuse either, which only costs time. See journal/client-cache.md.
+type mapping struct {
+	bytes []byte
+	// prefaultedEnd is the offset up to which a prefault has been started.
+	prefaultedEnd atomic.Int64
+	prefaults     sync.WaitGroup
+}
+
+func createMapping(size int) (*mapping, error) {
+	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, err
+	}
+	if size > smallPagesSize {
+		_ = unix.Madvise(bytes[smallPagesSize:], unix.MADV_HUGEPAGE)
+	}
+	m := &mapping{bytes: bytes}
+	m.prefaultedEnd.Store(smallPagesSize)
+	return m, nil
+}
+
+// prefaultAfter is called before the first use of the memory at offset. It does not block.
+func (m *mapping) prefaultAfter(offset int) {
+	start := m.prefaultedEnd.Load()
+	end := min(start+hugePageSize, int64(len(m.bytes)))
+	if int64(offset)+prefaultDistance > start && start < end && m.prefaultedEnd.CompareAndSwap(start, end) {
+		m.prefaults.Go(func() { _ = unix.Madvise(m.bytes[start:end], unix.MADV_POPULATE_WRITE) })
+	}
+}
+
+func (m *mapping) unmapMemory() error {
+	m.prefaults.Wait()
+	return unix.Munmap(m.bytes)
+}
