@@ -51,6 +51,12 @@ func AppendDifference(dst []byte, index, checksum uint64, previous, content []by
 	return encoder.finishBlock()
 }
 
+// SetChecksum replaces the checksum of the first block in encoded.
+func SetChecksum(encoded []byte, checksum uint64) {
+	_, indexSize := binary.Uvarint(encoded)
+	binary.LittleEndian.PutUint64(encoded[indexSize:], checksum)
+}
+
 func loadWord(content []byte, offset int) uint64 {
 	return binary.LittleEndian.Uint64(content[offset : offset+wordSize])
 }

@@ -117,17 +117,21 @@ func growForBlock(buffer []byte) []byte {
 // a block that is not cached is logged whole.
 func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
 	dst = growForBlock(dst)
-	checksum := delta.ComputeChecksum(v.checksumSeed, index, content)
+	start, isCached := len(dst), false
 	// The cache can hold stale blocks past the committed size.
 	if index < v.countBlocks() {
-		isCached := v.cache.Inspect(v.getKey(index), func(previous []byte) {
+		isCached = v.cache.Inspect(v.getKey(index), func(previous []byte) {
 			if !bytes.Equal(previous, content) {
-				dst = delta.AppendDifference(dst, index, checksum, previous, content)
+				dst = delta.AppendDifference(dst, index, 0, previous, content)
 			}
 		})
-		if isCached {
-			return dst
-		}
 	}
-	return delta.AppendWholeBlock(dst, index, checksum, content)
+	if !isCached {
+		dst = delta.AppendWholeBlock(dst, index, 0, content)
+	}
+	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
+	if len(dst) > start {
+		delta.SetChecksum(dst[start:], delta.ComputeChecksum(v.checksumSeed, index, content))
+	}
+	return dst
 }
