@@ -74,7 +74,9 @@ func New(size int64) (*Cache, error) {
 }
 
 // GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
-func (c *Cache) GetProbationBlockCount() int { return len(c.memory.bytes) / blockSize / probationDivisor }
+func (c *Cache) GetProbationBlockCount() int {
+	return len(c.memory.bytes) / blockSize / probationDivisor
+}
 
 // CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.
 func (c *Cache) CountUnprotectedBlocks() int {
