@@ -18,7 +18,11 @@ func (h *walHandle) commit(size int64) error {
 		return err
 	}
 	isShared, volumeSize := h.beginPublishing(size)
-	transaction := h.database.volume.Begin()
+	begin := h.database.volume.BeginExclusive
+	if isShared {
+		begin = h.database.volume.Begin
+	}
+	transaction := begin()
 	if err := h.copyFrames(transaction, size, volumeSize, isShared); err != nil {
 		transaction.Rollback()
 		return err

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,8 @@ type modelRun struct {
 	managers [2]*Manager
 	volume   *Volume
 	readers  sync.WaitGroup
+	// exclusionCount is odd during an exclusive transaction.
+	exclusionCount atomic.Int64
 
 	mutex sync.Mutex
 	// versions lists the committed contents. Its last element may be a commit in flight.
@@ -156,7 +159,13 @@ func (r *modelRun) generateData(offset, length int) []byte {
 }
 
 func (r *modelRun) runTransaction() {
-	transaction := r.volume.Begin()
+	begin := r.volume.Begin
+	if r.random.IntN(2) == 0 {
+		r.exclusionCount.Add(1)
+		defer r.exclusionCount.Add(1)
+		begin = r.volume.BeginExclusive
+	}
+	transaction := begin()
 	defer transaction.Rollback()
 	content := slices.Clone(r.versions[r.committedIndex])
 	for range 1 + r.random.IntN(6) {
@@ -228,11 +237,14 @@ func (r *modelRun) startReader() {
 			firstIndex := r.committedIndex
 			r.mutex.Unlock()
 			actual := make([]byte, blockSize)
+			exclusionCount := r.exclusionCount.Load()
 			_, err := v.ReadAt(actual, int64(offset))
 			if v.isClosed.Load() || !errors.Is(err, io.EOF) && !r.isSuccess(err) {
 				return
 			}
-			r.checkConcurrentRead(firstIndex, offset, actual)
+			if exclusionCount%2 == 0 && exclusionCount == r.exclusionCount.Load() {
+				r.checkConcurrentRead(firstIndex, offset, actual)
+			}
 		}
 	})
 }

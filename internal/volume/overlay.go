@@ -63,6 +63,9 @@ type overlay struct {
 	memorySize        int64
 	chunkedBlockCount uint64
 
+	// isCacheAhead is set while cached blocks can have the content of an exclusive transaction instead of head's.
+	isCacheAhead bool
+
 	pools *slabPools
 	// snapshotCount is the number of snapshots in use. While it is 0, dropped layers are recycled.
 	snapshotCount int
@@ -132,8 +135,11 @@ func (o *overlay) closeSpillFiles(lastLSN uint64) {
 	}
 }
 
-// isUnchangedSince reports whether block certainly has the content it had at lsn.
+// isUnchangedSince reports whether block certainly has the content it had at lsn, so that a read may cache that.
 func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
+	if o.isCacheAhead {
+		return false
+	}
 	if lsn == o.head.LSN {
 		return true
 	}

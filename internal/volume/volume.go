@@ -67,7 +67,7 @@ type Volume struct {
 	size atomic.Int64
 
 	// mutex guards overlay, and orders all changes to the cached blocks. A
-	// cached block below size has its content at overlay.head.
+	// cached block below size has its content at overlay.head, unless overlay.isCacheAhead is set.
 	mutex   sync.Mutex
 	overlay overlay
 }
@@ -177,11 +177,13 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.readAhead.waitForRequests()
 
 	v.mutex.Lock()
-	final, head := v.overlay.checkpoint, v.overlay.head
+	final, head, isCacheAhead := v.overlay.checkpoint, v.overlay.head, v.overlay.isCacheAhead
 	v.accountBacklog(v.overlay.memorySize, 0)
 	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
-	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
+	if !isCacheAhead {
+		v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
+	}
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
@@ -222,6 +224,7 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 		return
 	}
 	v.updateCacheLocked(content)
+	v.endExclusionLocked()
 	if content.chunks != nil {
 		content.spill, v.dirtyBlocks.spill = v.dirtyBlocks.spill.file, spillFile{}
 	}
@@ -241,7 +244,9 @@ func (v *Volume) updateCacheLocked(content commit) {
 		v.cacheSpilledBlocksLocked()
 	}
 	for index := range content.changes {
-		v.cacheChange(&content.changes[index])
+		if changed := &content.changes[index]; changed.isWhole || !v.overlay.isCacheAhead {
+			v.cacheChange(changed)
+		}
 	}
 }
 
