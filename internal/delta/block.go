@@ -23,7 +23,7 @@ import (
 const (
 	blockSize    = placement.BlockSize
 	checksumSize = 8
-	// MaxWholeBlockSize bounds the number of bytes that an encoder of this package appends for a block.
+	// MaxWholeBlockSize bounds the number of bytes that AppendWholeBlock appends.
 	MaxWholeBlockSize = blockSize + 32
 )
 

@@ -55,13 +55,6 @@ func TestEncodersReproduceContent(t *testing.T) {
 			t.Fatalf("whole block %d of %d bytes decoded as %+v", index<<50, len(encoded), whole)
 		}
 		checkResult(t, parseOnlyBlock(t, AppendBlock(nil, whole)), previous, content)
-		updated := slices.Clone(previous)
-		difference, undo := ApplyDifference(nil, nil, index, updated, content)
-		checkResult(t, parseOnlyBlock(t, difference), previous, updated)
-		checkResult(t, parseOnlyBlock(t, undo), content, previous)
-		if !bytes.Equal(updated, content) || max(len(difference), len(undo)) > MaxWholeBlockSize {
-			t.Fatalf("ApplyDifference produced %x with %d and %d bytes, expected %x", updated, len(difference), len(undo), content)
-		}
 		previous = content
 	}
 }

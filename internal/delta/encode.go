@@ -26,29 +26,9 @@ func AppendWholeBlock(dst []byte, index, checksum uint64, content []byte) []byte
 // AppendDifference appends a delta that changes the block at index from
 // previous to content. Differences in adjacent 8-byte words share one range.
 func AppendDifference(dst []byte, index, checksum uint64, previous, content []byte) []byte {
-	encoder := startBlock(dst, index, checksum)
-	for start, end := findDifference(previous, content, 0); start < end; start, end = findDifference(previous, content, end) {
-		encoder.appendRange(content, start, end)
-	}
-	return encoder.finishBlock()
-}
-
-// ApplyDifference is AppendDifference with a checksum of 0, and also changes
-// previous into content. It appends the delta that changes it back to undo.
-func ApplyDifference(dst, undo []byte, index uint64, previous, content []byte) (extended, extendedUndo []byte) {
-	encoder, undoEncoder := startBlock(dst, index, 0), startBlock(undo, index, 0)
-	for start, end := findDifference(previous, content, 0); start < end; start, end = findDifference(previous, content, end) {
-		encoder.appendRange(content, start, end)
-		undoEncoder.appendBytes(previous, start, end)
-		copy(previous[start:end], content[start:end])
-	}
-	return encoder.finishBlock(), undoEncoder.finishBlock()
-}
-
-// findDifference returns the next range after the one that ends at previousEnd. It is empty if there is none.
-func findDifference(previous, content []byte, previousEnd int) (start, end int) {
 	previous, content = previous[:blockSize], content[:blockSize]
-	for offset := (previousEnd + wordSize - 1) &^ (wordSize - 1); offset < blockSize; {
+	encoder := startBlock(dst, index, checksum)
+	for offset := 0; offset < blockSize; {
 		if offset%compareSize == 0 && bytes.Equal(previous[offset:offset+compareSize], content[offset:offset+compareSize]) {
 			offset += compareSize
 			continue
@@ -58,7 +38,7 @@ func findDifference(previous, content []byte, previousEnd int) (start, end int) 
 			offset += wordSize
 			continue
 		}
-		start = offset + bits.TrailingZeros64(difference)/8
+		start := offset + bits.TrailingZeros64(difference)/8
 		for offset += wordSize; offset < blockSize; offset += wordSize {
 			next := loadWord(previous, offset) ^ loadWord(content, offset)
 			if next == 0 {
@@ -66,9 +46,9 @@ func findDifference(previous, content []byte, previousEnd int) (start, end int) 
 			}
 			difference = next
 		}
-		return start, offset - bits.LeadingZeros64(difference)/8
+		encoder.appendRange(content, start, offset-bits.LeadingZeros64(difference)/8)
 	}
-	return 0, 0
+	return encoder.finishBlock()
 }
 
 // SetChecksum replaces the checksum of the first block in encoded.

@@ -140,7 +140,7 @@ func (f *file) beginTransaction() error {
 	if f.level != lockExclusive {
 		return errUnlocked
 	}
-	f.transaction = f.database.volume.BeginExclusive()
+	f.transaction = f.database.volume.Begin()
 	return nil
 }
 

@@ -18,11 +18,7 @@ func (h *walHandle) commit(size int64) error {
 		return err
 	}
 	isShared, volumeSize := h.beginPublishing(size)
-	begin := h.database.volume.BeginExclusive
-	if isShared {
-		begin = h.database.volume.Begin
-	}
-	transaction := begin()
+	transaction := h.database.volume.Begin()
 	if err := h.copyFrames(transaction, size, volumeSize, isShared); err != nil {
 		transaction.Rollback()
 		return err

@@ -44,7 +44,7 @@ func BenchmarkSmallCommit(b *testing.B) {
 		content, changes := generateBytes(1, blockCount*blockSize), generateBytes(2, blockSize)
 		commitBytes(b, v, content, 0)
 		for random := rand.New(rand.NewPCG(1, 1)); iterations.Next() && err == nil; {
-			transaction := v.BeginExclusive()
+			transaction := v.Begin()
 			for range 4 {
 				offset := random.IntN(blockCount) * blockSize
 				copy(content[offset+random.IntN(blockSize-changeSize):], changes[random.IntN(blockSize-changeSize):][:changeSize])

@@ -12,7 +12,7 @@ const (
 	payloadCopyCount = 4
 	// largeRecordDivisor leaves room for the garbage of large records, which the collector lets grow as large as the live heap.
 	largeRecordDivisor = 2
-	// maxRetainedBufferSize caps each buffer that a volume keeps between commits.
+	// maxRetainedBufferSize caps the buffer that a volume keeps between commits.
 	maxRetainedBufferSize = 32 << 10
 )
 
@@ -20,9 +20,6 @@ const (
 type inlineEncoder struct {
 	volume *Volume
 	buffer []byte
-	// undo, unless it is empty, is the payload that reverts the cached blocks. Each
-	// comparison then also updates its block, and the overlay's isCacheAhead is set.
-	undo []byte
 	// reservedSize is the part of the manager's backlogSize that the current payload holds.
 	reservedSize int64
 }
@@ -43,12 +40,13 @@ func (e *inlineEncoder) getUnreservedSize() int {
 	return min(1+limits.ReservationBlockCount*delta.MaxWholeBlockSize, limits.InlinePayloadSize)
 }
 
-// tryAppendBlock adds the change to a block, unless the payload could then need a reservation.
+// tryAppendBlock adds the change to a block, unless the payload would then need a reservation.
 func (e *inlineEncoder) tryAppendBlock(index uint64, content []byte) bool {
-	if max(len(e.buffer), len(e.undo))+delta.MaxWholeBlockSize > e.getUnreservedSize() {
+	extended := e.volume.appendDelta(e.buffer, index, content)
+	if len(extended) > e.getUnreservedSize() {
 		return false
 	}
-	e.appendDelta(index, content)
+	e.buffer = extended
 	return true
 }
 
@@ -65,7 +63,7 @@ func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err 
 	indexes := slices.AppendSeq(make([]uint64, 0, 16), dirty.listBlocks())
 	err = dirty.visitBlocks(indexes, func(index uint64, content []byte) {
 		if isInline {
-			e.appendDelta(index, content)
+			e.buffer = e.volume.appendDelta(e.buffer, index, content)
 			isInline = len(e.buffer) <= limits.InlinePayloadSize && (len(e.buffer) <= unreservedSize || e.reserveMemory())
 		}
 	})
@@ -105,9 +103,6 @@ func (e *inlineEncoder) releaseMemory() {
 	if cap(e.buffer) > maxRetainedBufferSize {
 		e.buffer = nil
 	}
-	if cap(e.undo) > maxRetainedBufferSize {
-		e.undo = nil
-	}
 }
 
 // growForBlock returns buffer with room for a block's delta. Doubling leaves less garbage than the growth of append.
@@ -120,27 +115,23 @@ func growForBlock(buffer []byte) []byte {
 
 // appendDelta appends the change to a block, if any. It never waits for a read:
 // a block that is not cached is logged whole.
-func (e *inlineEncoder) appendDelta(index uint64, content []byte) {
-	v := e.volume
-	e.buffer = growForBlock(e.buffer)
-	start, isCached := len(e.buffer), false
+func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+	dst = growForBlock(dst)
+	start, isCached := len(dst), false
 	// The cache can hold stale blocks past the committed size.
 	if index < v.countBlocks() {
 		isCached = v.cache.Inspect(v.getKey(index), func(previous []byte) {
-			switch {
-			case bytes.Equal(previous, content):
-			case len(e.undo) > 0:
-				e.buffer, e.undo = delta.ApplyDifference(e.buffer, growForBlock(e.undo), index, previous, content)
-			default:
-				e.buffer = delta.AppendDifference(e.buffer, index, 0, previous, content)
+			if !bytes.Equal(previous, content) {
+				dst = delta.AppendDifference(dst, index, 0, previous, content)
 			}
 		})
 	}
 	if !isCached {
-		e.buffer = delta.AppendWholeBlock(e.buffer, index, 0, content)
+		dst = delta.AppendWholeBlock(dst, index, 0, content)
 	}
 	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
-	if len(e.buffer) > start {
-		delta.SetChecksum(e.buffer[start:], delta.ComputeChecksum(v.checksumSeed, index, content))
+	if len(dst) > start {
+		delta.SetChecksum(dst[start:], delta.ComputeChecksum(v.checksumSeed, index, content))
 	}
+	return dst
 }

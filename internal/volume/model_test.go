@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,8 +29,6 @@ type modelRun struct {
 	managers [2]*Manager
 	volume   *Volume
 	readers  sync.WaitGroup
-	// exclusionCount is odd during an exclusive transaction.
-	exclusionCount atomic.Int64
 
 	mutex sync.Mutex
 	// versions lists the committed contents. Its last element may be a commit in flight.
@@ -159,13 +156,7 @@ func (r *modelRun) generateData(offset, length int) []byte {
 }
 
 func (r *modelRun) runTransaction() {
-	begin := r.volume.Begin
-	if r.random.IntN(2) == 0 {
-		r.exclusionCount.Add(1)
-		defer r.exclusionCount.Add(1)
-		begin = r.volume.BeginExclusive
-	}
-	transaction := begin()
+	transaction := r.volume.Begin()
 	defer transaction.Rollback()
 	content := slices.Clone(r.versions[r.committedIndex])
 	for range 1 + r.random.IntN(6) {
@@ -237,14 +228,11 @@ func (r *modelRun) startReader() {
 			firstIndex := r.committedIndex
 			r.mutex.Unlock()
 			actual := make([]byte, blockSize)
-			exclusionCount := r.exclusionCount.Load()
 			_, err := v.ReadAt(actual, int64(offset))
 			if v.isClosed.Load() || !errors.Is(err, io.EOF) && !r.isSuccess(err) {
 				return
 			}
-			if exclusionCount%2 == 0 && exclusionCount == r.exclusionCount.Load() {
-				r.checkConcurrentRead(firstIndex, offset, actual)
-			}
+			r.checkConcurrentRead(firstIndex, offset, actual)
 		}
 	})
 }

@@ -63,9 +63,6 @@ type overlay struct {
 	memorySize        int64
 	chunkedBlockCount uint64
 
-	// isCacheAhead is set while cached blocks can have the content of an exclusive transaction instead of head's.
-	isCacheAhead bool
-
 	pools *slabPools
 	// snapshotCount is the number of snapshots in use. While it is 0, dropped layers are recycled.
 	snapshotCount int
@@ -135,11 +132,8 @@ func (o *overlay) closeSpillFiles(lastLSN uint64) {
 	}
 }
 
-// isUnchangedSince reports whether block certainly has the content it had at lsn, so that a read may cache that.
+// isUnchangedSince reports whether block certainly has the content it had at lsn.
 func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
-	if o.isCacheAhead {
-		return false
-	}
 	if lsn == o.head.LSN {
 		return true
 	}

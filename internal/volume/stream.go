@@ -15,38 +15,6 @@ type blockStream struct {
 	blockCount int
 }
 
-// BeginExclusive is Begin for a caller that ignores what Volume.ReadAt returns until the transaction
-// has finished. The stream then updates each cached block while it compares it, and not after the commit.
-func (v *Volume) BeginExclusive() *Transaction {
-	transaction := v.Begin()
-	v.encoder.undo = append(v.encoder.undo, formatDeltas)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.overlay.isCacheAhead = true
-	return transaction
-}
-
-// revertCache gives the cached blocks their committed content again, if the transaction is exclusive.
-func (v *Volume) revertCache() {
-	if len(v.encoder.undo) == 0 {
-		return
-	}
-	changes, err := decodeDeltas(v.encoder.undo, nil)
-	if err != nil {
-		v.DropCache()
-	}
-	for _, reverting := range changes {
-		v.cache.Visit(v.getKey(reverting.Index), reverting.Apply)
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.endExclusionLocked()
-}
-
-func (v *Volume) endExclusionLocked() {
-	v.encoder.undo, v.overlay.isCacheAhead = v.encoder.undo[:0], false
-}
-
 // streamSegment encodes part, unless the stream has to end first.
 func (t *Transaction) streamSegment(part segment) (isEncoded bool) {
 	stream := &t.stream
@@ -67,7 +35,6 @@ func (t *Transaction) endStream() error {
 		return nil
 	}
 	v := t.volume
-	v.revertCache()
 	if err := v.bufferDeltas(v.encoder.getPayload()); err != nil {
 		v.dirtyBlocks.reset()
 		return err

@@ -37,7 +37,6 @@ func (v *Volume) abortTransaction() {
 // Rollback discards the writes. It does nothing if the transaction has finished.
 func (t *Transaction) Rollback() {
 	if v := t.volume; v.transaction == t {
-		v.revertCache()
 		if t.stream.isEnded {
 			v.dirtyBlocks.reset()
 		}

@@ -67,7 +67,7 @@ type Volume struct {
 	size atomic.Int64
 
 	// mutex guards overlay, and orders all changes to the cached blocks. A
-	// cached block below size has its content at overlay.head, unless overlay.isCacheAhead is set.
+	// cached block below size has its content at overlay.head.
 	mutex   sync.Mutex
 	overlay overlay
 }
@@ -177,13 +177,11 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.readAhead.waitForRequests()
 
 	v.mutex.Lock()
-	final, head, isCacheAhead := v.overlay.checkpoint, v.overlay.head, v.overlay.isCacheAhead
+	final, head := v.overlay.checkpoint, v.overlay.head
 	v.accountBacklog(v.overlay.memorySize, 0)
 	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
-	if !isCacheAhead {
-		v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
-	}
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
@@ -224,7 +222,6 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 		return
 	}
 	v.updateCacheLocked(content)
-	v.endExclusionLocked()
 	if content.chunks != nil {
 		content.spill, v.dirtyBlocks.spill = v.dirtyBlocks.spill.file, spillFile{}
 	}
@@ -244,9 +241,7 @@ func (v *Volume) updateCacheLocked(content commit) {
 		v.cacheSpilledBlocksLocked()
 	}
 	for index := range content.changes {
-		if changed := &content.changes[index]; changed.isWhole || !v.overlay.isCacheAhead {
-			v.cacheChange(changed)
-		}
+		v.cacheChange(&content.changes[index])
 	}
 }
 
