@@ -108,3 +108,20 @@ func TestBlocksWrittenOnceDoNotDisplaceReusedBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefaultKeepsContent(t *testing.T) {
+	const blockCount = 3 * smallPagesSize / blockSize
+	cache := createCache(t, blockCount+1)
+	for block := range uint64(blockCount / 2) {
+		putValue(cache, Key{1, block}, block, Written)
+	}
+	cache.memory.prefaults.Wait()
+	if end := cache.memory.prefaultedEnd.Load(); end < blockCount/2*blockSize {
+		t.Errorf("prefaultedEnd is %d after %d blocks", end, blockCount/2)
+	}
+	for block := range uint64(blockCount / 2) {
+		if value, isFound := readValue(cache, Key{1, block}); !isFound || value != block {
+			t.Fatalf("block %d has value %d, isFound %v", block, value, isFound)
+		}
+	}
+}
