@@ -14,6 +14,9 @@ import (
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/bench"
 	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
 const (
@@ -29,17 +32,19 @@ const (
 type app struct {
 	scenario  *scenario
 	role      role
-	latencies map[bench.Workload]*bench.Timeline
+	latencies map[series]*bench.Timeline
 	databases []*appDatabase
 }
 
 type appDatabase struct {
 	*bench.Database
 	record databaseRecord
+	// timelines are those of the series to which the database belongs.
+	timelines []*bench.Timeline
 }
 
-func newApp(s *scenario, configPath string, processIndex int) *app {
-	a := &app{scenario: s, role: s.getRole(processIndex), latencies: map[bench.Workload]*bench.Timeline{}}
+func newApp(s *scenario, configPath string, processIndex int, isWatched func(name string) bool) *app {
+	a := &app{scenario: s, role: s.getRole(processIndex), latencies: map[series]*bench.Timeline{}}
 	samplers := map[int]*bench.KeySampler{}
 	for _, assigned := range s.listAssignments(processIndex) {
 		options := &bench.Options{
@@ -49,16 +54,55 @@ func newApp(s *scenario, configPath string, processIndex int) *app {
 		if samplers[assigned.RowCount] == nil {
 			samplers[assigned.RowCount] = bench.NewKeySampler(options)
 		}
-		a.latencies[assigned.Workload] = &bench.Timeline{IntervalLength: time.Second}
 		database := bench.NewDatabase(options, samplers[assigned.RowCount], assigned.Index)
-		a.databases = append(a.databases, &appDatabase{database, databaseRecord{Assignment: assigned}})
+		timelines := []*bench.Timeline{a.getTimeline(series{Workload: assigned.Workload})}
+		if isWatched(database.GetName()) {
+			timelines = append(timelines, a.getTimeline(series{Workload: assigned.Workload, IsWatched: true}))
+		}
+		a.databases = append(a.databases, &appDatabase{database, databaseRecord{Assignment: assigned}, timelines})
 	}
 	return a
 }
 
-func runApp(ctx context.Context, s *scenario, configPath string, processIndex int) *appRecord {
-	a := newApp(s, configPath, processIndex)
-	record := &appRecord{Scenario: *s, ProcessIndex: processIndex, Latencies: map[bench.Workload][]*hdrhistogram.Snapshot{}}
+func (a *app) getTimeline(key series) *bench.Timeline {
+	if a.latencies[key] == nil {
+		a.latencies[key] = &bench.Timeline{IntervalLength: time.Second}
+	}
+	return a.latencies[key]
+}
+
+// createWatchFilter returns a function that reports whether node is in a database's lock group.
+// It uses a client of its own, so that the application's starts without a map.
+func createWatchFilter(ctx context.Context, configPath string, node placement.NodeID) (func(name string) bool, error) {
+	if node == 0 {
+		return func(string) bool { return false }, nil
+	}
+	configuration, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := quorum.Connect(configuration, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	clusterMap, err := client.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return func(name string) bool {
+		_, isMember := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)].FindMember(node)
+		return isMember
+	}, nil
+}
+
+func runApp(ctx context.Context, s *scenario, configPath string, processIndex int) (*appRecord, error) {
+	isWatched, err := createWatchFilter(ctx, configPath, placement.NodeID(s.WatchedNode))
+	if err != nil {
+		return nil, err
+	}
+	a := newApp(s, configPath, processIndex, isWatched)
+	record := &appRecord{Scenario: *s, ProcessIndex: processIndex, Latencies: map[series][]*hdrhistogram.Snapshot{}}
 	if a.role != roleSuccessor {
 		a.visitDatabases(ctx, scanConcurrency, func(_ context.Context, d *appDatabase) error { return d.SetUp() })
 	}
@@ -77,10 +121,10 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 		_ = d.Close() // Only a database that has failed is still open.
 		record.Databases = append(record.Databases, d.record)
 	}
-	for workload, latencies := range a.latencies {
-		record.Latencies[workload] = latencies.ExportIntervals()
+	for key, latencies := range a.latencies {
+		record.Latencies[key] = latencies.ExportIntervals()
 	}
-	return record
+	return record, nil
 }
 
 // visitDatabases calls visit for each database that has not failed, and records the errors.
@@ -119,9 +163,9 @@ func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
 		return err
 	}
 	d.record.BacklogSize, d.record.Acknowledged = initialStatus.BacklogSize, d.GetExpected()
-	period := time.Duration(float64(time.Second) / d.record.Assignment.Rate)
-	endTime := s.getTime(s.Duration)
-	for next := firstTime.Add(rand.N(period + 1)); next.Before(endTime) && time.Now().Before(endTime); next = next.Add(period) {
+	rate, endTime := d.record.Assignment.Rate, s.getTime(s.Duration)
+	next := firstTime.Add(rand.N(s.getPeriod(rate, firstTime) + 1))
+	for ; next.Before(endTime) && time.Now().Before(endTime); next = next.Add(s.getPeriod(rate, next)) {
 		if err := sleepUntil(ctx, next); err != nil {
 			return err
 		}
@@ -153,7 +197,10 @@ func (a *app) runTransaction(d *appDatabase, scheduledStart time.Time) error {
 		return err
 	}
 	d.record.Acknowledged = d.record.Attempted
-	a.latencies[d.record.Assignment.Workload].RecordLatency(time.Since(a.scenario.getTime(0)), time.Since(scheduledStart))
+	now := time.Now()
+	for _, timeline := range d.timelines {
+		timeline.RecordLatency(now.Sub(a.scenario.getTime(0)), now.Sub(scheduledStart))
+	}
 	return nil
 }
 

@@ -27,6 +27,15 @@ func TestAssignmentsCoverEveryDatabaseAtTheMeanRate(t *testing.T) {
 	}
 }
 
+func TestPeriodFollowsTheFinalRate(t *testing.T) {
+	s := &scenario{Rate: 2, FinalRate: 8, IdleDuration: 10 * time.Second, Duration: 40 * time.Second}
+	for offset, expected := range map[time.Duration]time.Duration{10 * time.Second: time.Second, 40 * time.Second: time.Second / 4} {
+		if period := s.getPeriod(1, s.getTime(offset)); period != expected {
+			t.Errorf("the period at %v is %v, expected %v", offset, period, expected)
+		}
+	}
+}
+
 func TestVerificationComparesSuccessorWithPredecessor(t *testing.T) {
 	predecessor := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}}
 	for eventCount, expectedCount := range map[uint64]int{4: 0, 5: 1, 6: 1, 7: 0} {
@@ -60,8 +69,11 @@ func TestSuccessorTakesOverAndEveryDatabaseIsVerified(t *testing.T) {
 		return result
 	}
 	runLoad("--create")
-	result := runLoad("--failing 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
+	result := runLoad("--watch-node 1 --failing 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
 	if result.Takeover == nil || result.Takeover.DatabaseCount != 3 {
 		t.Errorf("takeover is %+v, expected 3 databases", result.Takeover)
+	}
+	if all := result.Windows[0].Series; all["successor_small_watched"] != all["successor_small"] {
+		t.Errorf("the series are %+v, expected equal ones for the successor, since node 1 is in every group", all)
 	}
 }

@@ -33,7 +33,10 @@ Machines get consecutive processes: first the failing ones, then the unaffected 
 				return fmt.Errorf("--machine is %d, expected 0 to --machines - 1 (%d)", machineIndex, machineCount-1)
 			}
 			if command.Flags().Changed("process") {
-				record := runApp(command.Context(), &s, configPath, processIndex)
+				record, err := runApp(command.Context(), &s, configPath, processIndex)
+				if err != nil {
+					return err
+				}
 				return saveRecord(filepath.Join(outputDirectory, fmt.Sprintf("app-%d%s", processIndex, appRecordSuffix)), record)
 			}
 			count := s.countProcesses()

@@ -19,8 +19,11 @@ type run struct {
 	observations []observation
 }
 
-func getSeriesName(role role, workload bench.Workload) string {
-	return fmt.Sprintf("%s_%s", role, workload)
+func getSeriesName(role role, key series) string {
+	if key.IsWatched {
+		return fmt.Sprintf("%s_%s_watched", role, key.Workload)
+	}
+	return fmt.Sprintf("%s_%s", role, key.Workload)
 }
 
 // loadRun reads every record below directories.
@@ -57,8 +60,8 @@ func (r *run) addApp(record *appRecord) error {
 			record.ProcessIndex, record.Scenario, r.scenario)
 	}
 	r.scenario, r.apps[record.ProcessIndex] = record.Scenario, record
-	for workload, intervals := range record.Latencies {
-		name := getSeriesName(r.scenario.getRole(record.ProcessIndex), workload)
+	for key, intervals := range record.Latencies {
+		name := getSeriesName(r.scenario.getRole(record.ProcessIndex), key)
 		if r.series[name] == nil {
 			r.series[name] = &bench.Timeline{}
 		}

@@ -19,6 +19,12 @@ const (
 	observerRecordSuffix = ".observer.gz"
 )
 
+// series selects the transactions of one workload: all, or only those of the databases on --watch-node.
+type series struct {
+	Workload  bench.Workload
+	IsWatched bool
+}
+
 // appRecord is the result of one application process.
 type appRecord struct {
 	Scenario     scenario
@@ -26,7 +32,7 @@ type appRecord struct {
 	// SetUpEnd is the time at which all databases were open and scanned.
 	SetUpEnd time.Time
 	// Latencies has one histogram for each second from the start.
-	Latencies map[bench.Workload][]*hdrhistogram.Snapshot
+	Latencies map[series][]*hdrhistogram.Snapshot
 	// CPUTime and ResidentBytes cover the time from the start to the end of the load.
 	CPUTime       time.Duration
 	ResidentBytes int

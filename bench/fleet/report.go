@@ -179,7 +179,7 @@ func (r *run) summarizeTakeover(timeline []map[string]bench.Summary) *takeoverRe
 	result.MedianCommitSeconds = commitSeconds[len(commitSeconds)/2]
 	// The seconds before the last first commit do not count, since those commits are not on the schedule.
 	for second := int(s.FailureOffset.Seconds()+result.LastCommitSeconds) + 1; second < len(timeline); second++ {
-		if timeline[second][getSeriesName(roleSuccessor, bench.WorkloadSmall)].CommitsPerSecond >= fullRateFraction*offeredRate {
+		if timeline[second][getSeriesName(roleSuccessor, series{Workload: bench.WorkloadSmall})].CommitsPerSecond >= fullRateFraction*offeredRate {
 			result.FullRateSeconds = float64(second+1) - s.FailureOffset.Seconds()
 			break
 		}

@@ -42,9 +42,11 @@ type scenario struct {
 	LargeRowCount    int     `json:"large_rows"`
 	LargeAppPeriod   int     `json:"large_every"`
 	Rate             float64 `json:"rate"`
+	FinalRate        float64 `json:"final_rate"`
 	RateSkew         float64 `json:"rate_skew"`
 	WideRate         float64 `json:"wide_rate"`
 	FailingCount     int     `json:"failing"`
+	WatchedNode      uint32  `json:"watch_node"`
 	Creates          bool    `json:"create"`
 	StartUnixSeconds int64   `json:"start"`
 
@@ -64,9 +66,11 @@ func (s *scenario) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.LargeRowCount, "large-rows", 4_600_000, "rows in a large database")
 	flags.IntVar(&s.LargeAppPeriod, "large-every", 5, "the busiest database of every `N`th application is large; 0 for none")
 	flags.Float64Var(&s.Rate, "rate", 2, "mean small transactions/s per database")
+	flags.Float64Var(&s.FinalRate, "final-rate", 0, "to find the peak, change all rates linearly until --rate has this value at the end")
 	flags.Float64Var(&s.RateSkew, "rate-skew", 0.7, "Zipf `exponent` of the rates of one application's databases")
 	flags.Float64Var(&s.WideRate, "wide-rate", 1, "300-page transactions/s per application; 0 for none")
 	flags.IntVar(&s.FailingCount, "failing", 0, "number of applications that stop at --fail-at; as many new processes take over")
+	flags.Uint32Var(&s.WatchedNode, "watch-node", 0, "also report the latency of the databases whose commit log is on the node with this `ID`")
 	flags.BoolVar(&s.Creates, "create", false, "create and fill the databases, which otherwise must exist with the same sizes")
 	flags.Int64Var(&s.StartUnixSeconds, "start", 0, "Unix `time` of the start, by which every database must be open and scanned")
 	flags.DurationVar(&s.IdleDuration, "idle", 0, "time from the start to the first transaction")
@@ -94,6 +98,15 @@ func (s *scenario) validate() error {
 
 func (s *scenario) getTime(offset time.Duration) time.Time {
 	return time.Unix(s.StartUnixSeconds, 0).Add(offset)
+}
+
+// getPeriod returns the time from a transaction at scheduledStart to the next one of a database whose initial rate is rate.
+func (s *scenario) getPeriod(rate float64, scheduledStart time.Time) time.Duration {
+	if s.FinalRate > 0 {
+		progress := scheduledStart.Sub(s.getTime(s.IdleDuration)).Seconds() / (s.Duration - s.IdleDuration).Seconds()
+		rate *= 1 + progress*(s.FinalRate/s.Rate-1)
+	}
+	return time.Duration(float64(time.Second) / rate)
 }
 
 func (s *scenario) countProcesses() int { return s.AppCount + s.FailingCount }

@@ -54,6 +54,9 @@ func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
 	}
 }
 
+// GetName returns the database's name in the cluster.
+func (d *Database) GetName() string { return d.name }
+
 // GetExpected returns the content that the transactions so far must leave, including one whose commit failed.
 func (d *Database) GetExpected() Digest { return d.expected }
 
