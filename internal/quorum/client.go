@@ -68,8 +68,8 @@ type Client struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	sessions []*Session
-	// mapRequestTime is the start of the outstanding map request, or zero.
-	mapRequestTime time.Time
+	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
+	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 }
 
 // Connect returns a client for the configured cluster. It contacts no server yet.

@@ -13,13 +13,32 @@ import (
 )
 
 const (
-	// seedTimeout bounds the first fetch of the cluster map.
-	seedTimeout = 5 * time.Second
-	// seedInterval is the wait for one seed before the next one is asked too.
-	seedInterval = 100 * time.Millisecond
-	// mapRequestInterval is the wait for a map update before another node is asked.
-	mapRequestInterval = 10 * time.Millisecond
+	// The wait for a seed, before the next one is asked too, doubles from firstSeedInterval to
+	// maxSeedInterval. Each answer is a whole map, so extra requests slow down a busy process.
+	firstSeedInterval = 100 * time.Millisecond
+	maxSeedInterval   = 500 * time.Millisecond
+	// The wait for a map update, before another node is asked, doubles from firstMapRequestInterval to maxRetryDelay.
+	firstMapRequestInterval = 10 * time.Millisecond
 )
+
+// mapRequestBackoff spaces the map requests that have not yielded a newer map. Client.mutex guards it.
+type mapRequestBackoff struct {
+	lastTime time.Time
+	interval time.Duration
+}
+
+// admitRequest reports whether a request may be sent at now, and if so records it.
+func (b *mapRequestBackoff) admitRequest(now time.Time) bool {
+	elapsed := now.Sub(b.lastTime)
+	if elapsed < b.interval {
+		return false
+	}
+	b.lastTime, b.interval = now, min(2*b.interval, maxRetryDelay)
+	if elapsed > 2*maxRetryDelay {
+		b.interval = firstMapRequestInterval
+	}
+	return true
+}
 
 // clusterView is a cluster map with this client's state for each node.
 type clusterView struct {
@@ -43,15 +62,19 @@ func (v *clusterView) getShardGroup(name string, shard placement.ShardIndex) *pl
 
 // FetchMap returns the map of the first seed that answers, or a newer one that the client already has.
 func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	collector := fanout.NewCollector(len(c.options.Seeds))
 	collector.Check = func(response *fanout.Response) error { return c.installMap(&response.Reply) }
 	request := &wire.GetMap{Since: c.getMapVersion()}
+	interval := firstSeedInterval
 	for _, seed := range c.options.Seeds {
 		c.options.Network.Send(seed, transport.LaneControl, request, collector.AddRequest(0))
-		if receiveWithin(ctx, collector, seedInterval); len(collector.Successes) > 0 {
+		if receiveWithin(ctx, collector, interval); len(collector.Successes) > 0 {
 			break
+		}
+		if collector.CountPending() > 0 {
+			interval = min(2*interval, maxSeedInterval)
 		}
 	}
 	if collector.AwaitSuccesses(ctx, 1) == nil {
@@ -79,7 +102,7 @@ func (c *Client) ensureMap(ctx context.Context) error {
 	if c.view.Load() != nil {
 		return nil
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, seedTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if err := c.firstMapLock.Acquire(waitCtx, 1); err != nil {
 		return fmt.Errorf("%w: waiting for the cluster map from the %d configured servers: %w", ErrUnavailable, len(c.options.Seeds), err)
@@ -122,40 +145,42 @@ func (c *Client) installMap(reply *wire.Reply) error {
 		return nil
 	}
 	view := &clusterView{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
+	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
+	copy(view.endpoints, previous.endpoints)
 	for index := range clusterMap.Nodes {
-		view.endpoints = append(view.endpoints, transport.GetNodeEndpoint(&clusterMap.Nodes[index]))
+		if node := &clusterMap.Nodes[index]; node.Version > previous.GetVersion() || index >= len(previous.endpoints) {
+			view.endpoints[index] = transport.GetNodeEndpoint(node)
+		}
 		if index == len(view.peers) {
 			view.peers = append(view.peers, &peer{rank: c.random.Uint64()})
 		}
 	}
 	c.view.Store(view)
+	c.newerMapBackoff, c.anyNodeBackoff = mapRequestBackoff{}, mapRequestBackoff{}
 	close(previous.superseded)
 	return nil
 }
 
-// requestMap asks node for a newer map in the background.
-func (c *Client) requestMap(node placement.NodeID) {
+// requestMap fetches, in the background, the newer map that node has announced.
+func (c *Client) requestMap(node placement.NodeID) { c.sendMapRequest(node, &c.newerMapBackoff) }
+
+// requestMapFromAnyNode finds a newer map even if all of a group's known members are gone.
+func (c *Client) requestMapFromAnyNode() {
+	c.sendMapRequest(placement.NodeID(c.generateRandom()%uint64(len(c.view.Load().Nodes))+1), &c.anyNodeBackoff)
+}
+
+func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackoff) {
 	c.mutex.Lock()
-	isOutstanding := !c.mapRequestTime.IsZero() && time.Since(c.mapRequestTime) < mapRequestInterval
-	if !isOutstanding {
-		c.mapRequestTime = time.Now()
-	}
+	isAdmitted := backoff.admitRequest(time.Now())
 	c.mutex.Unlock()
-	if isOutstanding {
+	if !isAdmitted {
 		return
 	}
 	view := c.view.Load()
 	c.options.Network.Send(view.endpoints[node-1], transport.LaneControl, &wire.GetMap{Since: view.Version},
 		transport.CompletionFunc(func(reply *wire.Reply, err error) {
-			if err == nil && c.installMap(reply) == nil && c.getMapVersion() > view.Version {
-				c.mutex.Lock()
-				c.mapRequestTime = time.Time{}
-				c.mutex.Unlock()
+			if err == nil {
+				_ = c.installMap(reply) // An operation that still needs a newer map asks again.
 			}
 		}))
-}
-
-// requestMapFromAnyNode finds a newer map even if all of a group's known members are gone.
-func (c *Client) requestMapFromAnyNode() {
-	c.requestMap(placement.NodeID(c.generateRandom()%uint64(len(c.view.Load().Nodes)) + 1))
 }
