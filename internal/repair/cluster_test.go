@@ -36,11 +36,12 @@ type testCluster struct {
 
 type testNode struct {
 	*repair.Repairer
-	store         *shardstore.Store
-	fileSystem    *memdisk.FileSystem
-	isUnreachable atomic.Bool
-	hasLongLists  atomic.Bool
-	hasOldMap     atomic.Bool
+	store            *shardstore.Store
+	fileSystem       *memdisk.FileSystem
+	isUnreachable    atomic.Bool
+	hasLongLists     atomic.Bool
+	hasOldMap        atomic.Bool
+	listedGroupCount atomic.Int64
 }
 
 func startCluster(t *testing.T, options repair.Options) *testCluster {
@@ -106,6 +107,7 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.Lane, request
 	var reply wire.Reply
 	switch request := request.(type) {
 	case *wire.ListShards:
+		node.listedGroupCount.Add(int64(len(request.Groups)))
 		node.NoteListRequest(c.sender, request.Groups)
 		reply = wire.NewReply(&wire.ShardList{Shards: node.store.ListShards(request.Groups)}, nil)
 		if node.hasLongLists.Load() && len(request.Groups) > 1 {

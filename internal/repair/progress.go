@@ -11,6 +11,8 @@ import (
 type groupProgress struct {
 	shardGeneration uint64
 	staleShardCount uint32
+	// settledVersion is the map version of the last round if that left nothing to do, and otherwise 0.
+	settledVersion uint64
 	// isUnverified is set from the start of the process until it has caught up with every peer.
 	// Its disk may have lost a batch that it acknowledged, and of which only one peer has a copy.
 	isUnverified bool
@@ -20,6 +22,11 @@ type groupProgress struct {
 	goalGeneration uint64
 	// isGoalComplete says that every peer has contributed to goal.
 	isGoalComplete bool
+}
+
+// isSettled reports whether the last round left nothing to do, and neither the group's row nor the node's has changed since.
+func (p *groupProgress) isSettled(group *placement.Group, self *placement.Node) bool {
+	return p.settledVersion >= max(group.Generation, self.Version, 1)
 }
 
 func (r *Repairer) getGroupProgress(group *placement.Group) groupProgress {
@@ -73,6 +80,9 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 	if !isComplete && len(survey.listings) == len(survey.peers) && (progress.isUnverified || progress.goalGeneration < survey.group.Generation) {
 		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
-	progress.staleShardCount = uint32(len(stale))
+	progress.staleShardCount, progress.settledVersion = uint32(len(stale)), 0
+	if isComplete && len(stale) == 0 && !progress.isUnverified && progress.shardGeneration == survey.group.Generation {
+		progress.settledVersion = clusterMap.Version
+	}
 	return progress
 }

@@ -41,6 +41,25 @@ func TestOversizedListIsSplit(t *testing.T) {
 	})
 }
 
+func TestNewMapRepeatsOnlyTheChangedGroupsComparison(t *testing.T) {
+	runWithCluster(t, repair.Options{Interval: time.Minute}, func(t *testing.T, c *testCluster) {
+		time.Sleep(10 * time.Second)
+		c.nodes[1].listedGroupCount.Store(0)
+		editor := placement.NewEditor(c.clusterMap.Load())
+		editor.SetGroup(editor.GetMap().Groups[0])
+		c.clusterMap.Store(editor.GetMap())
+		c.nodes[2].NotifyMapChanged()
+		time.Sleep(10 * time.Second)
+		if count := c.nodes[1].listedGroupCount.Swap(0); count != 1 {
+			t.Errorf("node 2 listed %d groups after one changed, expected 1", count)
+		}
+		time.Sleep(time.Minute)
+		if count := c.nodes[1].listedGroupCount.Load(); count != 4 {
+			t.Errorf("two peers listed %d groups in one interval, expected 2 each", count)
+		}
+	})
+}
+
 func TestCheckpointsInFlightAreNotRepaired(t *testing.T) {
 	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
 		for range 200 {

@@ -104,8 +104,16 @@ func (r *Repairer) Run(ctx context.Context) {
 		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
 	}
+	var fullRoundTime time.Time
+	var interval time.Duration
 	for ctx.Err() == nil {
-		interval := max(r.options.Interval, r.runRound(ctx))
+		// A new map concerns few of the node's groups, so the round that it starts asks few peers.
+		if time.Now().Before(fullRoundTime) {
+			r.runRound(ctx, true)
+		} else {
+			interval = max(r.options.Interval, r.runRound(ctx, false))
+			fullRoundTime = time.Now().Add(interval)
+		}
 		if clock.Sleep(ctx, interval/urgentRoundDivisor) != nil {
 			return
 		}
@@ -113,7 +121,8 @@ func (r *Repairer) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-r.roundSignal:
 		case <-r.store.GetRepairSignal():
-		case <-time.After(interval):
+			fullRoundTime = time.Time{}
+		case <-time.After(time.Until(fullRoundTime)):
 		}
 	}
 }

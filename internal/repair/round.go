@@ -19,14 +19,18 @@ const settleDelay = 200 * time.Millisecond
 
 // runRound compares the node's shards with its peers' and queues their repair.
 // It returns the interval that the numbers of shards and peers call for.
-func (r *Repairer) runRound(ctx context.Context) (interval time.Duration) {
+func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (interval time.Duration) {
 	clusterMap := r.options.GetMap()
 	if clusterMap == nil {
 		return 0
 	}
 	var held []*groupSurvey
 	var differences [][]task
-	surveys, peerCount := r.surveyGroups(ctx, clusterMap)
+	var settled map[placement.GroupIndex]groupProgress
+	if skipsSettledGroups {
+		settled = map[placement.GroupIndex]groupProgress{}
+	}
+	surveys, peerCount := r.surveyGroups(ctx, clusterMap, settled)
 	interval = time.Duration(peerCount) * intervalPerPeer
 	for _, survey := range surveys {
 		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
@@ -42,7 +46,8 @@ func (r *Repairer) runRound(ctx context.Context) (interval time.Duration) {
 		return interval
 	}
 	var tasks []task
-	progress := make(map[placement.GroupIndex]groupProgress, len(held))
+	progress := make(map[placement.GroupIndex]groupProgress, len(held)+len(settled))
+	maps.Copy(progress, settled)
 	for index, survey := range held {
 		stale := slices.DeleteFunc(differences[index], func(t task) bool {
 			r.adoptEpoch(&t)

@@ -58,12 +58,20 @@ func isHolder(group *placement.Group, node placement.NodeID) bool {
 }
 
 // surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
-func (r *Repairer) surveyGroups(ctx context.Context, clusterMap *placement.Map) (surveys []*groupSurvey, peerCount int) {
+// If settled is not nil, it skips the settled groups and adds their progress to it.
+func (r *Repairer) surveyGroups(
+	ctx context.Context, clusterMap *placement.Map, settled map[placement.GroupIndex]groupProgress,
+) (surveys []*groupSurvey, peerCount int) {
 	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
 	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
+			if progress := r.getGroupProgress(group); settled != nil && len(formerHolders[group.Index]) == 0 &&
+				progress.isSettled(group, clusterMap.GetNode(r.options.NodeID)) {
+				settled[group.Index] = progress
+				continue
+			}
 			survey := &groupSurvey{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
 			surveys = append(surveys, survey)
 			for _, peer := range survey.peers {
