@@ -56,7 +56,11 @@ func (c *Client) runRenewals() {
 			isRetry := time.Since(lastRoundTime) < interval
 			switch {
 			case isRetry:
-				sessions = slices.DeleteFunc(sessions, func(s *Session) bool { return !s.needsRenewal.Load() })
+				// A round gets half an interval, because repeating it adds to the overload that has delayed it.
+				limit := c.options.Clock() + view.LeaseDuration - interval*3/2
+				sessions = slices.DeleteFunc(sessions, func(s *Session) bool {
+					return !s.needsRenewal.Load() && time.Duration(s.leaseDeadline.Load()) > limit
+				})
 			case lastRoundTime.IsZero():
 				// A random phase keeps processes that start together from renewing together.
 				lastRoundTime = time.Now().Add(-time.Duration(c.generateRandom() % uint64(interval)))
@@ -98,9 +102,13 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 	if isRetry && len(sessions) > 0 {
 		c.requestMapFromAnyNode()
 	}
+	// A delayed reply must arrive well before the round is repeated.
+	lane := transport.LaneControl
+	if !isRetry && view.LeaseDuration/renewalsPerLease >= 8*transport.RenewalBatchDelay {
+		lane = transport.LaneRenewal
+	}
 	batches := map[placement.NodeID]*renewalBatch{}
 	for _, session := range sessions {
-		session.needsRenewal.Store(true)
 		group := &view.Groups[session.groupIndex]
 		attempt := &renewal{session: session, epoch: session.epoch.Load()}
 		attempt.missingCount.Store(int32(group.CountMajority()))
@@ -116,7 +124,7 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 	sendTime := c.options.Clock()
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		batch := batches[node]
-		c.sendRequest(view, node, transport.LaneControl, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		c.sendRequest(view, node, lane, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				batch.countGrants(reply, sendTime, view.LeaseDuration)
 			}

@@ -13,6 +13,9 @@ import (
 // CallTimeout bounds the time until a request completes with a reply or an error.
 const CallTimeout = 10 * time.Second
 
+// RenewalBatchDelay lets the renewals of many clients share one wake-up of a server, which costs far more than a renewal.
+const RenewalBatchDelay = 200 * time.Millisecond
+
 // Lane selects one of the connections to a server, so that one kind of traffic
 // never queues behind another.
 type Lane uint8
@@ -25,6 +28,8 @@ const (
 	LaneControl
 	// LaneBulk carries large records, chunks, checkpoints, read-ahead and repair.
 	LaneBulk
+	// LaneRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
+	LaneRenewal
 	// LaneCount is the number of lanes.
 	LaneCount
 )

@@ -33,12 +33,15 @@ type epoll struct {
 	eventCount    int
 	// tryPoll is the callback for runtimePoller, allocated once.
 	tryPoll func(uintptr) bool
+	// idleWaiter is nil unless pollerOptions.parksWhenIdle is set.
+	idleWaiter *idleWaiter
 
-	lastYieldTime    time.Time
-	lastWaitDuration time.Duration
+	lastYieldTime time.Time
+	// shortWaitCount counts the consecutive waits below maxBusyWait.
+	shortWaitCount int
 }
 
-func openEpoll(blocksThread bool) (*epoll, error) {
+func openEpoll(blocksThread, parksWhenIdle bool) (*epoll, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -49,6 +52,9 @@ func openEpoll(blocksThread bool) (*epoll, error) {
 	e.tryPoll = e.pollEvents
 	if err == nil && !blocksThread {
 		e.runtimePoller, err = e.file.SyscallConn()
+	}
+	if err == nil && blocksThread && parksWhenIdle {
+		e.idleWaiter, err = openIdleWaiter(descriptor)
 	}
 	if err == nil {
 		e.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -96,8 +102,16 @@ func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
 // blockThread keeps the processor during the wait only while events are frequent.
 func (e *epoll) blockThread() (eventCount int, err error) {
 	startTime := time.Now()
-	defer func() { e.lastWaitDuration = time.Since(startTime) }()
-	if e.lastWaitDuration > maxBusyWait {
+	defer func() {
+		if e.shortWaitCount++; time.Since(startTime) > maxBusyWait {
+			e.shortWaitCount = 0
+		}
+	}()
+	if e.idleWaiter != nil && e.shortWaitCount < minShortWaitCount {
+		err := e.idleWaiter.awaitEvents(e)
+		return e.eventCount, err
+	}
+	if e.shortWaitCount == 0 {
 		const noTimeout = ^uintptr(0)
 		result, errno := runBlockingSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
 		if errno != 0 {
@@ -113,8 +127,8 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 }
 
 // pollEvents does not block, so it bypasses the Go scheduler.
-func (e *epoll) pollEvents(descriptor uintptr) (hasEvents bool) {
-	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)
+func (e *epoll) pollEvents(uintptr) (hasEvents bool) {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)
 	if e.eventCount = int(eventCount); errno != 0 {
 		e.eventCount = 0
 	}
@@ -132,4 +146,7 @@ func (e *epoll) closeDescriptors() {
 	// close releases a descriptor even if it reports an error.
 	_ = unix.Close(e.wakeDescriptor)
 	_ = e.file.Close()
+	if e.idleWaiter != nil {
+		_ = e.idleWaiter.file.Close()
+	}
 }

@@ -22,7 +22,7 @@ func getLaneLimits(lane Lane) laneLimits {
 	case LaneCommit:
 		// On a server, the connections of one poller share each disk flush.
 		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
-	case LaneControl:
+	case LaneControl, LaneRenewal:
 		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}
 	default:
 		// Encryption limits one poller to about a gigabyte per second.
@@ -51,6 +51,7 @@ type laneGroup struct {
 func newLaneGroup(lane Lane) *laneGroup {
 	group := &laneGroup{laneLimits: getLaneLimits(lane), maxPollerCount: runtime.GOMAXPROCS(0)}
 	group.buffers.initialSize = group.bufferSize
+	group.parksWhenIdle = lane != LaneCommit
 	if lane != LaneBulk && group.maxPollerCount >= processorsPerBlockingPoller {
 		// Waiting in the kernel saves a second thread's wake-up for every batch.
 		group.blocksThread = true

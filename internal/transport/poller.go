@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,10 @@ type pollerOptions struct {
 	startBatch, finishBatch func()
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
+	// parksWhenIdle limits blocksThread to the times at which events are frequent; see idleWaiter.
+	parksWhenIdle bool
+	// batchDelay is the time for which the poller lets input accumulate after a batch.
+	batchDelay time.Duration
 	// recoversPanics makes a panic close the stream that was being served, and not end the process.
 	recoversPanics bool
 }
@@ -46,7 +51,7 @@ type poller struct {
 }
 
 func startPoller(options pollerOptions) (*poller, error) {
-	instance, err := openEpoll(options.blocksThread)
+	instance, err := openEpoll(options.blocksThread, options.parksWhenIdle)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +70,7 @@ func startPoller(options pollerOptions) (*poller, error) {
 func (p *poller) runLoop() {
 	defer close(p.done)
 	for {
-		events, err := p.epoll.waitEvents()
+		events, err := p.awaitEvents()
 		if err != nil {
 			// Only a descriptor that the host application closed by mistake can cause this.
 			p.closeStreams(err)
@@ -81,6 +86,18 @@ func (p *poller) runLoop() {
 		}
 		p.completeBatch()
 	}
+}
+
+func (p *poller) awaitEvents() ([]unix.EpollEvent, error) {
+	if p.batchDelay == 0 {
+		return p.epoll.waitEvents()
+	}
+	if p.epoll.eventCount < maxEventCount {
+		time.Sleep(p.batchDelay)
+	}
+	// The wait below is short while requests accumulate, but the poller is idle.
+	p.epoll.shortWaitCount = 0
+	return p.epoll.waitEvents()
 }
 
 func (p *poller) handleEvent(event unix.EpollEvent) {

@@ -62,6 +62,9 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 		s.lanes[lane] = newLaneGroup(lane)
 		s.lanes[lane].finishBatch = func() { handler.FinishBatch(lane) }
 	}
+	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
+	renewals := s.lanes[LaneRenewal]
+	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1
 	return s
 }
 

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// keepAliveSeconds is the idle time before a TCP probe. With Go's 15 s, probes are most of a large idle cluster's packets.
+const keepAliveSeconds = 300
+
 // errWouldBlock means that no input is available. It is a temporary net.Error,
 // after which crypto/tls resumes a partially received record.
 var errWouldBlock error = unix.EAGAIN
@@ -60,6 +63,7 @@ func (s *socket) detachDescriptor(buffers *bufferPool, userTimeout time.Duration
 	var socketErr error
 	err = rawConnection.Control(func(descriptor uintptr) {
 		socketErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+		socketErr = errors.Join(socketErr, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds))
 		if socketErr == nil {
 			s.descriptor, socketErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 		}
