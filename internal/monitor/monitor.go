@@ -19,6 +19,10 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// batchDelay is the minimum time between two map versions; it batches registrations and progress.
 	batchDelay = 20 * time.Millisecond
+	// batchDelayPerGroup lengthens that time for a large map, which every node and client copies for each version.
+	batchDelayPerGroup = 12 * time.Microsecond
+	// checksPerDownTimeout limits it, because the failure detector runs between two versions.
+	checksPerDownTimeout = 8
 	// storeTimeout bounds one MapStore call.
 	storeTimeout = 5 * time.Second
 )
@@ -116,8 +120,9 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 		if err := m.advanceMap(ctx, leader); err != nil {
 			return err
 		}
-		waitForTimeout(ctx, batchDelay, nil)
-		waitForTimeout(ctx, tickInterval-batchDelay, m.wake)
+		delay := max(batchDelay, min(time.Duration(len(leader.current.Groups))*batchDelayPerGroup, m.options.Timeouts.Down/checksPerDownTimeout))
+		waitForTimeout(ctx, delay, nil)
+		waitForTimeout(ctx, tickInterval-delay, m.wake)
 	}
 	return wire.StatusNotLeader
 }

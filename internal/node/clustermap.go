@@ -11,6 +11,27 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// memberships lists the groups of which the node is a member in one map version.
+type memberships struct {
+	mapVersion uint64
+	indexes    []placement.GroupIndex
+}
+
+// listMemberships returns the node's groups in ascending order. The caller must not change the result.
+func (n *Node) listMemberships(clusterMap *placement.Map) []placement.GroupIndex {
+	if cached := n.memberships.Load(); cached != nil && cached.mapVersion == clusterMap.Version {
+		return cached.indexes
+	}
+	var indexes []placement.GroupIndex
+	for index := range clusterMap.Groups {
+		if _, isMember := clusterMap.Groups[index].FindMember(n.options.ID); isMember {
+			indexes = append(indexes, placement.GroupIndex(index))
+		}
+	}
+	n.memberships.Store(&memberships{clusterMap.Version, indexes})
+	return indexes
+}
+
 func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 	if n.clusterMap.Load() == nil {
 		clusterMap, err := n.mapBackup.ApplyUpdate(update)

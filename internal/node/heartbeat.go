@@ -40,13 +40,13 @@ func (n *Node) runHeartbeats() {
 				channels.Notify(n.heartbeatRequest)
 			}
 		}
-		if clock.Sleep(n.ctx, minHeartbeatInterval) != nil {
-			return
-		}
+		earliestTime := time.Now().Add(minHeartbeatInterval)
 		select {
 		case <-ticker.C:
 		case <-n.heartbeatRequest:
 		case <-n.ctx.Done():
+		}
+		if clock.Sleep(n.ctx, time.Until(earliestTime)) != nil {
 			return
 		}
 	}

@@ -15,15 +15,22 @@ const (
 
 // runMaintenance starts a goroutine for each group that a new map obliges the node to merge or to drop.
 func (n *Node) runMaintenance() {
-	for {
+	for visitedVersion := uint64(0); ; {
 		select {
 		case <-n.mapChanged:
 		case <-n.ctx.Done():
 			return
 		}
-		for index := range n.groups {
-			n.startMaintenance(placement.GroupIndex(index), false)
+		if !n.isRegistered.Load() {
+			continue
 		}
+		clusterMap := n.clusterMap.Load()
+		for index := range clusterMap.Groups {
+			if row := &clusterMap.Groups[index]; row.Generation > visitedVersion {
+				n.startMaintenance(row.Index, false)
+			}
+		}
+		visitedVersion = clusterMap.Version
 	}
 }
 

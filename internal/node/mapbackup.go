@@ -19,6 +19,9 @@ import (
 const (
 	mapBackupPath     = "map"
 	mapBackupInterval = time.Second
+	// Each process adds a random multiple of mapBackupSpacing, below the node count, to its interval.
+	// A restore takes the newest backup of all nodes, so few need to write a large map every second.
+	mapBackupSpacing = 20 * time.Millisecond
 )
 
 // readMapBackup returns nil if there is no backup.
@@ -43,10 +46,11 @@ func (n *Node) runMapBackups() {
 		case <-n.ctx.Done():
 			return
 		}
-		if err := replaceFile(n.options.FileSystem, mapBackupPath, n.clusterMap.Load().EncodeUpdate(0)); err != nil {
+		clusterMap := n.clusterMap.Load()
+		if err := replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}
-		if clock.Sleep(n.ctx, mapBackupInterval) != nil {
+		if clock.Sleep(n.ctx, mapBackupInterval+time.Duration(n.bootID/2%uint64(len(clusterMap.Nodes)))*mapBackupSpacing) != nil {
 			return
 		}
 	}

@@ -64,6 +64,9 @@ type Node struct {
 	repairer   *repair.Repairer
 	groups     []group
 
+	// memberships caches the result of listMemberships.
+	memberships atomic.Pointer[memberships]
+
 	// mapBackup is the map that the disk held at the start, or nil.
 	mapBackup        *placement.Map
 	mapBackupRequest chan struct{}

@@ -12,23 +12,12 @@ import (
 
 const defaultReconciliationInterval = time.Minute
 
-// runReconciliation visits each group once in Options.ReconciliationInterval.
+// runReconciliation visits each group once in Options.ReconciliationInterval, at a random
+// phase. It visits all at the same time, so that each peer wakes once.
 func (n *Node) runReconciliation() {
-	for {
-		var indexes []placement.GroupIndex
-		for _, row := range n.clusterMap.Load().Groups {
-			if _, isMember := row.FindMember(n.options.ID); isMember {
-				indexes = append(indexes, row.Index)
-			}
-		}
-		pause := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval) / time.Duration(len(indexes)+1)
-		if clock.Sleep(n.ctx, pause) != nil {
-			return
-		}
-		for _, index := range indexes {
-			if clock.Sleep(n.ctx, pause) != nil {
-				return
-			}
+	interval := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval)
+	for pause := time.Duration(n.bootID % uint64(interval)); clock.Sleep(n.ctx, pause) == nil; pause = interval {
+		for _, index := range n.listMemberships(n.clusterMap.Load()) {
 			n.startMaintenance(index, true)
 		}
 	}

@@ -66,11 +66,8 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 
 func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 	var reports []wire.GroupReport
-	for index := range clusterMap.Groups {
+	for _, index := range n.listMemberships(clusterMap) {
 		row := &clusterMap.Groups[index]
-		if _, isMember := row.FindMember(n.options.ID); !isMember {
-			continue
-		}
 		report := wire.GroupReport{Group: row.Index}
 		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]
