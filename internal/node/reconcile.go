@@ -3,24 +3,51 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-const defaultReconciliationInterval = time.Minute
+const (
+	defaultReconciliationInterval = time.Minute
+	// fullReconciliationPeriod is the number of passes in which even a group without a known
+	// ownerless log is visited once. The node may have missed all messages of that log's owner.
+	fullReconciliationPeriod = 5
+)
 
-// runReconciliation visits each group once in Options.ReconciliationInterval, at a random
+// runReconciliation visits the groups once in Options.ReconciliationInterval, at a random
 // phase. It visits all at the same time, so that each peer wakes once.
 func (n *Node) runReconciliation() {
 	interval := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval)
-	for pause := time.Duration(n.bootID % uint64(interval)); clock.Sleep(n.ctx, pause) == nil; pause = interval {
+	pause := time.Duration(n.bootID % uint64(interval))
+	for passIndex := n.bootID % fullReconciliationPeriod; clock.Sleep(n.ctx, pause) == nil; passIndex, pause = passIndex+1, interval {
 		for _, index := range n.listMemberships(n.clusterMap.Load()) {
-			n.startMaintenance(index, true)
+			if passIndex%fullReconciliationPeriod == 0 || n.hasOwnerlessLog(index) {
+				n.startMaintenance(index, true)
+			}
 		}
 	}
+}
+
+// hasOwnerlessLog reports whether a lease in the group has expired, or was released with records above the checkpoint.
+func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
+	g, now := &n.groups[index], n.options.Clock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.ContainsFunc(n.locks.ListDatabases(index), func(database *lockstore.Database) bool {
+		lock, checkpoint, last := database.GetState()
+		if lock.IsReleased {
+			return checkpoint.LSN < last.LSN
+		}
+		if l := g.leases[database.GetName()]; l != nil {
+			return l.expiry <= now
+		}
+		return g.assumedExpiry <= now
+	})
 }
 
 // reconcileGroup merges the databases that have no owner to repair their logs.
