@@ -28,6 +28,8 @@ type replyReader struct {
 	streams     []*stream
 	descriptors []unix.PollFd
 	backoffs    [LaneCount]spinBackoff
+	// lastReadTime is the end of the last wait for a single reply.
+	lastReadTime time.Time
 }
 
 // spinBackoff skips skipCount spins. After each spin without a reply, that starts at a doubled nextSkipCount.
@@ -68,7 +70,9 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 	if len(endpoints) > 1 && !signal.isSet() {
 		r.readStreams(time.Until(deadline))
 	}
-	if backoff := &r.backoffs[lane]; !signal.isSet() && backoff.allowSpin() {
+	// A spin costs more CPU time than it saves latency, so a read spins only within a chain of reads.
+	isWorthSpin := len(endpoints) > 1 || time.Since(r.lastReadTime) < maxSpinDuration
+	if backoff := &r.backoffs[lane]; isWorthSpin && !signal.isSet() && backoff.allowSpin() {
 		for spinEnd := time.Now().Add(maxSpinDuration); r.isAwaited(signal, spinEnd); {
 			r.readStreams(0)
 		}
@@ -80,6 +84,9 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 	}
 	for r.isAwaited(signal, deadline) {
 		r.readStreams(time.Until(deadline))
+	}
+	if len(endpoints) == 1 {
+		r.lastReadTime = time.Now()
 	}
 }
 
