@@ -132,6 +132,7 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	repairOptions := n.options.RepairOptions
 	repairOptions.NodeID, repairOptions.Store, repairOptions.Network = n.options.ID, n.shards, n.options.Network
 	repairOptions.GetMap, repairOptions.Seed, repairOptions.Logger = n.getRegisteredMap, n.bootID, n.options.Logger
+	repairOptions.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
 	n.repairer = repair.New(repairOptions)
 	n.groups = make([]group, layout.GroupCount)
 	return nil

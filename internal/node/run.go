@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
@@ -13,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/repair"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -43,6 +45,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
+		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0)},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },

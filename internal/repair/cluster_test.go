@@ -42,6 +42,7 @@ type testNode struct {
 	hasLongLists     atomic.Bool
 	hasOldMap        atomic.Bool
 	listedGroupCount atomic.Int64
+	isServingCommits atomic.Bool
 }
 
 func startCluster(t *testing.T, options repair.Options) *testCluster {
@@ -52,6 +53,7 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 		node.store, err = shardstore.Open(node.fileSystem, "shards", shardstore.Options{Layout: testLayout, SegmentSize: 256 << 10})
 		c.requireSuccess(err)
 		options.NodeID, options.Store, options.Network, options.GetMap = id, node.store, testNetwork{c, id}, c.clusterMap.Load
+		options.IsServingCommits = node.isServingCommits.Load
 		node.Repairer, c.nodes[id] = repair.New(options), node
 	}
 	c.setGroup([]placement.NodeID{1, 2, 3}, 0)

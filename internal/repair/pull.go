@@ -67,22 +67,23 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 }
 
 func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
-	for transfer := r.store.StartTransfer(key); ; {
-		page, err := r.fetchPage(ctx, source, transfer.GetRequest())
-		if err == nil && !acceptsLostBlocks {
-			err = checkNoLostBlock(page)
+	transfer, isComplete := r.store.StartTransfer(key), false
+	storePage := func(page *wire.ChangePage) error {
+		if !acceptsLostBlocks {
+			if err := checkNoLostBlock(page); err != nil {
+				return err
+			}
 		}
-		if err == nil {
-			err = transfer.ApplyPage(page)
-		}
-		if err != nil {
+		isComplete = page.IsLastPage
+		return transfer.ApplyPage(page)
+	}
+	for !isComplete {
+		if err := r.pullPage(ctx, source, transfer.GetRequest(), storePage); err != nil {
 			return err
 		}
-		if page.IsLastPage {
-			r.transferCount.Add(1)
-			return nil
-		}
 	}
+	r.transferCount.Add(1)
+	return nil
 }
 
 func checkNoLostBlock(page *wire.ChangePage) (err error) {
@@ -95,19 +96,23 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 	return err
 }
 
-// fetchPage reads a page, after the throttle has paid for the earlier ones. Waiting
-// before the read keeps the page fresh, which the last pass of a catch-up needs.
-func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges) (*wire.ChangePage, error) {
-	if err := r.limiter.Wait(ctx); err != nil {
-		return nil, err
+// pullPage reads a page and passes it to storePage. The throttle waits before the
+// read, which keeps the page fresh, as the last pass of a catch-up needs.
+func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges, storePage func(*wire.ChangePage) error) error {
+	reserved, err := r.throttle.reservePage(ctx)
+	if err != nil {
+		return err
 	}
 	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.LaneBulk, request)
 	if err != nil {
-		return nil, err
+		r.throttle.finishPage(reserved, 0, 0)
+		return err
 	}
 	r.pulledBytes.Add(uint64(len(page.Deltas)))
-	r.limiter.ReserveN(time.Now(), min(len(page.Deltas), r.limiter.Burst()))
-	return page, nil
+	start := time.Now()
+	err = storePage(page)
+	r.throttle.finishPage(reserved, len(page.Deltas), time.Since(start))
+	return err
 }
 
 // patchShard tries every source for every damaged range.
@@ -130,12 +135,10 @@ func (r *Repairer) patchShard(ctx context.Context, t *task) (err error) {
 // failed only because no source has a usable copy.
 func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLostEverywhere bool, err error) {
 	isLostEverywhere, err = true, fmt.Errorf("%w: no peer has block %d", wire.StatusCorrupt, block)
+	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
+	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
 	for _, source := range t.sources {
-		var page *wire.ChangePage
-		if page, err = r.fetchPage(ctx, source.node, &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}); err == nil {
-			err = r.store.PatchBlocks(t.key, block, page)
-		}
-		if err == nil {
+		if err = r.pullPage(ctx, source.node, request, storePage); err == nil {
 			r.patchCount.Add(1)
 			return false, nil
 		}

@@ -96,6 +96,29 @@ func TestThrottledCopyCatchesUpWhileCheckpointsContinue(t *testing.T) {
 	})
 }
 
+func TestSlowDiskLowersRateOnlyWhileNodeServesCommits(t *testing.T) {
+	const pageCount, diskLatency = 16, 10 * time.Millisecond
+	measureCopy := func(isServingCommits bool) (elapsed time.Duration) {
+		runWithCluster(t, repair.Options{CoreCount: 8}, func(_ *testing.T, c *testCluster) {
+			c.commitTo(pageCount*256, 0, 1, 2, 3)
+			c.nodes[4].fileSystem.SetLatency(diskLatency)
+			c.nodes[4].isServingCommits.Store(isServingCommits)
+			c.setGroup([]placement.NodeID{1, 2, 4}, 3)
+			for ; c.getCounter(4, "repair_transfers") == 0 && elapsed < time.Minute; time.Sleep(time.Millisecond) {
+				if c.getCounter(4, "repair_pulled_bytes") > 0 {
+					elapsed += time.Millisecond
+				}
+			}
+			c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+		})
+		return elapsed
+	}
+	if idle, serving := measureCopy(false), measureCopy(true); serving < 3*idle || serving > pageCount*time.Second/4 {
+		t.Errorf("%d MiB took %v of simulated time on an idle node and %v beside commits, expected 3 times as long and at least 4 MiB/s",
+			pageCount, idle, serving)
+	}
+}
+
 func TestGenerationNeedsAnswersThatCoverEveryCheckpoint(t *testing.T) {
 	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
 		members := []placement.NodeID{1, 2, 4}

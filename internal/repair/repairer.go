@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -33,19 +31,23 @@ const (
 	urgentRoundDivisor = 32
 )
 
-// Options configure a Repairer. A zero duration or rate selects the default.
+// Options configure a Repairer. A zero number selects the default.
 type Options struct {
 	NodeID  placement.NodeID
 	Store   *shardstore.Store
 	Network transport.Network
 	// GetMap returns the node's current map, or nil until the monitors have registered this process.
 	GetMap func() *placement.Map
-	Seed   uint64
-	Logger *slog.Logger
+	// IsServingCommits reports whether repair must leave most of the node to commits.
+	IsServingCommits func() bool
+	Seed             uint64
+	Logger           *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
 	Interval time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
 	RepairRate int
+	// CoreCount is the number of cores that the node may use. The default is 1.
+	CoreCount int
 	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
 	ScrubPause time.Duration
 }
@@ -54,7 +56,7 @@ type Options struct {
 type Repairer struct {
 	options     Options
 	store       *shardstore.Store
-	limiter     *rate.Limiter
+	throttle    *throttle
 	roundSignal chan struct{}
 	// random is used by the rounds only.
 	random *rand.Rand
@@ -81,11 +83,12 @@ func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Interval = cmp.Or(options.Interval, 3*time.Second)
 	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
+	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{
 		options:       options,
 		store:         options.Store,
-		limiter:       newLimiter(options.RepairRate),
+		throttle:      newThrottle(&options),
 		roundSignal:   make(chan struct{}, 1),
 		random:        rand.New(rand.NewPCG(options.Seed, 0)),
 		shortQueue:    newTaskQueue(),
@@ -139,8 +142,4 @@ func (r *Repairer) GetCounters() []wire.Counter {
 		{Name: "repair_dropped_shards", Value: r.dropCount.Load()},
 		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
 	}
-}
-
-func newLimiter(bytesPerSecond int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), wire.MaxPayloadSize)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const (
@@ -35,7 +36,7 @@ type scrubber struct {
 
 // runScrubber verifies every block again and again. The store reports what it finds to the rounds.
 func (r *Repairer) runScrubber(ctx context.Context) {
-	s, random := &scrubber{Repairer: r, limiter: newLimiter(scrubRate)}, rand.New(rand.NewPCG(r.options.Seed, 1))
+	s, random := &scrubber{Repairer: r, limiter: rate.NewLimiter(scrubRate, wire.MaxPayloadSize)}, rand.New(rand.NewPCG(r.options.Seed, 1))
 	for pause := r.options.ScrubPause; clock.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		// A pass takes weeks on a large disk. In a fixed order, restarts would starve the last groups.
