@@ -31,12 +31,12 @@ func isRejected(err error) bool {
 
 // retryOperation calls attempt with the current view until it succeeds or operationTimeout passes.
 func (c *Client) retryOperation(ctx context.Context, attempt func(context.Context, *clusterView) error) error {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := withLazyTimeout(ctx, operationTimeout)
 	defer cancel()
 	attemptTimeout := firstAttemptTimeout
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		view := c.view.Load()
-		attemptCtx, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		attemptCtx, cancelAttempt := withLazyTimeout(ctx, attemptTimeout)
 		err := attempt(attemptCtx, view)
 		if attemptCtx.Err() != nil {
 			attemptTimeout *= 2
