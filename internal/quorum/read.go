@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
@@ -56,12 +55,6 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 		holders := group.ListShardHolders()
 		if err := s.client.checkMajorityReachable(ctx, view, holders); err != nil {
 			return err
-		}
-		if lane == transport.LaneControl {
-			// A node that has just answered wakes up sooner. Scans use the first replicas, which spreads them over all nodes.
-			slices.SortFunc(holders, func(left, right placement.NodeID) int {
-				return cmp.Compare(view.getPeer(left).rank, view.getPeer(right).rank)
-			})
 		}
 		route := wire.Route{Name: s.name, Generation: group.Generation}
 		request := &wire.ReadBlocks{
