@@ -1,22 +1,31 @@
 // Package spin provides a mutex for short critical sections on the commit path.
 package spin
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
-// attemptCount makes Lock spin for some tens of microseconds.
-const attemptCount = 50_000
+// attemptCount makes Lock spin for some tens of microseconds between yields.
+const attemptCount = 20_000
 
-// Mutex is a sync.Mutex that spins longer before it parks. SQLite's threads run
-// goroutines that are locked to them. Parking one costs two thread handoffs, and
-// those that then queue behind it wait for milliseconds; see journal/commit-latency.md.
-type Mutex struct{ sync.Mutex }
+// Mutex is a sync.Mutex that never parks, so its holder must not block. SQLite's threads run
+// goroutines that are locked to them, and waking one takes two thread handoffs. A sync.Mutex with
+// a waiter of 1 ms hands itself from waiter to waiter, more slowly than writers arrive, and
+// its queue then persists; see journal/commit-latency.md.
+type Mutex struct{ mutex sync.Mutex }
 
 // Lock locks m.
 func (m *Mutex) Lock() {
-	for range attemptCount {
-		if m.TryLock() {
-			return
+	for {
+		for range attemptCount {
+			if m.mutex.TryLock() {
+				return
+			}
 		}
+		runtime.Gosched()
 	}
-	m.Mutex.Lock()
 }
+
+// Unlock unlocks m.
+func (m *Mutex) Unlock() { m.mutex.Unlock() }
