@@ -189,12 +189,14 @@ func (l *Log) recordEnd() error {
 	if err := l.saveManifest(nil); err != nil {
 		return err
 	}
-	return l.pool.deleteFiles(len(l.pool.files))
+	l.pool.surplusCount = len(l.pool.files)
+	return l.pool.deleteSurplusFiles()
 }
 
 func (l *Log) closeFiles() error {
 	err := l.manifests.close()
 	files := append(l.pool.takeFiles(len(l.pool.files)), l.pool.damagedFiles...)
+	files = append(files, l.pool.shrinkingFile)
 	for index := range l.segments {
 		files = append(files, l.segments[index].file)
 	}

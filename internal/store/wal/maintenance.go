@@ -17,14 +17,22 @@ const (
 	maxCreatedFileCount = 2
 	// shrinkInterval is the time for which disk space and buffers must be unused before they are freed.
 	shrinkInterval = 5 * time.Second
+	// Surplus files shrink by freeStepSize bytes at a time, with pauses of freePauseFactor times a step's
+	// duration. A file system that discards freed blocks stalls flushes meanwhile; see journal/log-space.md.
+	freeStepSize    = 1 << 20
+	freePauseFactor = 15
 	// retryInterval is the time between attempts to grow on a full disk, or to compact after an error.
 	retryInterval = 250 * time.Millisecond
 )
 
 // runMaintenance releases and prepares segments, so that a flush never has to. It has no timer while the log is idle.
 func (l *Log) runMaintenance() {
-	var shrinkTimer, retryTimer <-chan time.Time
+	var shrinkTimer, freeTimer, retryTimer <-chan time.Time
+	var freePause time.Duration
 	for {
+		if freeTimer == nil && l.pool.hasSurplusFiles() {
+			freeTimer = time.After(freePause)
+		}
 		l.mutex.Lock()
 		if retryTimer == nil && l.isDiskFull {
 			retryTimer = time.After(retryInterval)
@@ -43,6 +51,10 @@ func (l *Log) runMaintenance() {
 		case <-shrinkTimer:
 			shrinkTimer = nil
 			err = l.freeSurplus()
+		case <-freeTimer:
+			startTime := time.Now()
+			err = l.pool.freeSurplusBytes(freeStepSize)
+			freeTimer, freePause = nil, min(freePauseFactor*time.Since(startTime), retryInterval)
 		case <-l.stopped:
 			return
 		}
@@ -208,11 +220,9 @@ func (l *Log) hasSurplusLocked() bool {
 	return len(l.pool.files) > 0 || l.spareTarget > l.getMinSpareTarget() || l.getMissingSegmentCountLocked() < 0
 }
 
-// freeSurplus frees the files, spare segments and buffers that the recent load did not need.
+// freeSurplus starts to free the files, spare segments and buffers that the recent load did not need.
 func (l *Log) freeSurplus() error {
-	if err := l.pool.deleteUnusedFiles(); err != nil {
-		return err
-	}
+	l.pool.markUnusedFiles()
 	l.mutex.Lock()
 	isIdle := l.end-l.endAtShrink < l.segmentSize
 	l.endAtShrink = l.end
@@ -231,7 +241,8 @@ func (l *Log) freeSurplus() error {
 			return err
 		}
 	}
-	return l.pool.deleteFiles(len(l.pool.files))
+	l.pool.surplusCount = len(l.pool.files)
+	return nil
 }
 
 func (l *Log) removeLastSegmentLocked() segmentFile {

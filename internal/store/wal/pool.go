@@ -37,8 +37,13 @@ type filePool struct {
 	nextNumber uint64
 	// files and damagedFiles are not in the manifest, or are about to leave it.
 	files, damagedFiles []segmentFile
-	// unusedCount is the minimum length of files since the last call of deleteUnusedFiles.
+	// unusedCount is the minimum length of files since the last call of markUnusedFiles.
 	unusedCount int
+	// surplusCount elements of files are due to be deleted, unless they are needed first.
+	surplusCount int
+	// shrinkingFile has left files, and has shrinkingSize bytes left to free. There is none if that is 0.
+	shrinkingFile segmentFile
+	shrinkingSize uint64
 }
 
 func (p *filePool) getPath(number uint64) string {
@@ -116,14 +121,37 @@ func (p *filePool) takeFiles(count int) []segmentFile {
 	remainingCount := max(len(p.files)-count, 0)
 	files := slices.Clone(p.files[remainingCount:])
 	p.files = p.files[:remainingCount]
-	p.unusedCount = min(p.unusedCount, remainingCount)
+	p.unusedCount, p.surplusCount = min(p.unusedCount, remainingCount), min(p.surplusCount, remainingCount)
 	return files
 }
 
-// deleteUnusedFiles deletes as many files as were never needed since its last call.
-func (p *filePool) deleteUnusedFiles() error {
-	err := p.deleteFiles(p.unusedCount)
-	p.unusedCount = len(p.files)
+// markUnusedFiles makes surplus as many files as were never needed since its last call.
+func (p *filePool) markUnusedFiles() { p.surplusCount, p.unusedCount = p.unusedCount, len(p.files) }
+
+func (p *filePool) hasSurplusFiles() bool { return p.surplusCount > 0 || p.shrinkingSize > 0 }
+
+// freeSurplusBytes frees up to size bytes of one surplus file, if there is any.
+func (p *filePool) freeSurplusBytes(size uint64) error {
+	if !p.hasSurplusFiles() {
+		return nil
+	}
+	if p.shrinkingSize == 0 {
+		p.surplusCount--
+		p.shrinkingFile, p.shrinkingSize = p.takeFiles(1)[0], p.fileSize
+	}
+	if p.shrinkingSize -= min(size, p.shrinkingSize); p.shrinkingSize > 0 {
+		return p.shrinkingFile.Truncate(int64(p.shrinkingSize))
+	}
+	file := p.shrinkingFile
+	p.shrinkingFile = segmentFile{}
+	return p.deleteFile(file)
+}
+
+// deleteSurplusFiles frees at once what freeSurplusBytes would.
+func (p *filePool) deleteSurplusFiles() (err error) {
+	for err == nil && p.hasSurplusFiles() {
+		err = p.freeSurplusBytes(p.fileSize)
+	}
 	return err
 }
 
