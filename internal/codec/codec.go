@@ -6,6 +6,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,7 +29,9 @@ type Value interface {
 type Codec struct {
 	buffer     []byte
 	isDecoding bool
-	err        error
+	// copiesBytes makes decoded byte slices independent of buffer.
+	copiesBytes bool
+	err         error
 }
 
 // codecPool saves an allocation per message: a Codec escapes through the Value interface.
@@ -49,10 +52,15 @@ func AppendValue(buffer []byte, value Value) []byte {
 }
 
 // DecodeValue decodes all of data into value. Byte slices in value alias data.
-func DecodeValue(data []byte, value Value) error {
+func DecodeValue(data []byte, value Value) error { return decodeValue(data, value, false) }
+
+// DecodeCopy is DecodeValue for data that the caller reuses. Byte slices in value are copies.
+func DecodeCopy(data []byte, value Value) error { return decodeValue(data, value, true) }
+
+func decodeValue(data []byte, value Value, copiesBytes bool) error {
 	c := codecPool.Get().(*Codec)
 	defer c.returnToPool()
-	c.buffer, c.isDecoding = data, true
+	c.buffer, c.isDecoding, c.copiesBytes = data, true, copiesBytes
 	value.CodeFields(c)
 	if len(c.buffer) > 0 {
 		c.Reject("%d trailing bytes", len(c.buffer))
@@ -123,14 +131,16 @@ func CodeBool(c *Codec, field *bool) {
 	}
 }
 
-// CodeBytes codes a byte slice. The decoded slice aliases the input.
+// CodeBytes codes a byte slice. DecodeValue makes it alias the input.
 func CodeBytes(c *Codec, field *[]byte) {
 	size := uint64(len(*field))
 	CodeInteger(c, &size)
 	if !c.isDecoding {
 		c.buffer = append(c.buffer, *field...)
 	} else if size > 0 {
-		*field = c.consumeBytes(size)
+		if *field = c.consumeBytes(size); c.copiesBytes {
+			*field = bytes.Clone(*field)
+		}
 	}
 }
 

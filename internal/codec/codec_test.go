@@ -73,3 +73,14 @@ func FuzzDecodeValue(f *testing.F) {
 		}
 	})
 }
+
+func TestDecodeCopyDoesNotAliasInput(t *testing.T) {
+	expected := sample{Data: []byte("data")}
+	data := AppendValue(nil, &expected)
+	var actual sample
+	err := DecodeCopy(data, &actual)
+	clear(data)
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("DecodeCopy = %+v, %v, expected %+v", actual, err, expected)
+	}
+}

@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// maxSpinDuration covers a read from a node's page cache on a local
-	// network, and the time from a commit's first acknowledgement to its third.
+	// maxSpinDuration covers a read from a node's page cache on a local network.
 	maxSpinDuration = 250 * time.Microsecond
+	// maxQuorumSpinDuration covers the time from the first acknowledgement to the third if the nodes are otherwise idle.
+	maxQuorumSpinDuration = 150 * time.Microsecond
 	// maxSkippedSpinCount bounds the share of waits that spin while replies are slow.
 	maxSkippedSpinCount = 63
 	replyBufferSize     = 32 << 10
@@ -67,13 +68,15 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 		}
 	}
 	// The first of several replies shows that the others are imminent.
+	spinDuration := maxSpinDuration
 	if len(endpoints) > 1 && !signal.isSet() {
+		spinDuration = maxQuorumSpinDuration
 		r.readStreams(time.Until(deadline))
 	}
 	// A spin costs more CPU time than it saves latency, so a read spins only within a chain of reads.
 	isWorthSpin := len(endpoints) > 1 || time.Since(r.lastReadTime) < maxSpinDuration
 	if backoff := &r.backoffs[lane]; isWorthSpin && !signal.isSet() && backoff.allowSpin() {
-		for spinEnd := time.Now().Add(maxSpinDuration); r.isAwaited(signal, spinEnd); {
+		for spinEnd := time.Now().Add(spinDuration); r.isAwaited(signal, spinEnd); {
 			r.readStreams(0)
 		}
 		if signal.isSet() {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/spin"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -134,7 +133,7 @@ func (c *clientConnection) failCall(completion Completion, err error) {
 
 func (c *clientConnection) handleFrame(received frame) error {
 	defer func() { c.reply = wire.Reply{} }()
-	if err := codec.DecodeValue(received.getOwnedPayload(), &c.reply); err != nil {
+	if err := received.decodeOwned(&c.reply); err != nil {
 		return fmt.Errorf("decode reply: %w", err)
 	}
 	c.callsMutex.Lock()

@@ -69,12 +69,12 @@ type frame struct {
 	isBorrowed bool
 }
 
-// getOwnedPayload returns the payload in memory that the caller may retain.
-func (f frame) getOwnedPayload() []byte {
+// decodeOwned decodes the payload into a value that the caller may retain.
+func (f frame) decodeOwned(value codec.Value) error {
 	if f.isBorrowed {
-		return append([]byte(nil), f.payload...)
+		return codec.DecodeCopy(f.payload, value)
 	}
-	return f.payload
+	return codec.DecodeValue(f.payload, value)
 }
 
 // frameReader parses frames from a non-blocking source.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -38,12 +37,11 @@ func (c *serverConnection) isSaturated() bool {
 
 func (c *serverConnection) handleFrame(received frame) error {
 	// A message starts with its type. Only an Append may alias the poller's buffer.
-	payload := received.payload
-	if len(payload) == 0 || wire.Type(payload[0]) != (*wire.Append)(nil).GetType() {
-		payload = received.getOwnedPayload()
+	if len(received.payload) > 0 && wire.Type(received.payload[0]) == (*wire.Append)(nil).GetType() {
+		received.isBorrowed = false
 	}
-	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(payload))}
-	if err := codec.DecodeValue(payload, &call.request); err != nil {
+	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
+	if err := received.decodeOwned(&call.request); err != nil {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, err))
 		return nil
 	}
