@@ -1,14 +1,14 @@
 package sqlitevfs
 
-import (
-	"math/bits"
-	"runtime"
-)
+import "runtime"
 
 const (
-	// GOMAXPROCS grows in powers of two, because each change stops every goroutine.
-	minExtraProcessorCount = 4
-	maxExtraProcessorCount = 256
+	// GOMAXPROCS grows in steps, because each change stops every goroutine.
+	processorStep = 16
+	// backgroundProcessorCount is for the pollers and checkpoints.
+	backgroundProcessorCount = 8
+	// A garbage collection stops the world for longer with more processors.
+	maxScaledProcessorCount = 256
 )
 
 // processorScaler keeps GOMAXPROCS above the number of threads that may call SQLite.
@@ -17,22 +17,21 @@ const (
 // sleeps. With more such threads than processors, most commits would wait for the
 // runtime to take one back; see journal/commit-latency.md.
 type processorScaler struct {
-	// initialCount is the runtime's own choice, or 0 if GOMAXPROCS belongs to a Go host.
-	initialCount                int
-	extraCount, connectionCount int
+	// processorCount is GOMAXPROCS, or 0 if that belongs to a Go host.
+	processorCount  int
+	connectionCount int
 }
 
 // EnableProcessorScaling lets the VFS raise GOMAXPROCS. It is for the extension,
 // whose host does not use the Go runtime, and must precede the first open.
-func EnableProcessorScaling() {
-	processRegistry.processors.initialCount = runtime.GOMAXPROCS(0)
-}
+func EnableProcessorScaling() { processRegistry.processors.processorCount = runtime.GOMAXPROCS(0) }
 
 func (s *processorScaler) addConnection() {
 	s.connectionCount++
-	if s.initialCount > 0 && s.extraCount < min(s.connectionCount, maxExtraProcessorCount) {
-		s.extraCount = max(minExtraProcessorCount, 1<<bits.Len(uint(s.connectionCount-1)))
-		runtime.GOMAXPROCS(s.initialCount + s.extraCount)
+	requiredCount := min(s.connectionCount+backgroundProcessorCount, maxScaledProcessorCount)
+	if s.processorCount > 0 && s.processorCount < requiredCount {
+		s.processorCount = (requiredCount + processorStep - 1) / processorStep * processorStep
+		runtime.GOMAXPROCS(s.processorCount)
 	}
 }
 

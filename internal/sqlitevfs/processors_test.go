@@ -8,21 +8,21 @@ import (
 )
 
 func TestProcessorsFollowConnectionCount(t *testing.T) {
-	initialCount := runtime.GOMAXPROCS(0)
-	defer runtime.GOMAXPROCS(initialCount)
+	const initialCount = 2
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(initialCount))
 	var hostScaler processorScaler
 	hostScaler.addConnection()
 	require.Equal(t, initialCount, runtime.GOMAXPROCS(0), "a Go host keeps its setting")
 
-	scaler := processorScaler{initialCount: initialCount}
+	scaler := processorScaler{processorCount: initialCount}
 	for range 100 {
 		scaler.addConnection()
 		scaler.removeConnection()
 	}
-	require.Equal(t, initialCount+minExtraProcessorCount, runtime.GOMAXPROCS(0))
-	for count := 1; count <= 2*maxExtraProcessorCount; count++ {
+	require.Equal(t, processorStep, runtime.GOMAXPROCS(0))
+	for count := 1; count <= 2*maxScaledProcessorCount; count++ {
 		scaler.addConnection()
-		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), initialCount+min(count, maxExtraProcessorCount))
+		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), min(count+backgroundProcessorCount, maxScaledProcessorCount))
 	}
-	require.Equal(t, initialCount+maxExtraProcessorCount, runtime.GOMAXPROCS(0))
+	require.Equal(t, maxScaledProcessorCount, runtime.GOMAXPROCS(0))
 }
