@@ -17,8 +17,14 @@ import (
 const (
 	// renewalsPerLease is the number of renewals in one lease duration.
 	renewalsPerLease = 5
-	// attemptsPerRenewal is the number of attempts in one renewal interval while no majority answers.
-	attemptsPerRenewal = 8
+	// A process with minIdleSessionCount leases sends a message to most nodes in each round. While
+	// it commits nothing it renews less often, because those messages are most of an idle node's work.
+	idleRenewalsPerLease = 3
+	minIdleSessionCount  = 16
+	// A round is not repeated before its timeout, because that adds to the overload that has delayed it.
+	roundTimeoutsPerLease = 10
+	// attemptsPerLease is the number of attempts in one lease duration after that timeout.
+	attemptsPerLease = 40
 	// minRenewalInterval limits the rate of renewals that refusals request.
 	minRenewalInterval = 10 * time.Millisecond
 )
@@ -45,30 +51,52 @@ func (s *Session) requestRenewal() {
 	channels.Notify(s.client.renewalRequest)
 }
 
+// renewalSchedule decides when a round renews all leases.
+type renewalSchedule struct {
+	// roundTime is zero before the first round.
+	roundTime time.Time
+	interval  time.Duration
+	// lsnSum is the sum of the sessions' LSNs at roundTime.
+	lsnSum uint64
+}
+
+// startRound records a round at now, and chooses the time until the next.
+func (r *renewalSchedule) startRound(now time.Time, sessions []*Session, leaseDuration time.Duration) {
+	var lsnSum uint64
+	for _, session := range sessions {
+		lsnSum += session.GetStatus().LSN
+	}
+	r.interval = leaseDuration / renewalsPerLease
+	if lsnSum == r.lsnSum && len(sessions) >= minIdleSessionCount {
+		r.interval = leaseDuration / idleRenewalsPerLease
+	}
+	r.roundTime, r.lsnSum = now, lsnSum
+}
+
 // runRenewals renews all leases at the same time, so that each node gets one message per interval.
 func (c *Client) runRenewals() {
-	var lastRoundTime time.Time
+	var schedule renewalSchedule
 	for {
 		var nextAttempt <-chan time.Time
 		if sessions := c.listSessions(); len(sessions) > 0 {
 			view := c.view.Load()
-			interval := view.LeaseDuration / renewalsPerLease
-			isRetry := time.Since(lastRoundTime) < interval
+			roundTimeout := view.LeaseDuration / roundTimeoutsPerLease
+			isRetry := time.Since(schedule.roundTime) < schedule.interval
 			switch {
 			case isRetry:
-				// A round gets half an interval, because repeating it adds to the overload that has delayed it.
-				limit := c.options.Clock() + view.LeaseDuration - interval*3/2
+				limit := c.options.Clock() + view.LeaseDuration - schedule.interval - roundTimeout
 				sessions = slices.DeleteFunc(sessions, func(s *Session) bool {
 					return !s.needsRenewal.Load() && time.Duration(s.leaseDeadline.Load()) > limit
 				})
-			case lastRoundTime.IsZero():
+			case schedule.roundTime.IsZero():
 				// A random phase keeps processes that start together from renewing together.
-				lastRoundTime = time.Now().Add(-time.Duration(c.generateRandom() % uint64(interval)))
+				phase := time.Duration(c.generateRandom() % uint64(view.LeaseDuration/renewalsPerLease))
+				schedule.startRound(time.Now().Add(-phase), sessions, view.LeaseDuration)
 			default:
-				lastRoundTime = time.Now()
+				schedule.startRound(time.Now(), sessions, view.LeaseDuration)
 			}
 			c.renewLeases(view, sessions, isRetry)
-			nextAttempt = time.After(interval / attemptsPerRenewal)
+			nextAttempt = time.After(view.LeaseDuration / attemptsPerLease)
 			_ = clock.Sleep(c.ctx, minRenewalInterval) // The select below handles the end of the client.
 		}
 		select {
@@ -104,7 +132,7 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 	}
 	// A delayed reply must arrive well before the round is repeated.
 	lane := transport.LaneControl
-	if !isRetry && view.LeaseDuration/renewalsPerLease >= 8*transport.RenewalBatchDelay {
+	if !isRetry && view.LeaseDuration/roundTimeoutsPerLease >= 4*transport.RenewalBatchDelay {
 		lane = transport.LaneRenewal
 	}
 	batches := map[placement.NodeID]*renewalBatch{}
