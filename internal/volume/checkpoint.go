@@ -21,7 +21,7 @@ import (
 const (
 	// idleInterval is the time without a commit after which a backlog is written.
 	idleInterval = 2 * time.Second
-	// maxIntervalCount is the age, in idle intervals, at which a slowly growing backlog is written.
+	// maxIntervalCount is the mean age, in idle intervals, at which a slowly growing backlog is written.
 	maxIntervalCount = 15
 	minRetryDelay    = 20 * time.Millisecond
 	maxRetryDelay    = 2 * time.Second
@@ -177,6 +177,10 @@ func (c *checkpointer) startTimer(meanDelay time.Duration) <-chan time.Time {
 func (c *checkpointer) waitUntilDue() bool {
 	var timer <-chan time.Time
 	var timerLSN uint64
+	// The sum of the timers alone varies too little: volumes that start together would stay in step for minutes.
+	c.volume.mutex.Lock()
+	intervalLimit := (maxIntervalCount+1)/2 + c.random.IntN(maxIntervalCount)
+	c.volume.mutex.Unlock()
 	for intervalCount := 0; !c.volume.isClosed.Load(); {
 		c.volume.mutex.Lock()
 		isRequested, isEmpty, lsn := c.isRequested, c.volume.overlay.isEmpty(), c.volume.overlay.head.LSN
@@ -185,7 +189,7 @@ func (c *checkpointer) waitUntilDue() bool {
 			return true
 		}
 		if timer == nil && !isEmpty {
-			if lsn == timerLSN || intervalCount == maxIntervalCount {
+			if lsn == timerLSN || intervalCount == intervalLimit {
 				return true
 			}
 			timer, timerLSN = c.startTimer(idleInterval), lsn

@@ -47,6 +47,26 @@ func TestSlowlyGrowingBacklogIsCheckpointed(t *testing.T) {
 	})
 }
 
+func TestAgeOfCheckpointedBacklogVariesWidely(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
+		const meanAge, checkpointCount = maxIntervalCount * idleInterval, 60
+		outlierCount, value := 0, byte(0)
+		for index := range uint64(checkpointCount) {
+			start := time.Now()
+			for ; v.GetStatus().CheckpointCount == index; time.Sleep(idleInterval / 4) {
+				value++
+				commitBytes(t, v, []byte{value}, 0)
+			}
+			if (time.Since(start) - meanAge).Abs() > meanAge/4 {
+				outlierCount++
+			}
+		}
+		if outlierCount < checkpointCount/4 {
+			t.Errorf("%d of %d ages differ from %v by more than a quarter, expected about half", outlierCount, checkpointCount, meanAge)
+		}
+	})
+}
+
 // A replica can hold the middle value of X, Y, X, and bytes that a truncation removed.
 func TestBatchCorrectsReplicaAtIntermediateVersion(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
