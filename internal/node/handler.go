@@ -18,8 +18,6 @@ type call struct {
 	body      wire.Message
 	// mapVersion, if set, replaces the node's current one in the reply.
 	mapVersion uint64
-	// omitsClock saves the system call that reads the clock for a successful reply.
-	omitsClock bool
 }
 
 // HandleRequest implements transport.Handler.
@@ -39,7 +37,6 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	}
 	switch request := request.(type) {
 	case *wire.Append:
-		c.omitsClock = true
 		c.replyWhenDurable(n.appendRecord(request))
 	case *wire.SetCheckpoint:
 		c.replyWhenDurable(n.setCheckpoint(request))
@@ -108,9 +105,7 @@ func (n *Node) FinishBatch(lane transport.Lane) {
 func (c *call) queueReply(body wire.Message, err error) {
 	n := c.node
 	reply := wire.NewReply(body, err)
-	if err != nil || !c.omitsClock {
-		reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
-	}
+	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	c.responder.QueueReply(&reply)
 }

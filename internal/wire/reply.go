@@ -94,7 +94,7 @@ type Reply struct {
 	Status Status
 	// Detail is the error message if Status is not StatusOK.
 	Detail string
-	// Clock is a storage node's clock at some time before it sent the reply. A successful Append has none.
+	// Clock is a storage node's clock at some time before it sent the reply.
 	Clock NodeTime
 	// MapVersion is the version of the server's cluster map.
 	MapVersion uint64
