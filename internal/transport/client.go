@@ -64,6 +64,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		c.lanes[lane] = newLaneGroup(lane)
 		c.lanes[lane].recoversPanics = true
 	}
+	c.lanes[LaneBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
 	// A client has no flush to share, and waking the writers makes a poller its bottleneck.
 	commits := c.lanes[LaneCommit]
 	commits.streamsPerPoller = 1

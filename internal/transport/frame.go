@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -18,14 +19,22 @@ const (
 	frameHeaderSize = 12
 )
 
+// freeBulkBufferCount is the number of send buffers that a client keeps for LaneBulk.
+const freeBulkBufferCount = 16
+
 // bufferPool recycles send buffers, so that an idle connection holds none.
 type bufferPool struct {
 	pool sync.Pool
+	// freeList, if not nil, replaces pool.
+	freeList channels.FreeList
 	// initialSize is the capacity of a new buffer.
 	initialSize int
 }
 
 func (p *bufferPool) getBuffer() *[]byte {
+	if p.freeList != nil {
+		return p.freeList.GetBuffer(p.initialSize)
+	}
 	if buffer, isCached := p.pool.Get().(*[]byte); isCached {
 		return buffer
 	}
@@ -33,6 +42,10 @@ func (p *bufferPool) getBuffer() *[]byte {
 }
 
 func (p *bufferPool) putBuffer(buffer *[]byte) {
+	if p.freeList != nil {
+		p.freeList.PutBuffer(buffer)
+		return
+	}
 	*buffer = (*buffer)[:0]
 	p.pool.Put(buffer)
 }

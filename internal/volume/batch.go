@@ -123,12 +123,12 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 		}
 		defer manager.batchSlots.Release(1)
 		buffer = manager.acquireBuffer()
-		defer manager.bufferPool.Put(buffer)
+		defer manager.transferBuffers.PutBuffer(buffer)
 	} else {
-		buffer = manager.partPool.Get().(*[]byte)
-		defer manager.partPool.Put(buffer)
+		buffer = manager.partBuffers.GetBuffer(0)
+		defer manager.partBuffers.PutBuffer(buffer)
 	}
-	part := (*buffer)[:0]
+	part := *buffer
 	defer func() { *buffer = part }()
 	defer plan.releaseCursors(manager)
 	for _, unsorted := range plan.cursors {
@@ -165,7 +165,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 func (p *batchPlan) releaseCursors(manager *Manager) {
 	for _, released := range p.cursors {
 		if released.buffer != nil {
-			manager.bufferPool.Put(released.buffer)
+			manager.transferBuffers.PutBuffer(released.buffer)
 		}
 	}
 	p.cursors = nil

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
@@ -41,14 +42,14 @@ type Manager struct {
 	temporaryDirectory string
 	limits             Limits
 
-	getCache     func() (*blockcache.Cache, error)
-	recentChunks chunkCache
-	blockPool    sync.Pool
-	runPool      sync.Pool
-	bufferPool   sync.Pool
-	// partPool holds the buffers of the checkpoint batches that need no slot, which grow as needed.
-	partPool  sync.Pool
-	slabPools slabPools
+	getCache        func() (*blockcache.Cache, error)
+	recentChunks    chunkCache
+	blockPool       sync.Pool
+	runPool         sync.Pool
+	transferBuffers channels.FreeList
+	// partBuffers holds the buffers of the checkpoint batches that need no slot, which grow as needed.
+	partBuffers channels.FreeList
+	slabPools   slabPools
 
 	bufferedBlocks                          *semaphore.Weighted
 	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
@@ -82,8 +83,8 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
-		partPool:            sync.Pool{New: func() any { return new([]byte) }},
-		bufferPool:          sync.Pool{New: func() any { return new([]byte) }},
+		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),
+		transferBuffers:     make(channels.FreeList, limits.TransferCount),
 		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
@@ -160,11 +161,9 @@ func (m *Manager) removeClosedVolumeLocked(name string) (closed closedVolume, is
 }
 
 // acquireBuffer returns an empty buffer with room for a usual chunk or part. The
-// caller holds a slot, and puts the buffer back in bufferPool.
+// caller holds a slot, and puts the buffer back in transferBuffers.
 func (m *Manager) acquireBuffer() *[]byte {
-	buffer := m.bufferPool.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], (m.limits.TransferBlockCount+2)*delta.MaxWholeBlockSize)
-	return buffer
+	return m.transferBuffers.GetBuffer((m.limits.TransferBlockCount + 2) * delta.MaxWholeBlockSize)
 }
 
 func acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {

@@ -89,7 +89,7 @@ func (v *Volume) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) (
 
 func (v *Volume) uploadChunk(visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {
 	buffer := v.manager.acquireBuffer()
-	defer v.manager.bufferPool.Put(buffer)
+	defer v.manager.transferBuffers.PutBuffer(buffer)
 	payload, err := v.encodeChunk(*buffer, visitBlocks)
 	if err != nil {
 		return wire.ChunkID{}, err
