@@ -17,15 +17,15 @@ const (
 )
 
 // Follow sets GOGC after each collection so that the heap stays within the bytes that getGoal
-// returns, as far as minPercent allows. It does nothing if $GOGC is set.
-func Follow(getGoal func() int64) {
+// returns for its live size, as far as minPercent allows. It does nothing if $GOGC is set.
+func Follow(getGoal func(liveSize int64) int64) {
 	if os.Getenv("GOGC") == "" {
 		(&controller{getGoal: getGoal, percent: defaultPercent}).watchCollection()
 	}
 }
 
 type controller struct {
-	getGoal func() int64
+	getGoal func(liveSize int64) int64
 	percent int
 }
 
@@ -38,7 +38,8 @@ func (c *controller) adjustPercent() {
 	defer c.watchCollection()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	if percent := computePercent(int64(samples[0].Value.Uint64()), c.getGoal()); percent != c.percent {
+	liveSize := int64(samples[0].Value.Uint64())
+	if percent := computePercent(liveSize, c.getGoal(liveSize)); percent != c.percent {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}

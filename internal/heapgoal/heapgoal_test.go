@@ -19,7 +19,7 @@ func TestPercentKeepsHeapWithinGoal(t *testing.T) {
 func TestPercentFollowsGoal(t *testing.T) {
 	t.Setenv("GOGC", "")
 	var goal atomic.Int64
-	Follow(goal.Load)
+	Follow(func(int64) int64 { return goal.Load() })
 	waitForPercent := func(expected uint64) {
 		require.Eventually(t, func() bool {
 			runtime.GC()

@@ -39,7 +39,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	defer network.Close()
 
 	// The unfolded deltas are most of the heap, and by default the collector would double their cost.
-	heapgoal.Follow(func() int64 { return shardstore.DefaultMemoryBudget })
+	heapgoal.Follow(func(int64) int64 { return shardstore.DefaultMemoryBudget })
 	failures := make(chan error, 1)
 	var server atomic.Pointer[transport.Server]
 	options := Options{

@@ -79,10 +79,10 @@ func GetFailureCount() uint64 {
 	return processRegistry.failureCount.Load()
 }
 
-// GetHeapGoal returns the bytes of Go heap, garbage included, that the memory budgets of the process call for.
-func GetHeapGoal() int64 {
-	const minHeapGoal = 64 << 20 // Connections need memory whatever the budget.
-	return max(processRegistry.memoryBudget.Load()/2, minHeapGoal)
+// GetHeapGoal returns the bytes of Go heap that allow for liveSize, and for a quarter of the memory budgets as garbage.
+func GetHeapGoal(liveSize int64) int64 {
+	const minGarbageSize = 64 << 20 // Less makes collections frequent enough to set the p99.
+	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
 }
 
 func setLastError(err error) error {
