@@ -41,4 +41,4 @@ the volume now detects descending scans. With the race detector the test took 32
 
 CI took 713 s on 32 cores. For 65 s it only waited for better-sqlite3 to compile on one core. The simulation (55 s) and `make dist-check`
 (33 s on 11 shared cores, with a warm build cache) now run during that wait, and the linters (16 s) beside the unit tests. The tests of real processes,
-about 510 s, still run alone, for the reason above. A tmpfs would let them overlap, but they would no longer use a real file system.
+about 520 s, still run alone, for the reason above. A tmpfs would let them overlap, but they would no longer use a real file system.
