@@ -69,6 +69,7 @@ By someone who wrote neither the tests nor the changes.
 | Simulation: fewer fault types per run, fewer permanent drains, a default of at least 200 seeds instead of 400, a tenth of them under the race detector | Same commit as two new faults, for coverage and time. I saw no sign that it hid a failure: seed 228 failed afterwards, and the product was fixed |
 | `408b33b`: `Kill` and `Pause` compare the listed threads with the thread count, and one test retries a `Listen` | As strict. They wait for more than before, and the `Listen` is set-up, not a check of the product |
 | `62b23a5`: `failAtDiskOperation` restarts a node whose power it cuts just after the fault has ended | As strict. The power loss comes at the same operation, with the same random draws. Only the restart that ends every such fault is no longer lost, and a node that stops by itself still fails the run |
+| `84f261a`: the repair tests let the first round end before the map changes | As strict. Only the set-up changes, and the race made a node report one more stale shard, which is the safe direction |
 
 ### Review of `0e469a7`, one generation for a batch's majority
 

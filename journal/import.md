@@ -55,6 +55,9 @@ All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 
 - Not built: writing a new database straight to the shards, which would halve the disk and network traffic. It needs a
   second commit protocol, because shards may hold only committed blocks.
 
+A later comparison, alternating, with other work on 11 other cores: `408b33b` gave 152, 179 and 155 MiB/s, and `905cdf9` gave 138, 188 and 154.
+`dd oflag=direct` wrote 1.1 to 1.2 GB/s after each pair, and a sixth of that is 175 to 190 MiB/s. With five nodes on this one disk, the target needs fewer writes.
+
 ## Testing the locks
 
 The end-to-end test with a live writer still passed with the locks and the state comparison removed: its file is
