@@ -10,7 +10,11 @@ func (s *Store) FoldAll() error { return s.evacuateSegment(context.Background(),
 
 // FoldLargeDeltas folds a shard as a lack of memory does.
 func (s *Store) FoldLargeDeltas(key Key) error {
-	return s.foldShard(context.Background(), s.findShard(key), true)
+	shard := s.findShard(key)
+	if shard == nil {
+		return nil
+	}
+	return s.foldShard(context.Background(), shard, true)
 }
 
 // GetBlockLocation returns the file of a block, and the offsets of its content and table entry.

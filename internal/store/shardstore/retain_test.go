@@ -1,6 +1,7 @@
 package shardstore_test
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,6 +91,36 @@ func crashAtOperation(fileSystem *memdisk.FileSystem, crashIndex int64) *atomic.
 		return nil
 	})
 	return &survivor
+}
+
+// TestRandomCommitsWithRetainingFolds mixes them with shrinks, unfinished batches, crashes and transfers.
+func TestRandomCommitsWithRetainingFolds(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			random, history := rand.New(rand.NewPCG(seed, 2)), shardtest.NewHistory(testKey, testLayout, seed)
+			r, peer := openReplica(t, memdisk.New(memdisk.Options{Seed: seed}), lateFoldOptions), openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions)
+			retainedCount := 0
+			for range 100 {
+				history.CommitRandomly(120)
+				for _, part := range history.CreateBatch(history.GetLSN()-1, 10) {
+					require.NoError(t, history.WriteParts(r.Store, part))
+					if random.IntN(4) == 0 {
+						require.NoError(t, r.FoldLargeDeltas(testKey))
+						retainedCount += int(min(r.getCounter("shard_unfolded_bytes"), 1))
+					}
+				}
+				switch random.IntN(8) {
+				case 0:
+					r.restartOn(r.fileSystem.Crash())
+				case 1:
+					require.NoError(t, peer.pullFrom(r))
+					require.NoError(t, history.VerifyCurrent(peer.Store))
+				}
+				require.NoError(t, history.VerifyCurrent(r.Store))
+			}
+			require.Positive(t, retainedCount)
+		})
+	}
 }
 
 func TestLostRetainedDeltasLowerTheVersion(t *testing.T) {
