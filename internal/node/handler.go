@@ -58,12 +58,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 			return list, nil
 		})
 	case *wire.ReadBlocks:
-		// Starting a goroutine wakes another thread, which costs more than a read from the page cache.
-		if blocks := n.shards.ReadCachedBlocks(request); blocks != nil {
-			c.queueReply(blocks, nil)
-		} else {
-			c.replyInBackground(func() (wire.Message, error) { return n.shards.ReadBlocks(request) })
-		}
+		n.startBlockRead(c, request)
 	default:
 		c.replyInBackground(func() (wire.Message, error) { return n.handleBlockingRequest(peer, request) })
 	}
@@ -95,6 +90,7 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 
 // FinishBatch implements transport.Handler. It is the group commit.
 func (n *Node) FinishBatch(lane transport.Lane) {
+	n.finishPointReads(lane)
 	if lane == transport.LaneCommit {
 		n.locks.Flush()
 	} else {

@@ -52,11 +52,12 @@ type Options struct {
 
 // Node is a running storage node. It implements transport.Handler.
 type Node struct {
-	options   Options
-	bootID    uint64
-	startTime time.Time
-	locks     *lockstore.Store
-	counters  counters
+	options    Options
+	bootID     uint64
+	startTime  time.Time
+	locks      *lockstore.Store
+	counters   counters
+	pointReads pointReadBatch
 
 	// clusterMap is nil until the first heartbeat is answered. shards, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]

@@ -40,7 +40,7 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		if index == 0 && read.lane == transport.LaneControl {
+		if index == 0 && read.lane == transport.LaneRead {
 			transport.AwaitReplies(c.options.Network, view.endpoints[node-1:node], read.lane, signal, read.hedgeDelay)
 		} else {
 			signal.Wait(read.hedgeDelay)

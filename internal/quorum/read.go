@@ -20,8 +20,8 @@ const (
 	chunkHedgeDelay        = 50 * time.Millisecond
 	// readAvoidanceDuration is how long reads prefer other replicas to one that was overtaken.
 	readAvoidanceDuration = time.Second
-	// maxControlLaneBlockCount is the size above which a read takes the bulk lane.
-	maxControlLaneBlockCount = 16
+	// maxReadLaneBlockCount is the size above which a read takes the bulk lane.
+	maxReadLaneBlockCount = 16
 )
 
 // BlockRead selects consecutive blocks of one stripe; see wire.ReadBlocks.
@@ -46,8 +46,8 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
-	lane := transport.LaneControl
-	if read.BlockCount > maxControlLaneBlockCount {
+	lane := transport.LaneRead
+	if read.BlockCount > maxReadLaneBlockCount {
 		lane = transport.LaneBulk
 	}
 	return s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {

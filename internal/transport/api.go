@@ -24,12 +24,14 @@ type Lane uint8
 const (
 	// LaneCommit carries small records.
 	LaneCommit Lane = iota
-	// LaneControl carries leases, maps, heartbeats and small reads.
+	// LaneControl carries leases, maps and heartbeats.
 	LaneControl
 	// LaneBulk carries large records, chunks, checkpoints, read-ahead and repair.
 	LaneBulk
 	// LaneRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
 	LaneRenewal
+	// LaneRead carries small reads.
+	LaneRead
 	// LaneCount is the number of lanes.
 	LaneCount
 )
@@ -146,6 +148,7 @@ type Handler interface {
 	// during the call; every other request belongs to the handler.
 	HandleRequest(peer *Peer, request wire.Message, responder Responder)
 	// FinishBatch is called when no further request of the lane is ready to be
-	// handled. On LaneCommit it may block for one disk flush, which saves a thread handoff.
+	// handled. On LaneCommit it may block for one disk flush, and on LaneRead for the batch's reads,
+	// which saves a thread handoff.
 	FinishBatch(lane Lane)
 }

@@ -221,6 +221,7 @@ func TestCachedReadLeavesInvalidBlocksToTheBlockingRead(t *testing.T) {
 	request := &wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, FirstBlock: 40, BlockCount: 2, MaxVersion: 1}
 	expected, err := r.ReadBlocks(request)
 	require.NoError(t, err)
+	require.Equal(t, expected, r.ReadPointBlocks(request))
 	if actual := r.ReadCachedBlocks(request); !reflect.DeepEqual(actual, expected) {
 		t.Error("ReadCachedBlocks differs from ReadBlocks")
 	}

@@ -24,8 +24,7 @@ func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
 			commitToAll(t, history, 12, r)
 			require.NoError(t, r.FoldAll())
 			request := createPointRead(history)
-			_, err := r.ReadBlocks(request)
-			require.NoError(t, err)
+			require.NotNil(t, r.ReadPointBlocks(request))
 			require.NotNil(t, r.ReadCachedBlocks(request))
 
 			path, _, _ := r.GetBlockLocation(testKey, 12)
@@ -36,7 +35,8 @@ func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
 				copyFile(t, stale.fileSystem, r.fileSystem, path)
 			}
 			require.Nil(t, r.ReadCachedBlocks(request))
-			_, err = r.ReadBlocks(request)
+			require.Nil(t, r.ReadPointBlocks(request))
+			_, err := r.ReadBlocks(request)
 			require.ErrorIs(t, err, wire.StatusCorrupt)
 			require.Zero(t, r.getState().Version)
 		})
@@ -62,8 +62,7 @@ func TestOpenFileCountEvictsOldestFile(t *testing.T) {
 		return nil
 	})
 	for _, index := range []int{0, 0, 1, 0, 2, 1} {
-		_, err := r.ReadBlocks(requests[index])
-		require.NoError(t, err)
+		require.NotNil(t, r.ReadPointBlocks(requests[index]))
 	}
 	require.EqualValues(t, 3, openCount.Load())
 	require.Nil(t, r.ReadCachedBlocks(requests[0]))

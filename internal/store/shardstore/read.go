@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/disk"
@@ -13,8 +14,8 @@ import (
 // maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
 const maxScannedWindowCount = 256
 
-// maxPointReadBlockCount bounds the CPU time of ReadCachedBlocks.
-const maxPointReadBlockCount = 4
+// MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
+const MaxPointReadBlockCount = 4
 
 type readMode int
 
@@ -29,7 +30,7 @@ const (
 	readCachedOnly
 )
 
-func (m readMode) opensFile() bool { return m == readByPath || m == readOnce }
+func (m readMode) isByPath() bool { return m == readByPath || m == readOnce }
 
 // errNotReadable reports that a read must be repeated in another mode.
 var errNotReadable = errors.New("shard file is not open, or busy")
@@ -37,7 +38,7 @@ var errNotReadable = errors.New("shard file is not open, or busy")
 // readSnapshot calls read with a window on the slots of blocks below the
 // replica's BlockCount. The replica's state does not change during the call.
 func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func(*window, span) error) error {
-	if mode != readCachedOnly {
+	if mode.isByPath() {
 		shard.mutex.RLock()
 	} else if !shard.mutex.TryRLock() {
 		return errNotReadable
@@ -54,7 +55,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 	var file *shardFile
 	switch {
 	case shard.header.FileExtent == 0:
-	case mode.opensFile():
+	case mode.isByPath():
 		var flags disk.OpenFlags
 		if mode == readOnce {
 			flags = disk.OpenRandom | disk.OpenUncached
@@ -71,7 +72,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
 	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
 	defer s.returnWindow(buffer)
-	buffer.reportsDamage = mode.opensFile()
+	buffer.reportsDamage = mode.isByPath()
 	return read(buffer, blocks)
 }
 
@@ -87,30 +88,30 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // is lost, or beyond the replica's BlockCount, has checksum 0.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	s.counters.blockingReads.Add(1)
-	if result := s.tryPointRead(request, readPoint); result != nil {
-		return result, nil
-	}
 	return s.readBlocks(request, readByPath)
 }
 
-// ReadCachedBlocks is ReadBlocks for a caller that must not wait for the disk. It returns nil
-// unless the request is small, the file is open, and every block is valid and in memory.
-func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
-	result := s.tryPointRead(request, readCachedOnly)
-	if result != nil {
-		s.counters.cachedReads.Add(1)
-	}
-	return result
+// ReadPointBlocks is a cheaper ReadBlocks that may wait for its own blocks, but for no other
+// operation. It returns nil unless the request is small and every block is valid.
+func (s *Store) ReadPointBlocks(request *wire.ReadBlocks) *wire.BlockRange {
+	return s.tryPointRead(request, readPoint, &s.counters.blockingReads)
 }
 
-func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode) *wire.BlockRange {
-	if request.BlockCount > maxPointReadBlockCount {
+// ReadCachedBlocks is ReadPointBlocks that also returns nil instead of opening the file or
+// waiting for the disk. It starts the disk reads that it lacks.
+func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
+	return s.tryPointRead(request, readCachedOnly, &s.counters.cachedReads)
+}
+
+func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode, successCount *atomic.Uint64) *wire.BlockRange {
+	if request.BlockCount > MaxPointReadBlockCount {
 		return nil
 	}
 	result, err := s.readBlocks(request, mode)
 	if err != nil || slices.Contains(result.Checksums, 0) {
 		return nil
 	}
+	successCount.Add(1)
 	return result
 }
 

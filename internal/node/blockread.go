@@ -1,0 +1,83 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// pointReadBatch holds the point reads of the current batch of requests. A miss of the page cache
+// starts its disk read at once, so the misses of a batch overlap although one thread waits for
+// them all. A goroutine for each would wake two more threads; see journal/shard-storage.md.
+type pointReadBatch struct {
+	hasReads atomic.Bool
+
+	mutex sync.Mutex
+	// hits have a queued reply.
+	hits   []*call
+	misses []pointRead
+}
+
+type pointRead struct {
+	call    *call
+	request *wire.ReadBlocks
+}
+
+// startBlockRead answers a request from the page cache, or leaves it to finishPointReads or a goroutine.
+func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
+	if request.BlockCount > shardstore.MaxPointReadBlockCount {
+		n.readBlocksInBackground(c, request)
+		return
+	}
+	blocks := n.shards.ReadCachedBlocks(request)
+	if blocks != nil {
+		c.queueReply(blocks, nil)
+	}
+	batch := &n.pointReads
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	if blocks != nil {
+		batch.hits = append(batch.hits, c)
+	} else {
+		batch.misses = append(batch.misses, pointRead{c, request})
+	}
+	batch.hasReads.Store(true)
+}
+
+func (n *Node) readBlocksInBackground(c *call, request *wire.ReadBlocks) {
+	c.replyInBackground(func() (wire.Message, error) { return n.shards.ReadBlocks(request) })
+}
+
+// finishPointReads answers the misses. Only the poller of transport.LaneRead may wait for them.
+func (n *Node) finishPointReads(lane transport.Lane) {
+	batch := &n.pointReads
+	if !batch.hasReads.Load() {
+		return
+	}
+	batch.mutex.Lock()
+	hits, misses := batch.hits, batch.misses
+	batch.hits, batch.misses = nil, nil
+	batch.hasReads.Store(false)
+	batch.mutex.Unlock()
+	if len(misses) == 0 {
+		return
+	}
+	for _, hit := range hits {
+		hit.responder.FlushReplies()
+	}
+	for _, miss := range misses {
+		var blocks *wire.BlockRange
+		if lane == transport.LaneRead {
+			blocks = n.shards.ReadPointBlocks(miss.request)
+		}
+		if blocks == nil {
+			n.readBlocksInBackground(miss.call, miss.request)
+			continue
+		}
+		miss.call.queueReply(blocks, nil)
+		miss.call.responder.FlushReplies()
+	}
+}
