@@ -14,7 +14,7 @@ const (
 	// These bound the share of the time in which a node that serves commits stores pages, for its processor
 	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/shard-repair.md.
 	dutyCyclePerCore = 1.0 / 32
-	maxDutyCycle     = 1.0 / 3
+	maxDutyCycle     = 1.0 / 2
 	// fullPageSize is the size from which a page's whole store time counts. Smaller pages share their flushes.
 	fullPageSize = 1 << 20
 	// maxPageInterval keeps repair at 4 MiB/s or more if the disk can do that.
