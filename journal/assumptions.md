@@ -65,6 +65,9 @@ The test then entered exclusive mode beside other connections again, between two
 or while it is blocked, and the second excluded a write as the first statement. The original generator is back. The test now skips only `journal_mode`, on an
 exclusive connection whose read has just failed, which is the documented difference. Seeds 1058 to 1099 pass, 1061 among them. The read before each `journal_mode` remains.
 
+Seed 20064 fails, also at `408b33b`: `wal_checkpoint` counts 368 frames where a local file has 454. Its history fits the documented restart of the counts.
+An exclusive connection that could not open the WAL keeps its shared lock while the others close, so a local WAL file outlives them. The test does not exclude this.
+
 ## Memory of a 5 GB transaction
 
 Read, not run. Pages spill to files. What grows with the transaction is one bit per block, a reference per chunk, and in WAL mode 12

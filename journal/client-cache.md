@@ -54,6 +54,26 @@ batch above 512 KiB, and large records limited to half of the backlog budget. Th
 budget**: 160 MB of cache, up to 150 MB of live heap, and as much again in garbage. `GOGC=25` gave 686 MB where the
 default gave 932, before the first and third change. It is not set, because it multiplies the collections on the commit path.
 
+### The collector's headroom
+
+The burst still peaked at 880 MB with three seconds of commits after it. Pools kept buffers of 1 to 2 MB for small messages, and garbage doubled all of it.
+
+- **Wrong first version:** the extension lowered `GOGC`, down to 20, to hold the heap at half the budget. That gave 630 MB. But the extension also
+  runs 276 processors for 133 connections, and a collection then stops the world for 3 to 10 ms. There were ten a second, and the p99 rose from 10 to 17 ms.
+- **`sync.Pool` fails with that many processors.** A buffer in one processor's private slot is invisible to the others, and each collection empties
+  the pool. The client allocated 270 MB/s at 27,000 commits/s. With shared free lists for large buffers (`80e49d6`) and the rule below, it allocates 50 MB/s.
+  A bulk load overflows the lists, and takes 8% more CPU in the same time.
+- **Now** `GOGC` falls only as far as leaves a quarter of the budget, and at least 64 MiB, for garbage. It changes in steps of 20, rounded down.
+
+| 133 databases, closed loop, 2 to 4 runs | Peak resident size, MB | p99, ms |
+|---|---|---|
+| `408b33b` | 879 (870-887) | 8.2 (7.5-8.9) |
+| Free lists, with `GOGC=100` | 745 (734-758) | 7.9 (5.9-8.7) |
+| Free lists and the rule | 664 (658-678) | 7.8 (7.0-8.8) |
+| Local files, one run | 293 | |
+
+**The extension still adds 1.4 times its budget**, and 1.7 times in one run in WAL mode. The driver leaves the collector to its host, and `picket bench` peaks at 890 MB.
+
 ## A load that fits in the cache
 
 A chunked commit used to leave its spilled blocks uncached, so the next transactions fetched them one by one. It now
@@ -67,6 +87,9 @@ alternating runs of 2 s at load 65, with the cold-read changes below:
 | Local file | 30 / 35 / 27 | 64 / 68 / 59 | 9.6 / 9.1 / 8.9 |
 
 The median did not change. Its profile is flat: copying, comparing and hashing 300 blocks.
+
+The 70 MB of `speedtest1 --testset orm` did not fit in that queue, so its queries read from the nodes, and the set took 3.8 and 4.0 s. A commit is now
+cached if it displaces no protected block: 0.95, 1.03 and 1.25 s, against 1.21 and 0.92 s on a local file.
 
 ## Cold point reads
 

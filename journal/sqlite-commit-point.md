@@ -42,7 +42,7 @@ cluster a second time. Ignoring the rollback's writes instead could ignore the n
 
 The journal, device characteristics, `xSync`, `xAccess` and WAL frame headers are handled in C. By count from the
 source, a transaction of four pages makes 12 calls into Go in the rollback modes and 9 in WAL mode, instead of about 30.
-A version with everything in Go was not built.
+A version with everything in Go was not built. [client-commit-path.md](client-commit-path.md) measures one with fewer.
 
 `perf` of one `picket bench` process with 64 databases, closed loop, on a shared 32-core VM at load average 40 to 60:
 

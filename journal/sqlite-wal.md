@@ -64,5 +64,5 @@ page caches may take 2 MB each of that.
 | rtree | 286 s | 249 s |
 
 The `trigger` set fails on a local file too. In a second run of `orm` the difference was all in its 25,000 random
-reads after one bulk commit (1.0 s against 13.8 s). The volume does not cache a commit that spilled, so these are
-probably network reads.
+reads after one bulk commit (1.0 s against 13.8 s). The volume does not cache a commit that spilled, so these were
+network reads; see [client-cache.md](client-cache.md) for the fix.

@@ -1,4 +1,4 @@
-// Package channels has the non-blocking channel operations that the language lacks.
+// Package channels has the non-blocking channel operations that the language lacks, and a free list built on them.
 package channels
 
 // TrySend sends value unless that would block, and reports whether it did.

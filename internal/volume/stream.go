@@ -6,7 +6,7 @@ import (
 
 // blockStream is the state of a transaction that has so far written only whole blocks, in
 // ascending order and without holes, as most commits of SQLite do. Each block is compared when
-// it is written and only its delta is kept, which saves a copy; see journal/delta-encoding.md.
+// it is written and only its delta is kept, which saves a copy; see journal/client-commit-path.md.
 // The deltas are in the encoder's buffer, and dirtyBlocks is empty.
 type blockStream struct {
 	isEnded bool

@@ -194,7 +194,7 @@ type partition struct {
 	memory           []byte
 	stride, capacity int
 	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
-	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-cache.md.
+	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-commit-path.md.
 	buckets []int32
 	// entries is indexed by slot.
 	entries              []entry

@@ -17,7 +17,7 @@ const (
 
 // mapping is anonymous memory that is used from its start. Huge pages save a commit a TLB miss for
 // each block, but faulting one in can take milliseconds, so a goroutine does that in advance.
-// The kernel may refuse either, which only costs time. See journal/client-cache.md.
+// The kernel may refuse either, which only costs time. See journal/client-commit-path.md.
 type mapping struct {
 	bytes []byte
 	// prefaultedEnd is the offset up to which a prefault has been started.

@@ -1,0 +1,71 @@
+# The client's work in a commit
+
+## Problem
+
+At `408b33b` a small commit took 173 µs of client CPU, against a target of 150. A 300-page commit took 0.69 of local SQLite's time, not half.
+About 0.29 ms of each small commit at 400/s seemed to pass above `Session.Append`.
+
+## Method
+
+The C load generator with timestamps around BEGIN, the statements, COMMIT and `Append`. *Above* is the sum of the medians of all
+phases but `Append`. The 32-core VM ran other work, and one build's times varied by half from minute to minute. So the variants ran
+at the same time, as processes against one cluster, and each row gives the medians of 6 to 14 such rounds. Compare within a row.
+
+## Where the time went
+
+At 64 databases and 400/s, as medians in µs:
+
+| The generator's `clock_nanosleep` returns late | BEGIN | Statements | COMMIT before `Append` | After it |
+|---|---|---|---|---|
+| 93 | 14 | 19 | 19 | 18 |
+
+So only 70 µs of the 0.29 ms was SQLite's and ours. The p99 of BEGIN, 266 µs, was the wait for a Go processor; see
+[commit-latency.md](commit-latency.md). No function of a small commit stands out, because its cost is cache misses after the sleep.
+
+A wide commit moves 1.2 MB, more than a core's L2 cache, so each pass over the pages misses. There were four in our code: the
+read, the copy into the transaction, the checksum with the comparison, and the update of the cache.
+
+## Kept
+
+| Change | Wide, above, µs | Small, above, µs |
+|---|---|---|
+| Compare a block when SQLite writes it, and build the overlay's map on demand (`f1d3af3`); two alternating rounds | 1,820 to 1,170 and 2,080 to 1,480 | |
+| Check the lease once per millisecond within a transaction (`3be4c03`); three alternating rounds | 1,920-2,260 to 1,510-1,720 | |
+| A chained hash table instead of a Go map in the block cache (`984fe59`); three alternating rounds | 1,140-1,470 to 890-1,220 | |
+| These three together | | 90 to 80 |
+| Huge pages for the cache (`1f71071`) | 1,620 to 1,540 | |
+| The checksum after the comparison (`dca3d1a`) | 1,540 to 1,490 | |
+| All five | 1,920 to 1,200 | 90 to 79 |
+
+**Comparing at the write.** SQLite writes a commit's pages whole and in ascending order, so the transaction keeps only their deltas. Any other use
+rebuilds the blocks from the cache and the deltas, and continues as before. That rebuild fetches a block if it has just been evicted.
+
+**The lease.** `CLOCK_BOOTTIME` is a system call in Go, and each page read made one. The first lock of a transaction and `Append` still always check.
+
+**Huge pages** had been rejected because a fault took milliseconds under a lock ([client-cache.md](client-cache.md)). A goroutine now faults them in
+4 MiB ahead. The first 8 MiB have small pages; huge ones there saved only another 20 µs.
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| Update the cached block during the comparison, with an undo log (`00b3f33`, removed in `2c099f9`) | Small 70 to 68 µs; wide from 1% worse to 4% better. Not worth uncommitted bytes in the cache |
+| Answer locks, the size and the change counter in C, as an incorrect prototype with 5 callbacks instead of 12 | Small 80 to 77 µs, and 4 µs of CPU. BEGIN lost 8 µs and COMMIT gained 6: the first callback pays the cache misses, whichever it is |
+| Buffer the writes in C | Not built. All 12 transitions are 4 µs of CPU, and the buffer would bring back the copy |
+| Grow the journal's buffer eightfold instead of twofold | Wide 1,200 to 1,320 |
+| Copy a block out of the cache in pieces of 256 bytes, or touch its lines first | Wide 1,430 to 1,520, and to 1,430 |
+
+I had expected the callbacks to be the largest part. The checkpoint is 1% of the client's CPU, and was left alone.
+
+## Result
+
+Three alternating runs of 1.5 to 2 s, at load average 13. The later build also has the changes below `Append` of the same day.
+
+| | `408b33b` | After | After, in WAL mode | Local SQLite |
+|---|---|---|---|---|
+| Small, 64 databases: above, µs | 46 (46-46) | 34 (33-36) | 32 (32-43) | |
+| The same: client CPU, µs | 133 (133-134) | 105 (102-111) | 104 (104-130) | |
+| Wide: p50, ms | 2.89 (2.52-3.46) | 1.84 (1.27-1.91) | 1.97 (1.93-1.98) | 3.86 (3.84-4.91) |
+
+A wide commit takes 0.48 of local SQLite's time, and 0.51 in WAL mode, where SQLite's frame checksums are a tenth of the samples.
+In one run each through the driver, the client CPU was 128 and 133 µs, and the wide p50 1.33 and 1.51 ms.
