@@ -28,6 +28,7 @@ type leader struct {
 	reports  status.Reports
 	commands []*command
 	updates  *updateCache
+	window   updateWindow
 	// isMapObsolete is set once a node has reported a version above current.
 	isMapObsolete bool
 	needsPlan     bool
@@ -37,7 +38,7 @@ type leader struct {
 func newLeader(current *placement.Map, options Options) *leader {
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()),
-		reports: status.Reports{}, updates: newUpdateCache(),
+		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
 	}
 }
 
@@ -57,10 +58,21 @@ func (l *leader) queueCommand(command *command) error {
 
 // answerHeartbeat returns the update for the sender of report.
 func (l *leader) answerHeartbeat(report *wire.NodeReport) (*wire.MapUpdate, error) {
-	update, err := l.updates.getUpdate(l.current, report.MapVersion)
+	update, err := l.startUpdate(report, time.Now())
 	if err != nil && report.IsInitialized {
 		// The node has a map to work with, and would take an error for a change of leader.
 		return &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion, Version: report.MapVersion}}, nil
+	}
+	return update, err
+}
+
+func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapUpdate, error) {
+	if !l.window.admitRequest(report, now) && report.MapVersion < l.current.Version {
+		return nil, errWindowFull
+	}
+	update, err := l.updates.getUpdate(l.current, report.MapVersion)
+	if err == nil {
+		l.window.addTransfer(report, update.Preencode(), now)
 	}
 	return update, err
 }

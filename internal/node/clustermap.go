@@ -119,7 +119,7 @@ func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	}
 	n.startTask(func() {
 		defer n.isFetchingMap.Store(false)
-		ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
+		ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 		defer cancel()
 		request := &wire.GetMap{Since: clusterMap.Version}
 		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.LaneControl, request)

@@ -19,6 +19,7 @@ const (
 	// minHeartbeatIntervalPerNode raises it in a large cluster, so that the leader receives at most 4,000 per second.
 	minHeartbeatIntervalPerNode = 250 * time.Microsecond
 	heartbeatTimeout            = time.Second
+	maxQueuedUpdateCount        = 16
 )
 
 // runHeartbeats reports to the leading monitor, whose replies advance the cluster map.
@@ -28,20 +29,20 @@ func (n *Node) runHeartbeats() {
 	monitorIndex, failureCount := 0, 0
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
 	silentIndex := -1
-	for {
+	updates := make(chan *placement.Update, maxQueuedUpdateCount)
+	for n.handleMonitorUpdates(updates) {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		if silentIndex >= 0 && silentIndex != monitorIndex {
 			// It may only be overloaded, and would count the search for another leader as silence.
-			n.options.Network.Send(n.options.Monitors[silentIndex], transport.LaneControl, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+			n.sendHeartbeat(n.options.Monitors[silentIndex], request, updates)
 		}
-		update, err := n.sendHeartbeat(n.options.Monitors[monitorIndex], request)
+		err := n.awaitHeartbeat(n.sendHeartbeat(n.options.Monitors[monitorIndex], request, updates))
+		if n.ctx.Err() != nil || !n.handleMonitorUpdates(updates) {
+			return
+		}
 		if err == nil {
 			failureCount, silentIndex = 0, -1
-			if err := n.handleMonitorUpdate(update); err != nil {
-				n.options.OnFatalError(err)
-				return
-			}
-		} else {
+		} else if !errors.Is(err, wire.StatusOverloaded) {
 			if failureCount == 0 && errors.Is(err, context.DeadlineExceeded) {
 				silentIndex = monitorIndex
 			}
@@ -73,12 +74,41 @@ func (n *Node) getMinHeartbeatInterval() time.Duration {
 	return min(max(minHeartbeatInterval, time.Duration(len(clusterMap.Nodes))*minHeartbeatIntervalPerNode), heartbeatInterval)
 }
 
-func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat) (*placement.Update, error) {
+// sendHeartbeat returns the channel for the outcome. The reply's update goes to updates even if
+// the caller no longer waits: a large map would otherwise be sent again for as long as it is late.
+func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan *placement.Update) <-chan error {
+	outcome := make(chan error, 1)
+	n.options.Network.Send(monitor, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		var body *wire.MapUpdate
+		if err == nil {
+			body, err = wire.GetBody[*wire.MapUpdate](reply)
+		}
+		if err == nil {
+			channels.TrySend(updates, &body.Update)
+		}
+		outcome <- err
+	}))
+	return outcome
+}
+
+func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 	ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
 	defer cancel()
-	body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, monitor, transport.LaneControl, request)
-	if err != nil {
-		return nil, err
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return &body.Update, nil
+}
+
+// handleMonitorUpdates returns false after a fatal error.
+func (n *Node) handleMonitorUpdates(updates <-chan *placement.Update) bool {
+	for len(updates) > 0 {
+		if err := n.handleMonitorUpdate(<-updates); err != nil {
+			n.options.OnFatalError(err)
+			return false
+		}
+	}
+	return true
 }

@@ -1,0 +1,77 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// Updates above maxSmallUpdateSize count toward windowSize, both in bytes.
+	maxSmallUpdateSize = 64 << 10
+	windowSize         = 32 << 20
+	// transferTimeout is the time after which an unconfirmed update counts as lost.
+	transferTimeout = 5 * time.Second
+	// contentionPeriod is the time after a refusal for which other nodes count as waiting.
+	contentionPeriod = time.Second
+)
+
+var errWindowFull = fmt.Errorf("%w: large map updates are in flight", wire.StatusOverloaded)
+
+// transfer is a large update that its receiver has not confirmed.
+type transfer struct {
+	bootID, since uint64
+	size          int
+	startTime     time.Time
+}
+
+// updateWindow limits the large updates in flight to what the leader's network delivers. A heartbeat
+// with a higher map version confirms one. Without the limit, replies queue until heartbeats time out.
+type updateWindow struct {
+	transfers map[placement.NodeID]transfer
+	size      int
+	// The times are those of the latest refusal of any node, and of one that awaits its first map.
+	refusalTime, firstMapRefusalTime time.Time
+}
+
+// admitRequest reports whether the sender of report may get an update now. If so, addTransfer must follow.
+func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool {
+	previous, hasPrevious := w.transfers[report.Node]
+	if hasPrevious && previous.bootID == report.BootID && previous.since == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
+		return false
+	}
+	w.removeTransfer(report.Node)
+	if w.size >= windowSize {
+		for node, t := range w.transfers {
+			if now.Sub(t.startTime) >= transferTimeout {
+				w.removeTransfer(node)
+			}
+		}
+	}
+	if w.size >= windowSize {
+		if w.refusalTime = now; !report.IsInitialized {
+			w.firstMapRefusalTime = now
+		}
+		return false
+	}
+	// First maps have priority, because each registration changes many rows again.
+	if report.IsInitialized && now.Sub(w.firstMapRefusalTime) < contentionPeriod {
+		return false
+	}
+	// A node that has just freed its share leaves it to one that waits.
+	return !hasPrevious || now.Sub(w.refusalTime) >= contentionPeriod
+}
+
+func (w *updateWindow) addTransfer(report *wire.NodeReport, size int, now time.Time) {
+	if size > maxSmallUpdateSize {
+		w.transfers[report.Node] = transfer{report.BootID, report.MapVersion, size, now}
+		w.size += size
+	}
+}
+
+func (w *updateWindow) removeTransfer(node placement.NodeID) {
+	w.size -= w.transfers[node].size
+	delete(w.transfers, node)
+}
