@@ -12,6 +12,9 @@ import (
 const (
 	// mergeConcurrency is the number of databases that a node merges at a time.
 	mergeConcurrency = 4
+	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
+	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.
+	sourceConcurrency = 6
 	// mergeRequestTimeout bounds one request, after which the merge starts again with the sources that answer.
 	mergeRequestTimeout = 3 * time.Second
 )
@@ -47,7 +50,9 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 
 func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) error {
 	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
+	n.sourceSlots <- struct{}{}
 	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
+	<-n.sourceSlots
 	if err != nil {
 		return err
 	}

@@ -81,6 +81,8 @@ type Node struct {
 	mapChanged       chan struct{}
 	// mergeSlots limits the number of databases that are copied at a time.
 	mergeSlots chan struct{}
+	// sourceSlots limits the number of groups whose sources are asked at a time.
+	sourceSlots chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -111,6 +113,7 @@ func Start(options Options) (*Node, error) {
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
 		mergeSlots:       make(chan struct{}, mergeConcurrency),
+		sourceSlots:      make(chan struct{}, sourceConcurrency),
 	}
 	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)

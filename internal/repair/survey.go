@@ -5,8 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -15,6 +16,8 @@ import (
 
 const (
 	listTimeout = 3 * time.Second
+	// listConcurrency limits the peers that are asked at a time, and with it the handshakes of a new process.
+	listConcurrency = 12
 	// downListTimeout is short, because every round waits for the nodes that are down.
 	downListTimeout = 300 * time.Millisecond
 )
@@ -81,20 +84,22 @@ func (r *Repairer) surveyGroups(
 	}
 	peers := slices.Sorted(maps.Keys(surveysByPeer))
 	answers := make([]map[placement.GroupIndex]*listing, len(peers))
-	upContext, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	downContext, cancelDown := context.WithTimeout(upContext, downListTimeout)
-	defer cancelDown()
-	var requests sync.WaitGroup
+	var requests errgroup.Group
+	requests.SetLimit(listConcurrency)
 	for index, peer := range peers {
-		node, peerContext := clusterMap.GetNode(peer), upContext
+		node, timeout := clusterMap.GetNode(peer), listTimeout
 		if !node.IsUp {
-			peerContext = downContext
+			timeout = downListTimeout
 		}
 		answers[index] = make(map[placement.GroupIndex]*listing)
-		requests.Go(func() { r.listPeer(peerContext, clusterMap.Layout, node, surveysByPeer[peer], answers[index]) })
+		requests.Go(func() error {
+			peerContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			r.listPeer(peerContext, clusterMap.Layout, node, surveysByPeer[peer], answers[index])
+			return nil
+		})
 	}
-	requests.Wait()
+	_ = requests.Wait() // A peer that fails has no listings.
 	for index, peer := range peers {
 		for _, survey := range surveysByPeer[peer] {
 			if answer := answers[index][survey.group.Index]; answer != nil {
