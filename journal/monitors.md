@@ -41,6 +41,14 @@ Silence counts only while this leader has been listening: a new term or a stalle
 half of the nodes are silent the promote and lost timers stay at zero. Freezing only the reaction would not
 do: after a long power cut, the last node to boot would be declared lost the moment the others were back.
 
+Silent nodes that are in no group are left out of that count, since losing them moves no data. In one seed three of them kept a dead member from ever being replaced.
+
+## A false `unavailable`
+
+While a lost rack's members were replaced, `picket status` reported 17 of 3,840 groups as unavailable. The planner changes a member only if the others are a voting majority,
+so no commit should have stalled. The status had waited 3 s for the dead nodes, fetched the newest map, and compared it with the reports from before that wait. Every member that had
+joined meanwhile counted as not voting. `TestRegressionStatusDuringMemberChanges` reproduces that, and requires each of 400 commits beside it to take under 100 ms. The status now asks the nodes again.
+
 ## Two faults found later
 
 - **Monitors with empty disks resumed from the first map.** Running nodes revealed this by reporting a higher
