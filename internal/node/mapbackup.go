@@ -19,8 +19,8 @@ import (
 const (
 	mapBackupPath     = "map"
 	mapBackupInterval = time.Second
-	// Each process adds a random multiple of mapBackupSpacing, below the node count, to its interval.
-	// A restore takes the newest backup of all nodes, so few need to write a large map every second.
+	// Each process delays a backup by a random multiple of mapBackupSpacing, below the node count. A restore
+	// takes the newest backup of all nodes, so few need to write a large map at once, or every second.
 	mapBackupSpacing = 20 * time.Millisecond
 )
 
@@ -46,11 +46,13 @@ func (n *Node) runMapBackups() {
 		case <-n.ctx.Done():
 			return
 		}
-		clusterMap := n.clusterMap.Load()
-		if err := replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
+		if clock.Sleep(n.ctx, time.Duration(n.bootID/2%uint64(len(n.clusterMap.Load().Nodes)))*mapBackupSpacing) != nil {
+			return
+		}
+		if err := replaceFile(n.options.FileSystem, mapBackupPath, n.clusterMap.Load().EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}
-		if clock.Sleep(n.ctx, mapBackupInterval+time.Duration(n.bootID/2%uint64(len(clusterMap.Nodes)))*mapBackupSpacing) != nil {
+		if clock.Sleep(n.ctx, mapBackupInterval) != nil {
 			return
 		}
 	}
