@@ -64,7 +64,7 @@ func (n *Node) initializeDisk() error {
 	}
 	var sequence wal.Sequence
 	for index := range clusterMap.Groups {
-		row := &clusterMap.Groups[index]
+		row := clusterMap.Groups[index]
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
 			var err error
 			if sequence, err = n.setMergedGeneration(row.Index, placement.InitialVersion); err != nil {

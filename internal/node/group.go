@@ -54,7 +54,7 @@ func (n *Node) lockVoter(route *wire.Route) (voter, error) {
 	g := &n.groups[index]
 	g.mutex.Lock()
 	clusterMap := n.clusterMap.Load()
-	row := &clusterMap.Groups[index]
+	row := clusterMap.Groups[index]
 	err := n.checkGeneration(row, route.Generation)
 	if member, _ := row.FindMember(n.options.ID); err == nil && (member.Joined != route.Joined || !g.isVoterLocked(row, n.options.ID)) {
 		err = fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, index, row.Generation)
@@ -79,7 +79,7 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 // checkSource returns nil if the node's disk has been complete for the group at
 // some time since the node joined it. Such a node answers merges before it votes.
 func (n *Node) checkSource(index placement.GroupIndex) error {
-	row := &n.clusterMap.Load().Groups[index]
+	row := n.clusterMap.Load().Groups[index]
 	members := slices.Concat(row.Members, row.Replaced)
 	selfIndex := slices.IndexFunc(members, func(member placement.Member) bool { return member.Node == n.options.ID })
 	if selfIndex < 0 {

@@ -26,7 +26,7 @@ func (n *Node) runMaintenance() {
 		}
 		clusterMap := n.clusterMap.Load()
 		for index := range clusterMap.Groups {
-			if row := &clusterMap.Groups[index]; row.Generation > visitedVersion {
+			if row := clusterMap.Groups[index]; row.Generation > visitedVersion {
 				n.startMaintenance(row.Index, false)
 			}
 		}
@@ -53,7 +53,7 @@ func (n *Node) startMaintenance(index placement.GroupIndex, requestsReconciliati
 // planMaintenanceLocked returns the work that the current map requires in a group, or nil.
 func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	g, clusterMap := &n.groups[index], n.clusterMap.Load()
-	row := &clusterMap.Groups[index]
+	row := clusterMap.Groups[index]
 	if _, isMember := row.FindMember(n.options.ID); !isMember {
 		if row.ChangeGeneration == 0 && (n.locks.GetMergedGeneration(index) > 0 || len(n.locks.ListDatabases(index)) > 0) {
 			return func() error { return n.dropGroup(index) }

@@ -73,7 +73,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	if err := n.checkSource(request.Group); err != nil {
 		return nil, err
 	}
-	list := &wire.LockList{IsLastPage: true, IsVoter: g.isVoterLocked(&n.clusterMap.Load().Groups[request.Group], n.options.ID)}
+	list := &wire.LockList{IsLastPage: true, IsVoter: g.isVoterLocked(n.clusterMap.Load().Groups[request.Group], n.options.ID)}
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not merged group %d", wire.StatusNotReady, request.Group)
 	}

@@ -55,7 +55,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 // and trims a log whose last checkpoint this node has missed.
 func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request := wire.ListLocks{Group: index}
-	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(&clusterMap.Groups[index]))
+	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(clusterMap.Groups[index]))
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)

@@ -67,7 +67,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 	var reports []wire.GroupReport
 	for _, index := range n.listMemberships(clusterMap) {
-		row := &clusterMap.Groups[index]
+		row := clusterMap.Groups[index]
 		report := wire.GroupReport{Group: row.Index}
 		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]

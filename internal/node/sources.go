@@ -13,7 +13,7 @@ import (
 
 // chooseSources returns the responses to request of enough other members.
 func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
-	row := &clusterMap.Groups[request.Group]
+	row := clusterMap.Groups[request.Group]
 	others := n.listOtherMembers(row)
 	// A new member's empty disk is no failure, so it must also survive a source that restarted with
 	// an old disk. It reads only voters, until all have answered or sufficientCount have a copy.

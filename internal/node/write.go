@@ -109,7 +109,7 @@ func (n *Node) checkShardRoute(route *wire.Route, shard placement.ShardIndex) er
 	if uint8(shard) >= clusterMap.Layout.ShardCount {
 		return fmt.Errorf("%w: shard %d of %d", wire.StatusInvalid, shard, clusterMap.Layout.ShardCount)
 	}
-	return n.checkGeneration(&clusterMap.Groups[clusterMap.Layout.GetShardGroup(route.Name, shard)], route.Generation)
+	return n.checkGeneration(clusterMap.Groups[clusterMap.Layout.GetShardGroup(route.Name, shard)], route.Generation)
 }
 
 func (n *Node) fenceShard(request *wire.FenceShard) error {

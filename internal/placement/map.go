@@ -62,8 +62,8 @@ type Map struct {
 	LeaseDuration time.Duration
 	// Nodes is indexed by ID-1.
 	Nodes []Node
-	// Groups is indexed by GroupIndex.
-	Groups []Group
+	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
+	Groups []*Group
 }
 
 // GetNode returns the row of id, or nil if there is none.
@@ -115,7 +115,7 @@ func (m *Map) CreateUpdate(since uint64) Update {
 	}
 	for _, group := range m.Groups {
 		if group.Generation > since {
-			update.Groups = append(update.Groups, group)
+			update.Groups = append(update.Groups, *group)
 		}
 	}
 	return update
@@ -143,7 +143,7 @@ func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
 		}
 	}
 	for _, group := range update.Groups {
-		if next.Groups, isValid = setRow(next.Groups, int(group.Index), group); !isValid || !next.isValidGroup(&group) {
+		if next.Groups, isValid = setRow(next.Groups, int(group.Index), &group); !isValid || !next.isValidGroup(&group) {
 			return nil, fmt.Errorf("%w: group %+v", ErrInvalidUpdate, group)
 		}
 	}

@@ -56,7 +56,7 @@ func Plan(editor *Editor, observer Observer) {
 	} {
 		for index := range p.base.Groups {
 			for _, takeStep := range steps {
-				if group := editor.current.Groups[index]; group.Generation > editor.base.Version || takeStep(group) {
+				if group := editor.current.Groups[index]; group.Generation > editor.base.Version || takeStep(*group) {
 					break
 				}
 			}

@@ -24,7 +24,7 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 		return nil, fmt.Errorf("stripe size (%d blocks), shard count (%d) and lease (%v) must be positive",
 			layout.StripeBlockCount, layout.ShardCount, leaseDuration)
 	}
-	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration, Groups: make([]Group, layout.GroupCount)}
+	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration, Groups: make([]*Group, layout.GroupCount)}
 	targets := make([]NodeID, len(nodes))
 	for index, node := range nodes {
 		targets[index] = NodeID(index + 1)
@@ -32,7 +32,7 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 	}
 	memberCount := min(len(nodes), MaxMemberCount)
 	for index := range m.Groups {
-		m.Groups[index] = Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountMergeSources(memberCount)}
+		m.Groups[index] = &Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountMergeSources(memberCount)}
 	}
 	// The standbys are placed last, so that they even out what the racks force on the replicas.
 	balancer := newBalancer(m, targets)
@@ -42,9 +42,9 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 	return m, nil
 }
 
-func (b *balancer) fillGroups(groups []Group, memberCount int) {
+func (b *balancer) fillGroups(groups []*Group, memberCount int) {
 	for index := range groups {
-		group := &groups[index]
+		group := groups[index]
 		for len(group.Members) < memberCount {
 			addition := b.findMove(group.Members, len(group.Members), moveFilter{allowsSwap: true})
 			group.Members = b.applyMove(group.Members, addition, InitialVersion)
@@ -53,11 +53,11 @@ func (b *balancer) fillGroups(groups []Group, memberCount int) {
 }
 
 // optimizeGroups makes every move that Plan would make, so that a new cluster starts at rest.
-func (b *balancer) optimizeGroups(groups []Group) {
+func (b *balancer) optimizeGroups(groups []*Group) {
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for index := range groups {
-			group := &groups[index]
+			group := groups[index]
 			filter := moveFilter{allowsSwap: true}
 			for _, standby := range group.Members[ReplicaCount:] {
 				filter.standbys = append(filter.standbys, standby.Node)

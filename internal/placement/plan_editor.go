@@ -40,7 +40,7 @@ func (e *Editor) SetNode(node Node) {
 // SetGroup stores the row of group.Index under a new generation.
 func (e *Editor) SetGroup(group Group) {
 	group.Generation = e.startChange()
-	e.current.Groups[group.Index] = group
+	e.current.Groups[group.Index] = &group
 }
 
 // RaiseGenerations gives a new generation to every group that has a member in nodes.
@@ -50,7 +50,7 @@ func (e *Editor) RaiseGenerations(nodes map[NodeID]bool) {
 	}
 	for _, group := range e.current.Groups {
 		if slices.ContainsFunc(group.Members, func(member Member) bool { return nodes[member.Node] }) {
-			e.SetGroup(group)
+			e.SetGroup(*group)
 		}
 	}
 }
@@ -62,7 +62,8 @@ func (m *Map) Reissue(version uint64) *Map {
 	for index := range next.Nodes {
 		next.Nodes[index].Version = version
 	}
-	for index := range next.Groups {
+	for index, group := range next.Groups {
+		next.Groups[index] = new(*group)
 		next.Groups[index].Generation = version
 	}
 	return &next

@@ -65,7 +65,7 @@ type loadTable struct {
 }
 
 // newLoadTable counts the first roleCount members of each group.
-func newLoadTable(groups []Group, roleCount int, racks rackTable, targets []NodeID) *loadTable {
+func newLoadTable(groups []*Group, roleCount int, racks rackTable, targets []NodeID) *loadTable {
 	table := &loadTable{racks: racks, counts: make([]int, len(racks)), targets: slices.Clone(targets)}
 	totalCount := 0
 	for _, group := range groups {

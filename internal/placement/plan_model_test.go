@@ -88,7 +88,7 @@ func (m *model) runPlan() bool {
 	}
 	for _, group := range update.Groups {
 		previous := m.current.Groups[group.Index]
-		if violation := m.findViolation(&previous, &group); violation != "" {
+		if violation := m.findViolation(previous, &group); violation != "" {
 			m.t.Fatalf("%s:\n%+v\n%+v\nnodes %+v", violation, previous, group, next.Nodes)
 		}
 		m.replicaMoveCount += len(subtractMembers(group.Members[:ReplicaCount], previous.Members[:ReplicaCount]))

@@ -7,7 +7,8 @@ import "slices"
 // held are lost. Plan restores the count when the members have merged.
 func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupIndex {
 	var overridden []GroupIndex
-	for _, group := range editor.current.Groups {
+	for _, row := range editor.current.Groups {
+		group := *row
 		var awaitedNodes []NodeID
 		for _, member := range group.Members {
 			awaitedNodes = append(awaitedNodes, observer.GetProgress(&group, member).AwaitedNodes...)

@@ -53,7 +53,7 @@ func (c *Client) ListDatabases(ctx context.Context) ([]wire.LockState, error) {
 	for index := range statesByGroup {
 		readers.Go(func() error {
 			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
-				group := &view.Groups[index]
+				group := view.Groups[index]
 				request := wire.ListLocks{Group: group.Index}
 				collector := fanout.NewCollector(len(group.Members))
 				for _, member := range group.Members {

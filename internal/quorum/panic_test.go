@@ -25,7 +25,7 @@ func TestPanicInBackgroundFailsTheSession(t *testing.T) {
 		client.view.Store(&clusterView{
 			Map: &placement.Map{
 				Layout: placement.Layout{GroupCount: 1}, LeaseDuration: time.Second,
-				Nodes: make([]placement.Node, 1), Groups: []placement.Group{{Members: []placement.Member{{Node: 1}}}},
+				Nodes: make([]placement.Node, 1), Groups: []*placement.Group{{Members: []placement.Member{{Node: 1}}}},
 			},
 			peers: []*peer{{}}, endpoints: make([]transport.Endpoint, 1),
 		})

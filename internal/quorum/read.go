@@ -86,7 +86,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 // ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
 	err = s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
-		group := &view.Groups[s.groupIndex]
+		group := view.Groups[s.groupIndex]
 		var nodes []placement.NodeID
 		for _, member := range group.Members {
 			nodes = append(nodes, member.Node)

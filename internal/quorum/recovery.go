@@ -69,7 +69,7 @@ func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recov
 		return &Recovery{Checkpoint: merged.Checkpoint}, nil
 	}
 	view := s.client.view.Load()
-	group := &view.Groups[s.groupIndex]
+	group := view.Groups[s.groupIndex]
 	sources := make([]commitlog.Source, len(grants))
 	for index, grant := range grants {
 		member, _ := group.FindMember(grant.Node) // A node that has left the group refuses the zero Member.

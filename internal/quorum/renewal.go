@@ -137,7 +137,7 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 	}
 	batches := map[placement.NodeID]*renewalBatch{}
 	for _, session := range sessions {
-		group := &view.Groups[session.groupIndex]
+		group := view.Groups[session.groupIndex]
 		attempt := &renewal{session: session, epoch: session.epoch.Load()}
 		attempt.missingCount.Store(int32(group.CountMajority()))
 		for _, member := range group.Members {

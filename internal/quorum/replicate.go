@@ -116,7 +116,7 @@ func (s *Session) replicateWrite(w write) error {
 func (s *Session) newRound(w write, start time.Time) *round {
 	view := s.client.view.Load()
 	r := roundPool.Get().(*round)
-	*r = round{write: w, session: s, view: view, group: &view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
+	*r = round{write: w, session: s, view: view, group: view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
 	r.copies = r.copyStorage[:len(r.group.Members)]
 	for index, member := range r.group.Members {
 		r.copies[index] = memberCopy{round: r, member: member, peer: view.getPeer(member.Node)}

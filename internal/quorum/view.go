@@ -53,11 +53,11 @@ type clusterView struct {
 func (v *clusterView) getPeer(node placement.NodeID) *peer { return v.peers[node-1] }
 
 func (v *clusterView) getLockGroup(name string) *placement.Group {
-	return &v.Groups[v.Layout.GetLockGroup(name)]
+	return v.Groups[v.Layout.GetLockGroup(name)]
 }
 
 func (v *clusterView) getShardGroup(name string, shard placement.ShardIndex) *placement.Group {
-	return &v.Groups[v.Layout.GetShardGroup(name, shard)]
+	return v.Groups[v.Layout.GetShardGroup(name, shard)]
 }
 
 // FetchMap returns the map of the first seed that answers, or a newer one that the client already has.

@@ -81,7 +81,7 @@ func (c *testCluster) setGroup(members []placement.NodeID, leaving placement.Nod
 		group.Members = append(group.Members, placement.Member{Node: id})
 	}
 	for ; uint32(group.Index) < testLayout.GroupCount; group.Index++ {
-		next.Groups = append(next.Groups, group)
+		next.Groups = append(next.Groups, new(group))
 	}
 	for id := placement.NodeID(1); id <= 4; id++ {
 		next.Nodes = append(next.Nodes, placement.Node{ID: id, Address: fmt.Sprint(id), IsUp: !slices.Contains(downNodes, id)})

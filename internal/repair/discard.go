@@ -36,7 +36,7 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 // probeLock returns the lock states of at least a majority of the database's group.
 func (r *Repairer) probeLock(ctx context.Context, name string) (states []*wire.LockState, err error) {
 	clusterMap := r.options.GetMap()
-	group := &clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
+	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 	collector := fanout.NewCollector(len(group.Members))
 	collector.Check = fanout.RequireBody[*wire.LockState]
 	for _, member := range group.Members {

@@ -20,7 +20,7 @@ func (r *Repairer) NoteListRequest(node placement.NodeID, groups []placement.Gro
 		if int(index) >= len(clusterMap.Groups) {
 			continue
 		}
-		group := &clusterMap.Groups[index]
+		group := clusterMap.Groups[index]
 		if _, isMember := group.FindMember(node); !isMember && node != group.Leaving && isHolder(group, r.options.NodeID) {
 			r.addFormerHolderLocked(index, node)
 		}

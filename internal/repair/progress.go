@@ -40,7 +40,7 @@ func (r *Repairer) getGroupProgress(group *placement.Group) groupProgress {
 
 // GetProgress returns the fields of the same names in wire.GroupReport.
 func (r *Repairer) GetProgress(clusterMap *placement.Map, index placement.GroupIndex) (shardGeneration uint64, staleShardCount uint32) {
-	group := &clusterMap.Groups[index]
+	group := clusterMap.Groups[index]
 	progress := r.getGroupProgress(group)
 	// While a member is down, the node has done all that it can, and the group counts as degraded anyway.
 	if progress.isUnverified && (progress.shardGeneration == 0 || arePeersUp(clusterMap, group)) {

@@ -46,7 +46,7 @@ func TestNewMapRepeatsOnlyTheChangedGroupsComparison(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.nodes[1].listedGroupCount.Store(0)
 		editor := placement.NewEditor(c.clusterMap.Load())
-		editor.SetGroup(editor.GetMap().Groups[0])
+		editor.SetGroup(*editor.GetMap().Groups[0])
 		c.clusterMap.Store(editor.GetMap())
 		c.nodes[2].NotifyMapChanged()
 		time.Sleep(10 * time.Second)

@@ -68,7 +68,7 @@ func (r *Repairer) surveyGroups(
 	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
 	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
 	for index := range clusterMap.Groups {
-		group := &clusterMap.Groups[index]
+		group := clusterMap.Groups[index]
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
 			if progress := r.getGroupProgress(group); settled != nil && len(formerHolders[group.Index]) == 0 &&
 				progress.isSettled(group, clusterMap.GetNode(r.options.NodeID)) {

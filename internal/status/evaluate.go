@@ -24,7 +24,7 @@ func Evaluate(m *placement.Map, reports Reports) *Cluster {
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
 	}
 	for index := range m.Groups {
-		cluster.addGroup(&m.Groups[index], reports)
+		cluster.addGroup(m.Groups[index], reports)
 	}
 	slowLatency := computeSlowLatency(cluster.Nodes)
 	isDraining := false

@@ -58,7 +58,7 @@ func waitForThreeCopies(t *testing.T, cluster *harness.Cluster) {
 		}
 		shardCount := 0
 		for _, group := range current.Map.Groups {
-			count, err := compareReplicas(t, network, current.Map, &group)
+			count, err := compareReplicas(t, network, current.Map, group)
 			if err != nil {
 				return fmt.Errorf("group %+v: %w", group, err)
 			}

@@ -87,7 +87,7 @@ func TestRegressionBlankMemberIgnoresOwnCorruptRecord(t *testing.T) {
 
 // corruptChunks corrupts a member's chunks that are filled with 'c', and makes it detect that.
 func (s *scenario) corruptChunks(letter rune) {
-	host, group := s.getMember(letter), &s.monitors.getMap().Groups[0]
+	host, group := s.getMember(letter), s.monitors.getMap().Groups[0]
 	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
 		s.corruptPayload(fileSystem, bytes.Repeat([]byte{'c'}, blockSize))
 	})

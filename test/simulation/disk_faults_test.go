@@ -78,7 +78,7 @@ func (c *cluster) runOperator(lost *nodeHost) {
 // isBlockingMerge reports whether a member waits for lost in a group that has too few disks without it.
 func (c *cluster) isBlockingMerge(clusterMap *placement.Map, lost placement.NodeID) bool {
 	isBlocked := func(group wire.GroupReport) bool {
-		return slices.Contains(group.AwaitedNodes, lost) && isRequiredSource(&clusterMap.Groups[group.Group], lost)
+		return slices.Contains(group.AwaitedNodes, lost) && isRequiredSource(clusterMap.Groups[group.Group], lost)
 	}
 	return slices.ContainsFunc(c.nodes, func(host *nodeHost) bool {
 		report := host.getReport()

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *scenario) getRoute(letter rune) wire.Route {
-	group := &s.monitors.getMap().Groups[0]
+	group := s.monitors.getMap().Groups[0]
 	member, _ := group.FindMember(s.getMember(letter).id)
 	return wire.Route{Name: s.model.name, Generation: group.Generation, Joined: member.Joined}
 }

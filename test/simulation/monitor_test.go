@@ -99,7 +99,7 @@ func (s *monitorSet) getMap() *placement.Map {
 
 func (s *monitorSet) getGroupAt(index placement.GroupIndex, generation uint64) *placement.Group {
 	saved, _ := s.mapsByVersion.Load(generation)
-	return &saved.(*placement.Map).Groups[index]
+	return saved.(*placement.Map).Groups[index]
 }
 
 // monitorStore is one monitor's view of the map store.

@@ -36,7 +36,7 @@ type logSurvey struct {
 }
 
 func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
-	group := &c.monitors.getMap().Groups[c.Layout.GetLockGroup(name)]
+	group := c.monitors.getMap().Groups[c.Layout.GetLockGroup(name)]
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
 		route := wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
