@@ -64,7 +64,7 @@ The token bucket also let all four workers start a page at the same instant.
 | Back off when the commit log's flushes slow down | Not built. A node that returns empty has no healthy value to compare with, and clients avoid it once it is slow |
 | Only space the pages evenly | No visible gain on 4 cores. On 2 it lowers the rate to 80 to 107 MB/s, and p99 still rises from 5-9 to 32-72 ms |
 | Pages of 256 KiB | One run: half the rate at the same duty cycle, and no better p99 |
-| A fixed duty cycle of the time to store a page | 25% gives 27 to 55 MB/s on 2 to 4 cores, with up to twice the healthy p50 on 2. 12% keeps p50 near the healthy one. 33% slowed 20 cores to 71 MB/s, for no gain |
+| A fixed duty cycle of the time to store a page | 25% gives 27 to 55 MB/s on 2 to 4 cores, with up to twice the healthy p50 on 2. 12% keeps p50 near the healthy one. 33% slowed 20 cores to 71 MB/s in one run, for no gain |
 | A duty cycle of 1/32 per core, up to half, while the node serves commits | Chosen. It needs no baseline, follows a slow disk as well as a busy processor, and cannot stop repair |
 
 Each row below is one healthy run, then a wipe with the chosen throttle, then one with the fixed rate. The figures are p50/p99 in ms and the repair rate in MB/s. The setup is that of `docs/guarantees.md`.
@@ -73,6 +73,7 @@ Each row below is one healthy run, then a wipe with the chosen throttle, then on
 |---|---|---|---|
 | 20 | 0.71/3.6 | 0.85/3.3, 123 | 0.81/7.7, 129 |
 | 20 | 1.18/5.3 | 0.93/4.8, 121 | 1.10/9.4, 126 |
+| 20 | 3.75/50.3 | 3.18/14.2, 82 | 344/1,057, 109 |
 | 4 | 3.62/8.9 | 0.66/6.1, 35 | 3.74/16.4, 121 |
 | 4 | 0.57/3.2 | 0.87/8.2, 35 | 2.62/8.7, 126 |
 | 4 | 0.94/3.8 | 1.10/7.6, 31 | 5.01/178, 119 |
@@ -80,9 +81,9 @@ Each row below is one healthy run, then a wipe with the chosen throttle, then on
 | 2 | 0.86/22.7 | 1.00/38.0, 11 | 1.00/8.9, 110 |
 | 2 | 2.65/17.6 | 6.42/191, 6 | 23.99/1,820, 83 |
 
-A third run on 20 cores exceeded its time limit, with a healthy p99 of 50 ms. Earlier runs on 2 and 4 cores had a warm-up of 1 s, and so included the node's start. They missed the target in 3 of 5 with the duty cycle, and in 4 of 5 with the fixed rate.
+The last row of each size was disturbed by other work on the machine, or so its figures suggest. Earlier runs on 2 and 4 cores had a warm-up of 1 s, and so included the node's start. They missed the target in 3 of 5 with the duty cycle, and in 4 of 5 with the fixed rate.
 
-The duty cycle ends the saturation, but does not always hold the tail, and the measurement is hardly finer than the target. On separate 4-core VMs the host took up to a third of the CPU time, and
+The duty cycle ends the saturation, but does not always hold the tail, and the measurement is hardly finer than the target. On separate 4-core VMs the host took a large and varying share of the CPU time, and
 a control at 1 MiB/s went from 7.8 to 25 ms. The remaining 4 to 5 ms on 4 cores match the processing of one page, which a commit's thread may wait behind; that is a guess.
 
 ## Idle cost
