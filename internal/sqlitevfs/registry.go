@@ -160,8 +160,8 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	budget := cmp.Or(int64(clientConfig.MemoryBudgetMiB)<<20, volume.DefaultMemoryBudget)
-	r.memoryBudget.Add(budget)
+	budget := int64(clientConfig.MemoryBudgetMiB) << 20
+	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
 	manager := volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger})
 	r.managers[configPath] = manager
 	return manager, nil

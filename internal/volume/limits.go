@@ -13,13 +13,18 @@ const (
 
 	blockSize       = placement.BlockSize
 	minMemoryBudget = 256 << 10
+	// Without a configured budget the cache grows to cacheSizePerVolume for each open volume, twice SQLite's default
+	// page cache. A page that only SQLite has cached is logged whole; see journal/client-cache.md.
+	cacheSizePerVolume  = 4 << 20
+	maxDefaultCacheSize = 1 << 30
 )
 
-// Limits divides a memory budget. Sizes are in bytes, and every field is
-// positive. The measurements behind the defaults are in journal/client-cache.md
+// Limits divides a memory budget. Sizes are in bytes, and every field but
+// MaxCacheSize is positive. The measurements behind the defaults are in journal/client-cache.md
 // and journal/checkpoint-interval.md.
 type Limits struct {
-	CacheSize int64
+	// The cache starts at CacheSize. If MaxCacheSize is larger, it grows to that with the number of open volumes.
+	CacheSize, MaxCacheSize int64
 
 	// TotalBacklogSize caps the inline deltas of all volumes, large records in flight included, and BacklogSize those of one.
 	TotalBacklogSize, BacklogSize int64

@@ -25,7 +25,7 @@ const maxClosedVolumeCount = 4096
 // Options configures a Manager.
 type Options struct {
 	// MemoryBudget is the number of bytes for the block cache, backlogs and
-	// transaction buffers of all volumes. 0 means DefaultMemoryBudget.
+	// transaction buffers of all volumes. 0 means DefaultMemoryBudget, with a cache that grows for many volumes.
 	MemoryBudget int64
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
 	Limits Limits
@@ -62,6 +62,7 @@ type Manager struct {
 	// closedVolumes holds closedVolume values, oldest first.
 	closedVolumes       list.List
 	closedVolumesByName map[string]*list.Element
+	openCount           int64
 	isClosed            bool
 }
 
@@ -74,13 +75,17 @@ type closedVolume struct {
 
 // NewManager returns a manager that opens volumes through client.
 func NewManager(client *quorum.Client, options Options) *Manager {
-	limits := cmp.Or(options.Limits, ComputeLimits(cmp.Or(options.MemoryBudget, DefaultMemoryBudget)))
+	limits := ComputeLimits(cmp.Or(options.MemoryBudget, DefaultMemoryBudget))
+	if options.MemoryBudget == 0 {
+		limits.MaxCacheSize = maxDefaultCacheSize
+	}
+	limits = cmp.Or(options.Limits, limits)
 	return &Manager{
 		client:              client,
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		temporaryDirectory:  options.TemporaryDirectory,
 		limits:              limits,
-		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize) }),
+		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize, limits.MaxCacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
 		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),
@@ -114,6 +119,15 @@ func (m *Manager) Close() {
 		if err := cache.Close(); err != nil {
 			m.logger.Warn("cannot free the block cache", "error", err)
 		}
+	}
+}
+
+// countOpenVolumes adds difference to the number of open volumes, and grows cache to match.
+func (m *Manager) countOpenVolumes(cache *blockcache.Cache, difference int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.openCount += difference; !m.isClosed {
+		cache.Grow(m.openCount * cacheSizePerVolume)
 	}
 }
 

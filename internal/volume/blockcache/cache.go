@@ -1,4 +1,4 @@
-// Package blockcache is a fixed-size, scan-resistant cache of blocks that all
+// Package blockcache is a bounded, scan-resistant cache of blocks that all
 // volumes of a process share.
 //
 // Replacement is S3-FIFO without the ghost queue: a block enters a probation
@@ -10,6 +10,7 @@ package blockcache
 import (
 	"fmt"
 	"math/bits"
+	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
@@ -49,33 +50,52 @@ const (
 type Cache struct {
 	memory     *mapping
 	partitions []partition
+	// blockCount is the current capacity.
+	blockCount atomic.Int64
 }
 
-// New returns a cache of at most size bytes, and at least one block. Memory is committed on first use.
-func New(size int64) (*Cache, error) {
-	blockCount := max(int(size/blockSize), 1)
-	partitionCount := min(max(blockCount/minPartitionSize, 1), maxPartitionCount)
+// New returns a cache of at most size bytes, and at least one block, that can grow to
+// maxSize bytes. Memory is committed on first use.
+func New(size, maxSize int64) (*Cache, error) {
+	size = max(size, blockSize)
+	blockCount := int(max(size, maxSize) / blockSize)
+	partitionCount := min(max(int(size/blockSize)/minPartitionSize, 1), maxPartitionCount)
 	memory, err := createMapping(blockCount * blockSize)
 	if err != nil {
-		return nil, fmt.Errorf("map a block cache of %d bytes: %w", size, err)
+		return nil, fmt.Errorf("map a block cache of %d bytes: %w", blockCount*blockSize, err)
 	}
 	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
-			memory:   memory.bytes[index*blockSize:],
-			stride:   partitionCount * blockSize,
-			capacity: blockCount / partitionCount,
-			buckets:  make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
-			entries:  make([]entry, 1, 1+blockCount/partitionCount),
+			memory:  memory.bytes[index*blockSize:],
+			stride:  partitionCount * blockSize,
+			buckets: make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
+			entries: make([]entry, 1, 1+blockCount/partitionCount),
 		}
 	}
+	cache.Grow(size)
 	return cache, nil
+}
+
+// Grow raises the capacity toward size bytes. Calls must not overlap with each other, or follow Close.
+func (c *Cache) Grow(size int64) {
+	blockCount := min(size, int64(len(c.memory.bytes))) / blockSize
+	if blockCount <= c.blockCount.Load() {
+		return
+	}
+	c.blockCount.Store(blockCount)
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		p.capacity = int(blockCount) / len(c.partitions)
+		p.mutex.Unlock()
+	}
 }
 
 // GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
 func (c *Cache) GetProbationBlockCount() int {
-	return len(c.memory.bytes) / blockSize / probationDivisor
+	return int(c.blockCount.Load()) / probationDivisor
 }
 
 // CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.

@@ -8,7 +8,7 @@ import (
 )
 
 func createCache(t *testing.T, blockCount int64) *Cache {
-	cache, err := New(blockCount * blockSize)
+	cache, err := New(blockCount*blockSize, 4*blockCount*blockSize)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -122,6 +122,23 @@ func TestPrefaultKeepsContent(t *testing.T) {
 	for block := range uint64(blockCount / 2) {
 		if value, isFound := readValue(cache, Key{1, block}); !isFound || value != block {
 			t.Fatalf("block %d has value %d, isFound %v", block, value, isFound)
+		}
+	}
+}
+
+func TestGrowKeepsBlocksAndStopsAtMaxSize(t *testing.T) {
+	const initialCount = 10
+	cache := createCache(t, initialCount)
+	for namespace, step := range []struct{ factor, expectedCount int64 }{{0, initialCount}, {2, 2 * initialCount}, {1, 2 * initialCount}, {9, 4 * initialCount}} {
+		cache.Grow(step.factor * initialCount * blockSize)
+		if value, isFound := readValue(cache, Key{uint64(namespace) - 1, 99}); namespace > 0 && (!isFound || value != 99) {
+			t.Errorf("step %d: the latest block has value %d, isFound %v", namespace, value, isFound)
+		}
+		for block := range uint64(100) {
+			putValue(cache, Key{uint64(namespace), block}, block, UsedOnce)
+		}
+		if count := int64(len(cache.partitions[0].entries) - 1); count != step.expectedCount {
+			t.Errorf("step %d: the cache holds %d blocks, expected %d", namespace, count, step.expectedCount)
 		}
 	}
 }
