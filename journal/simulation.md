@@ -94,11 +94,13 @@ The scenario names have the prefix `TestRegression`. In the three lease bugs epo
 
 ## What the simulation does as the operator
 
-Both steps are intended, but the first runs took them for bugs.
+These steps are intended, but the first runs took them for bugs.
 
 - A lost node with no spare stays a member. The operator drains it.
 - A group waits if it has too few disks: one of three members is lost and another restarts, or a member is lost while another is being added. Starting an
   empty node under the lost ID resolved every such run without loss. Before `Group.Replaced`, 1.4% of seeds needed that in groups that had a new member.
+- A group with two destroyed members and no spare cannot shrink, because a removal needs all other members to merge. The operator starts one of them empty. Seeds 508,167 and 555,243 got
+  there when a destroyed node, not yet known to be down, was chosen as a new member. The monitors cannot undo that addition, since they do not know that the newcomer never voted.
 
 With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
 
@@ -112,6 +114,9 @@ checks the chunks whose checksums are in the record, which includes the early on
 
 The injector could cut a node's power just after the end of that fault had found the node running (seed 48,417). Nothing started it again.
 It now does; no check changed. The author of this correction is the only one who has checked it.
+
+The injector could delete a file of a node that the end of another fault had just started, although that damage is meant for stopped nodes (seed 575,216). The node stopped with an error, as it should.
+The power cut and the damage are now one step.
 
 ## Independent review of the exemptions
 
@@ -134,6 +139,9 @@ By a model that had not written the simulation.
 | `62b23a5` | 0 | |
 | `64db123` | 2 | 45,621 lost commits, by a bug that the earlier commits had too; 41,261 needs an operator |
 | `0e469a7` | 1 | 41,261 |
+| `5f16ba0`, from seed 300,001 | 1 | 393,588, the assumed lease |
+| `c8d0d58`, from seed 400,001 | 0 | |
+| `2700516`, from seed 500,001 | 3 | 508,167 and 555,243 need an operator, and pass with that step; 575,216 is a race in the injector |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.

@@ -49,7 +49,7 @@ func (in *injector) destroyNode() func() {
 }
 
 // runOperator does what the cluster leaves to its operator after a node is lost.
-// Groups shrink only by a drain, and a group with too few disks waits for a new machine.
+// Groups shrink only by a drain, and a group with too few disks, or two destroyed members and no spare, waits for a new machine.
 func (c *cluster) runOperator(lost *nodeHost) {
 	for clock.Sleep(c.ctx, 2*time.Second) == nil {
 		evaluated, activeCount := c.evaluateStatus(), 0
@@ -65,7 +65,7 @@ func (c *cluster) runOperator(lost *nodeHost) {
 		if row.State == placement.NodeLost && activeCount < placement.MaxMemberCount {
 			c.sendDrain(lost.id, false)
 		}
-		if c.isBlockingMerge(evaluated.Map, lost.id) {
+		if c.isBlockingMerge(evaluated.Map, lost.id) || c.isBlockingShrink(evaluated.Map, lost.id) {
 			c.logger.Info("the operator replaces " + lost.name)
 			c.addCount("operator replacements", 1)
 			lost.setRetired(false)
@@ -73,6 +73,23 @@ func (c *cluster) runOperator(lost *nodeHost) {
 			return
 		}
 	}
+}
+
+// isBlockingShrink reports whether a group without a spare has lost and a second destroyed member. A
+// group removes a member only while all others vote, so neither drain can finish.
+func (c *cluster) isBlockingShrink(clusterMap *placement.Map, lost placement.NodeID) bool {
+	isDestroyed := func(member placement.Member) bool {
+		row := clusterMap.GetNode(member.Node)
+		return member.Node != lost && row.State == placement.NodeDraining && !row.IsUp && c.getNode(member.Node).isDestroyed()
+	}
+	return slices.ContainsFunc(clusterMap.Groups, func(group *placement.Group) bool {
+		isSpare := func(row placement.Node) bool {
+			_, isMember := group.FindMember(row.ID)
+			return row.State == placement.NodeActive && !isMember
+		}
+		_, isMember := group.FindMember(lost)
+		return isMember && !slices.ContainsFunc(clusterMap.Nodes, isSpare) && slices.ContainsFunc(group.Members, isDestroyed)
+	})
 }
 
 // isBlockingMerge reports whether a member waits for lost in a group that has too few disks without it.
@@ -128,10 +145,7 @@ func (in *injector) corruptDisk() func() {
 	host := in.claimBadDisk()
 	in.corruptHosts = append(in.corruptHosts, host)
 	isOffline, payload := in.random.drawBool(0.5), in.observer.getLastPayload(host.name)
-	if isOffline {
-		host.cutPower()
-	}
-	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
+	corruptFiles := func(fileSystem *memdisk.FileSystem) {
 		host.damageTime = time.Now().Add(time.Hour)
 		host.diskVersion++
 		fileSystem.SetFaultHook(nil)
@@ -143,6 +157,16 @@ func (in *injector) corruptDisk() func() {
 				in.checkSuccess("corrupt a file", in.corruptFile(fileSystem, drawElement(in.random, paths...), isOffline))
 			}
 		}
+	}
+	if !isOffline {
+		host.changeDisk(corruptFiles)
+		return host.startProcess
+	}
+	// One step, so that the end of another fault cannot start the node in between.
+	host.stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
+		crashed := previous.Crash()
+		corruptFiles(crashed)
+		return crashed
 	})
 	return host.startProcess
 }

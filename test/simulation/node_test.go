@@ -164,6 +164,12 @@ func (h *nodeHost) setRetired(isRetired bool) {
 	h.isRetired = isRetired
 }
 
+func (h *nodeHost) isDestroyed() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.isRetired
+}
+
 // changeDisk calls change with the current disk, which no restart replaces meanwhile. change must not block.
 func (h *nodeHost) changeDisk(change func(*memdisk.FileSystem)) {
 	h.mutex.Lock()

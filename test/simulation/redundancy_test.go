@@ -120,3 +120,23 @@ func TestRegressionStatusDuringMemberChanges(t *testing.T) {
 		s.requireSuccess("count the unavailable groups", waitForStatus())
 	})
 }
+
+// Two of five nodes are destroyed. Their drains finish only after the operator has started one of them empty.
+func TestRegressionOperatorShrinksGroupWithTwoDestroyedMembers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn("ADE")
+		s.blockCheckpoints()
+		owner.requireCommit(1, "on ADE")
+		owner.client.killProcess()
+		for _, letter := range "DE" {
+			lost := s.getMember(letter)
+			lost.setRetired(true)
+			lost.replaceDisk(nil)
+			s.sendDrain(lost.id, false)
+			s.processes.Go(func() { s.runOperator(lost) })
+		}
+		s.requireHealth()
+		s.requireEqual("member count", len(s.monitors.getMap().Groups[0].Members), placement.ReplicaCount)
+		s.verifyOn("BC", owner)
+	})
+}
