@@ -13,9 +13,22 @@ previous content that makes a commit 808 bytes instead of 10,883. A scan must no
 | otter | Every block would be a heap object. The host owns `GOGC`, and the default doubles the live heap. Its background eviction is also not deterministic in simulation |
 | **One anonymous mapping, 64 locked partitions, S3-FIFO without the ghost queue** | No garbage, an exact size, no process-wide lock |
 
-Written blocks and blocks that are read twice reach the protected queue. A prefetched block starts one use lower, so
+Blocks that are read twice, written twice or written whole reach the protected queue. A prefetched block starts one use lower, so
 the scan's own read does not promote it. `TestScanKeepsWrittenAndRereadBlocks` scans 20 times the capacity and loses
 no hot block.
+
+Wrong guess: a written block deserves protection. One transaction read a leaf, compared it and updated it, which counted as three uses, so
+with random updates every leaf displaced an index page that was really reused. The comparison and the first update now count for nothing. A model of
+one 1 GB database with a cache of 5% gives these misses per commit, between commits 1.6 and 2 million:
+
+| Policy | Uniform keys | Zipf 0.99 |
+|---|---|---|
+| Every access counts | 1.29 | 0.70 |
+| **The accesses of one transaction count once** (modelled as a short window after each use) | 1.00 | 0.54 |
+| With a ghost queue too | 0.99 | 0.57 |
+| With a ghost queue and a probation share of a tenth | 0.99 | 0.51 |
+
+The product measures 0.99 with uniform keys, after 1.6 million commits to five such databases. Their indexes are then too small to show the gain.
 
 A closed volume leaves its blocks in the cache. A reopen uses them if the recovered checksum chain contains the
 position at close and no later record has a payload. It then reads nothing from the stripes.
@@ -108,7 +121,34 @@ interior page and the leaf. A third of a node's samples were in the Go scheduler
 
 The futex alone showed no gain in latency. The target of 0.48 ms is met in some runs only, and is not measured on a quiet machine.
 
-The node's poller must never wait for the disk, since it also serves leases. It opens with `RESOLVE_CACHED` and reads with
-`RWF_NOWAIT`. Any failure, a wrong checksum included, passes the request to a goroutine as before.
-
 Wrong guess: `MADV_HUGEPAGE` on the cache would save page faults. The median stayed, and p99 rose from 2.4 to 8.5 ms.
+
+### One wake-up for each round trip
+
+The target is a fifth of libcephsqlite's p50, which was 1.28 ms when this read took 0.70. The statement makes three dependent round trips: blocks 0-3, an
+interior page and the leaf. Fewer would need a node that knows the key, or a client that remembers the tree, which is a cache. Each round trip woke three threads: the node's
+poller, the client's poller and the caller. The node also opened the file, and read its header, the table entry and the block.
+
+The keys are now uniform, as in the C load generator; they used to follow the Zipf default. Emptying the caches is 5 µs of each read.
+
+| Step, cumulative; runs of 1 s on a busy host | p50, ms | Storage CPU, µs | Client CPU, µs |
+|---|---|---|---|
+| Start | 0.64 / 0.68 | 378 / 375 | 411 / 419 |
+| The caller waits on the socket itself | 0.52 / 0.58 | 324 / 411 | 329 / 376 |
+| It spins instead | 0.34 / 0.37 | 252 / 272 | 417 / 451 |
+| The node keeps the file open (later runs) | 0.32 / 0.26 / 0.29 | 207 / 161 / 169 | 391 / 309 / 338 |
+
+The host's speed changes by more than the next options gain, so one process switched between them every 50 reads. Four samples:
+
+| Option | Change in p50 | Verdict |
+|---|---|---|
+| No timers unless the read has to wait beyond its hedge delay | -7 to -11% | Kept. Starting a timer wakes another thread |
+| Fetch blocks 0-1 instead of 0-3 | -5 to -8% | Rejected: it costs a round trip for every table or index but the first |
+| Read from the replica that the client ranks first (`0b72548`, removed in `edb026f`) | -12 to -22% | Rejected. A node that has just answered wakes sooner, but only in a small cluster do successive reads meet one node. It would get 60% of the client's reads, and each new owner would find other replicas' caches cold |
+
+In three alternating runs of 2 s on a quiet machine, `408b33b` took 0.54 / 0.54 / 0.55 ms and all kept steps 0.23 / 0.24 / 0.23, with half the storage CPU. That is 0.43 of
+the start, where the target needs 0.37. One wake-up remains for each round trip, that of the node. Only a node that spins could save it.
+
+Wrong guess: spinning is free when the reply comes in time. With 12 processes that each read one block per commit, single runs took 550-600 µs of client CPU per commit with the
+spins of reads and commits, and 410 without, at no lower throughput. A read now spins only if the previous one ended less than 250 µs ago. In this benchmark's closed loop that
+includes a statement's first read; an isolated statement waits for its first reply in the kernel.

@@ -51,9 +51,10 @@ with 8 bytes of index each and no hash table.
 Wrong guess: a binary search in each run is cheap enough. With about 250 runs per shard a point read took 108 µs at p50. A
 2,048-bit filter per run brought it to 32 µs.
 
-There is no descriptor cache. Each operation opens the file and checks its header, which is what detects a file that is
-deleted or replaced while the node runs. That is 60% of the CPU time of a read in a node's profile, and 13 µs for the whole
-read of a cached block in the benchmark. A cache would have to give up that check.
+Each operation used to open the file and check its header, which is what detects a file that is deleted or replaced while the
+node runs. That was 60% of the CPU time of a read. Wrong guess: a descriptor cache would have to give up that check. Point reads now
+keep the file open, and check its link count and its header each time. Any failure repeats the read by path, and only that
+read reports damage, so a descriptor can be closed at any moment. [client-cache.md](client-cache.md) has the gain.
 
 ## Large folios
 
@@ -70,7 +71,7 @@ of the writes that loaded the file:
 
 Files are written in pieces of 16 KiB. `write_bytes` in `/proc/PID/io` can therefore overstate sparse folds four times. Read-ahead
 also creates large folios (19,000 bytes accounted per block). `POSIX_FADV_RANDOM` prevents that, but made a cold scan four to five
-times slower, and is not used.
+times slower, so scans do not use it.
 
 ## Pacing
 
@@ -85,11 +86,73 @@ Idle folds wait until the whole node has been idle for 5 minutes.
 
 The gain in p99 is **not measured**: at load 75 to 105, runs without any fold varied from 44 ms to 17 s.
 
+## Data that is larger than memory
+
+Ten databases of 1 GB cost 507-859 µs of storage CPU and 15-26 KB of disk writes per commit. A copy at a quarter of the scale reaches the same state in a minute: 64 databases of 40 MB
+in 8 processes or 12 of 240 MB in 12, uniform keys, a budget of 64 MiB, and 0.2 to 1 GB of page cache for all five nodes. It ran on 8-core VMs whose speed varied threefold, so
+counts per commit are reliable and times are not.
+
+| Share of storage CPU | 64 writers, at the start | 12 writers, with retained deltas |
+|---|---|---|
+| The commit log's flushes and their replies | 33% (1.0 flush per commit) | 41% (1.6) |
+| Block reads, without their wake-ups | 21% | 14% |
+| Folds | barely begun | 3% |
+
+The rest is mostly sleeping and waking. Wrong guesses: folds, checkpoints and hedges. Folds are most of the bytes but little of the CPU time, and with 12 writers the nodes see no more reads than the clients miss.
+
+### Small deltas stay in the log
+
+A changed counter is about 25 bytes of memory, and its fold reads and writes 4 KiB. A fold for lack of memory now *retains* the blocks with the smallest deltas, up to 512 bytes each and a quarter
+of the shard's memory. It merges each block's deltas into one, and appends them as one run in the entry that drops the old runs. So the format is unchanged, and a crash leaves either state. The merge includes the
+deltas that arrived during the fold, because the new run follows them.
+
+| Bytes per commit; one run each | Folded | All disk writes | Disk reads |
+|---|---|---|---|
+| 12 writers, before | 20,600 | 30,800 | 43,200 |
+| 12 writers, retaining | 6,400 | 16,200 | 20,000 |
+
+It gains nothing where a block rarely changes twice within several folds, as with uniform keys over 25 TB, and then logs up to a quarter of the deltas again. A run has one stamp, so
+a repair that spans a fold also copies the retained blocks. If the log is damaged, the version falls to that of the last complete fold.
+
+### The page cache is for point reads
+
+The disk's read-ahead was 8 MiB. Folds and the scrubber, at 8 MiB/s per node, read more than the clients did, and displaced their blocks. Point reads, folds and scrubs now
+use `POSIX_FADV_RANDOM`, and scrubs also `RWF_DONTCACHE`. In one pair of runs with 12 writers the hit rate rose from 14% to 25%. The second run had folded less and had a fifth more cache.
+
+### A miss needs no goroutine
+
+A read with `RWF_NOWAIT` that misses also starts the disk read. The poller therefore tries all requests of a batch, and then waits for the misses itself, as it does for a flush. With the nodes switching between this and
+a goroutine per miss every 500 ms, storage CPU per commit fell by 9-16% with 64 writers and 6-11% with 12, and throughput changed by -2 to +7%.
+
+The price is a lane of its own, since leases and maps must not wait for a disk: one more connection and handshake per client and node. A hit that arrives during a
+wait is delayed by it, until the client's hedge at 3 ms. On a file system without `RWF_NOWAIT` one poller's reads are sequential.
+
+### Together
+
+64 writers, three alternating runs of 30 s after 70 s of load, on one VM. The new version includes the other changes to the commit path and the client.
+
+| | `408b33b` | All changes |
+|---|---|---|
+| Commits/s | 7,330 / 5,820 / 6,080 | 10,310 / 8,730 / 7,530 |
+| p99, ms | 26 / 30 / 31 | 17 / 20 / 24 |
+| Storage CPU, µs | 420 / 537 / 511 | 286 / 339 / 384 |
+| Disk writes per commit, bytes | 23,500 / 21,800 / 22,500 | 8,900 / 8,850 / 8,940 |
+| Of those, folds | 17,000 / 14,900 / 15,800 | 1,460 / 1,300 / 1,180 |
+
+Storage CPU stays far above 65 µs. A commit with its own disk read and its own flush wakes a node thread for each request and each disk operation, and a wake-up in these VMs costs tens of microseconds.
+
+Tried without a visible gain: `sync_file_range` instead of a fold's intermediate flushes, with bursts of 3 requests. At 3,000 commits/s on the 32-core VM, p99 was 2.0 ms with it, 2.3 ms
+without, and 3.1 ms in a run that never folded; two other runs were lost to the host's noise.
+
 ## Restart and memory
 
 `-bench Restart`: 8,000 shards of 750 one-block stripes (6 million, in sparse files with two written blocks each) and a full budget in the
 log open in 0.87 s (1.5 s at load 60), with 295 MiB of heap, nearly all of it deltas. A restart lists the directory and opens
 no shard file, and nothing in memory is per stripe.
+
+Under load a node had 0.7-1.0 GB resident, because the collector lets the heap grow to twice the deltas. It now grows by a fifth once it is near the budget. The deltas hold
+no pointers, so the extra collections are cheap. In 12 minutes on five databases of 1 GB, with 245-250 MiB of deltas per node, the peaks were 436-468 MiB. Deltas can reach 1.5 times the
+budget before writers wait, so a node should have 768 MiB beside its page cache.
 
 ## Damage that checksums miss
 
