@@ -1,7 +1,7 @@
 # Bottlenecks at fleet scale
 
-The machines, runs A to C and the results are in `docs/scale.md`. The machines were available for 42 minutes, so every
-comparison here is one run against one run, on noisy hosts.
+The current results are in `docs/scale.md`. Comparisons here are one run against one run, on noisy hosts. Runs A to C are the first
+stand-in: 120 two-core storage machines at 28,700 commits/s.
 
 ## A cold process fetched the map once per database (fixed)
 
@@ -10,20 +10,43 @@ none of the 19 configured servers had returned the cluster map. `ensureMap` had 
 and each asked one more seed every 100 ms. Thirty processes could thus send 76,000 requests for it. The local runs, with 6 nodes and 20 databases per process, showed nothing.
 
 Callers now take turns. In the next three runs all 4,020 committed within 12.5 s. The offered rate was halved at the same time, so the gain
-in time is not that of this change alone. With 1,000 nodes on overloaded machines, some first fetches of the 715 KB map still timed out after 5 s.
+in time is not that of this change alone.
 
-## Idle cost (improved, still missed)
+## Idle cost
 
-| | Share of a core | Messages/s | Bytes/s sent |
+First attempt, on two-core machines: stretching the repair interval by 250 ms per peer took a node from 4.8% of a core to 3.7%. Five local nodes with
+the same number of databases each had used 1.4%, which hid the cost: it is per message. The price is that a replica which missed a checkpoint
+entirely, and gets no later batch, notices up to 31 s later instead of 3 s.
+
+Wrong guess: that the rest was the work of 150 renewals/s. It was their wake-ups, and the two-core figure was not the worst. Three of the 120 nodes
+ran alone on machines of different sizes; percent of a core, and context switches/s:
+
+| Change | 1 core | 2 cores | 8 cores |
 |---|---|---|---|
-| Repair interval by shard count, 3 to 4 s | 4.8% | 196 | 606,000 |
-| Plus 250 ms per peer, about 31 s | 3.7% | 163 | 24,000 |
+| None | 2.8, 372 | 4.0, 274 | 14.1, 2,368 |
+| Renewals read every 200 ms; reconciliation in one burst | 1.1-1.6, 200 | 1.4-1.6, 100 | 2.6-3.8, 300 |
+| Plus: a poller keeps its processor only after 16 short waits (replaced by the next) | | | 2.0-3.2, 220 |
+| Plus: an idle poller waits in the Go scheduler; one heartbeat timer less | | | 1.8-2.1, 100 |
 
-Five local nodes with the same number of databases each had used 1.4%, which hid the cost: it is per message, and a repair round wakes 119 peers.
-The price is that a replica which missed a checkpoint entirely, and gets no later batch, notices up to 31 s later instead of 3 s. Signalled rounds wait 1 s instead of 0.1 s.
+From four processors on, a poller blocks in `epoll_wait`. Each return wakes the runtime's `sysmon` thread, which then sleeps 20 µs at a time:
+16,359 `nanosleep` calls in 10 s, against 303 on two cores.
 
-What remains is 150 renewals/s, one from each process every 2 s, at roughly 200 µs each on these machines. In a profile before the change, handling the
-claims was 8%, the scrubber 9%, and sending 21%. Not tried: renewing every 3.3 s, which leaves less slack for a stall, and renewing at three members instead of five.
+- **Renewals have their own lane**, whose poller sleeps 200 ms between batches. Delaying the control lane would have delayed opens. No rule changes,
+  since a lease counts from before its request is sent. Repeated renewals, and leases below 8 s, use the control lane. The cost is one more
+  connection per client and node, and up to 200 ms of a takeover.
+- **An idle poller parks** behind a second epoll instance, which is armed only for that wait. The commit lane is unchanged.
+- **A process with 16 or more leases and no commit renews every 3.3 s.** Batched renewals were still half of the profile, at about 60 µs each. Such a process
+  survives a stall of 6.5 s instead of 7.7 s, and a contender needs up to 3.5 s to see it live. A process that commits keeps 2 s.
+- **Reconciliation skips four of five passes** in a group where the node knows of no ownerless log. Its own gain is unknown: that run had 200 abandoned databases
+  per node, left by a failed start, and gave 1.0-2.2, 1.8-2.8 and 2.0-3.4%.
+- Not built: renewing at three members of five. A hedged write would find the standby's lease expired, unless writes extended leases, which weakens the node's own check.
+
+## Renewals fed an overload (fixed)
+
+With 58 nodes on a machine, its tunnel saturated at about 90,000 packets/s after a restart of all nodes under 300 clients, and three minutes later it had not recovered.
+A round of renewals without a majority was repeated every 250 ms, eight times the normal rate, and each map version made every node list all its peers.
+Now a round gets 1 s, and a new map repeats only the comparison of the groups that changed or have work left. TCP keep-alive went from 15 s to 300 s. The three changes
+were made together, and that restart was not repeated.
 
 ## Renewals in step (changed; the gain is uncertain)
 
@@ -37,7 +60,16 @@ sampled every 5 s instead of every 2 s, which could explain the alternation too.
 Wrong guess: that a p99 of 0.6 to 1.3 s at a fixed rate came from the storage nodes. Reports per machine showed 20 to 180 ms on all but one, and
 7 to 16 s on that one. It was a different machine in each of the two runs, and 1 of 27 is more than 1%. `fleet report` on one machine's directory shows this.
 
-## Throughput per machine (missed)
+## The slow disk that was a checkpoint wave (fixed)
+
+In run A a slow disk had coincided with 1.8 times the p99. On 30 nodes at 42,000 commits/s, three faults gave 2.7, 1.7 and 1.6 times. But `--watch-node` showed that
+the median of all databases rose as much as that of the slow node's, from 40 to 55 ms. Wrong guesses: the shifted load, and an exhausted hedge budget. The nodes' counters showed 1 shard batch/s
+between the faults and 50 to 85 during them. The faults were 28 s apart, and so were the checkpoints.
+
+A slowly growing backlog was written after 15 random timers of 1 to 3 s. Their sum has a standard deviation of 2.2 s, so databases that start together, as after a takeover, checkpoint
+in waves for minutes. The count is now drawn from 8 to 22. Run A had the same timers, so this probably explains it too.
+
+## Throughput per machine
 
 From 5 to 30 storage machines, commits/s per machine fell by 36%. The first guess was too few writers for the longer latency. With 4.7 times the writers the loss
 was 30%, and the application machines were equally busy at each size. Records per network read fell from 9.1 to 3.0, and client CPU per commit rose from 314 to 379 µs, without
@@ -46,11 +78,41 @@ the tunnels' work. So the five-node figure profits from a batching that a large 
 Two remedies were not built. Deferring writes adds a round trip (`transport.md`). Placing one server's databases on a few nodes would restore the batching,
 but makes placement depend on the owner.
 
-## Starting 1,000 nodes at once (not fixed)
+## Starting 1,000 nodes at once
 
-With eight nodes on two cores, the start took about 3 minutes: 132 nodes were down at one point, the leader used a whole core, and it logged 5,353 node changes.
-In a 3 s profile of a node, a quarter of the time went to encoding the map's backup, and a fifth to the pass over all 32,000 groups that each map version causes.
-Both could follow the changed rows only. The same cost probably explains the p99 of 0.9 s while a lost rack is replaced.
+The first start took 3 minutes and 650 map versions. The runs below have ten nodes on each two-core machine, where the tunnel and the hypervisor leave a node a tenth of a core.
+
+| Change | Outcome |
+|---|---|
+| Versions at least 375 ms apart; at most 4 heartbeats/s per node; nodes visit only changed rows | After 53 s, 26,000 groups were unavailable, and the profiled node had not registered. The leader sent about 13 GB |
+| Late replies are applied; at most 32 MiB of updates in flight | Nodes missed heartbeats 833 times in 42 s |
+| The transport dials 8 nodes at a time (removed) | 13 misses, but only 20 registrations/s |
+| First maps have priority | All registered in 21 s, and then the merges made no progress for 40 s |
+| Instead of the dial limit, 6 merges and 12 listings at a time | Healthy after 64 s and 67 versions; 75 s and 110 in a second run |
+
+- Wrong guess: that the nodes' passes over the map were the cause. A reply with the 715 KB map took longer than the heartbeat's 1 s timeout, so the node discarded it and asked
+  again. The leader's limit of 256 MiB/s was above what its network delivered. A window that heartbeats confirm needs no such constant. Light nodes on loopback, which confirm
+  only every 500 ms and have no peers to ask, now need 14.7 s instead of 4.3 s after all restart.
+- The dial limit was at the wrong layer. Calls time out while they wait for a slot, which closes the connection before its handshake ends. A limit on the callers starts each timeout with its request.
+
+## First opens with 1,000 nodes (fixed)
+
+167 of 40,000 first opens had timed out. A client asked one more seed for the whole map every 100 ms, and gave up after 5 s. Any operation that was retried also asked a random node
+every 10 ms, usually over a new connection. Both intervals now double, and the fetch has the usual 10 s. No open failed in two runs. The nodes' changes above were in the same build.
+
+## Latency while 40 of 1,000 nodes are replaced (improved)
+
+p99 in ms, over 15 s from each event; it is 33 to 40 ms before.
+
+| | Marked down | Standbys promoted | Members replaced |
+|---|---|---|---|
+| With the changes above | 242 | 910 | 747 |
+| Versions share their rows, and backups are spread over 20 s | 41 | 99 | 545 |
+
+Even a version that changed only node rows caused a spike. Every process copied 2.8 MB of rows, and all idle nodes encoded and flushed a backup in the same second.
+`BenchmarkApplyUpdate` went from 1.3-1.7 ms to 0.18-0.22 ms. The two changes were not measured separately on the cluster.
+
+What remains lasts 5 s: about 6,000 new members merge at once, mostly over new connections, and the machines are saturated. A lower `maxIncomingCount` would spread that, and delay redundancy. It was not tried.
 
 ## Verification across a takeover
 

@@ -35,3 +35,4 @@ message. It marks its empty disk as a source, the monitors record that, and it t
 
 **Ownerless logs are reconciled once a minute.** An owner's next checkpoint repairs a log that is short of a copy. A crashed
 owner's log has nobody to do that, and in a five-node cluster a lost member has no successor to merge it.
+A group in which the node knows of no such log is visited every fifth time ([fleet-scale.md](fleet-scale.md)).

@@ -35,6 +35,9 @@ node that exceeds the rate gets an empty update and asks again. The two changes 
 One run with the fix, at a load average of 120, was stopped after 70 s without a figure for 1,000 nodes; a last
 run, beside a race-detector test suite, took 0.7, 2.0 and 6.7 s, with 780 failed heartbeats per full restart.
 
+Real nodes on a slower network showed that a fixed rate is not enough, and the leader now also limits the updates in flight
+([fleet-scale.md](fleet-scale.md)). With that limit the benchmark takes 1.0, 2.8 and 14.7 s, on 11 shared cores.
+
 ## Failure detection
 
 Silence counts only while this leader has been listening: a new term or a stalled process starts it again. While
