@@ -19,8 +19,9 @@ report_path=$cluster_directory/report.json
 "$picket" bench --databases 64 --processes 1 --rate 400 --warmup ${warmup_seconds}s --duration $((2 * phase_seconds))s \
     --timeline 500ms --json "$@" >"$report_path" &
 bench_pid=$!
-# Creating the databases appends a few hundred records, so a thousand mean that the load has begun.
-until read -r record_count _ < <(print_busiest_node) && ((record_count > 1000)); do
+# Creating 64 databases appends a few hundred records, so a thousand mean that the load has begun.
+# With fewer databases or a lower rate, set START_RECORD_COUNT in proportion.
+until read -r record_count _ < <(print_busiest_node) && ((record_count > ${START_RECORD_COUNT:-1000})); do
     kill -0 $bench_pid
     sleep 0.1
 done

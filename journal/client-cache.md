@@ -152,3 +152,17 @@ the start, where the target needs 0.37. One wake-up remains for each round trip,
 Wrong guess: spinning is free when the reply comes in time. With 12 processes that each read one block per commit, single runs took 550-600 µs of client CPU per commit with the
 spins of reads and commits, and 410 without, at no lower throughput. A read now spins only if the previous one ended less than 250 µs ago. In this benchmark's closed loop that
 includes a statement's first read; an isolated statement waits for its first reply in the kernel.
+
+## A default that grows with the open databases
+
+The target fleet has 133 databases per process. With a fixed 160 MiB of cache they reached only 40,000 to 45,000 of the offered 53,200 commits/s. A page that
+SQLite has cached and Picket has not is logged whole, so the cache must at least cover SQLite's 2 MB per connection. Closed loop, 20 busy cores, one run each:
+
+| Cache | Commits/s | Client CPU, µs | Storage CPU, µs |
+|---|---|---|---|
+| 160 MiB | 32,900 | 257 | 93 |
+| 4 MiB per open database | 48,900 | 181 | 48 |
+
+A larger fixed default would cost a process with one large database the same memory, and break the 512 MB limit that such a process meets now. The rollback journal
+holds each page's old content and could serve as the base of the delta, but a wrong base corrupts the block, and WAL mode has no such journal; I did not build that.
+A configured budget stays fixed.

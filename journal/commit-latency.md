@@ -76,10 +76,61 @@ connections, `GOGC=800` and `GOMAXPROCS=4` on the nodes showed no gain in two or
 
 Only the small stripes are clearly worse. Five nodes cannot show what more groups do for repair, so the default stays.
 
+## A second pass, with a trace across processes
+
+A throwaway patch wrote timestamps of the writer, the pollers and the nodes' flushes to shared memory, and `perf record -e sched:sched_switch -g`
+gave the stack of every sleep. "20 cores" below is a machine whose other cores ran builds, with up to five cores of stolen time, so only large
+differences count. "32 cores" is an idle machine: six rounds, of which the first two are left out because the hypervisor took 76 to 99 s of CPU time from each.
+
+At 25,600 commits/s the client slept five times per commit, where I expected two. Three things came out of that.
+
+**Threads that return to C keep their processor.** The runtime takes it back only when none is idle, and then about 150 µs late. A benchmark
+thread that sleeps between commits so holds one, and 0.6 callbacks per commit found none and went through two handoffs. The extension now
+raises `GOMAXPROCS` to its number of connections plus 8. I had rejected `GOMAXPROCS=256` above, by p99 and closed-loop throughput, and had not looked at the median.
+
+| 32 cores, median (range) of four | p50 at 400/s, ms | p99 there | Closed loop, commits/s |
+|---|---|---|---|
+| `GOMAXPROCS` 32 | 1.57 (1.39-1.68) | 3.4 (2.9-4.5) | 40,600 (39,000-42,500) |
+| Scaled | 1.30 (1.28-1.48) | 4.4 (3.1-6.5) | 40,800 (37,900-43,100) |
+| Scaled, and the mutex still parks | 1.34 (1.26-1.45) | 5.3 (5.1-20) | 37,400 (37,100-43,000) |
+
+On 20 cores the median went from 1.8 to 1.1-1.2 ms. The tail did not gain, and may have lost. The first version doubled the count, which gave 276 processors for 133
+connections, and collections that stopped the world for 3-10 ms; it now grows in steps of 16. The runtime also preempts each busy processor every 10 ms, because
+callbacks never pass through its scheduler. That hits about 4% of commits, and I found no way to avoid it short of patching the runtime.
+
+**The spinning mutex still formed convoys**, and more processors made that worse: scaling alone *lowered* the closed loop from 39,000 to 33,500-35,200. Once a waiter
+has parked for 1 ms, `sync.Mutex` hands the lock from waiter to waiter and `TryLock` always fails. Each handoff takes longer than the gap between two writers, so the queue stays. The p99 of
+the three sends was 1.8 ms. The mutex now yields instead of parking, and that p99 is 0.4-0.6 ms. A first limit of 20,000 attempts was only about 10 µs, and yielded in 6% of commits; it is now 200,000.
+
+**A lone writer reads its own replies.** It sleeps in `ppoll` on its three sockets until the first acknowledgement, and then spins for the others. One database, 20 cores, two rounds, reference 0.48-0.56 ms:
+
+| Who reads | p50, ms | Client CPU | Storage CPU |
+|---|---|---|---|
+| Three pollers | 0.74, 0.71 | 368, 343 | 569, 570 |
+| The writer, sleeping | 0.54, 0.52 | 262, 242 | 464, 417 |
+| The writer, spinning after the first | 0.45, 0.49 | 274, 276 | 400, 418 |
+
+I expected 50 µs and got 250. The nodes' CPU time fell too, probably because their reply no longer has to wake a halted CPU each time. With twelve such processes on busy nodes the
+spin cost more than it gave, so it is limited to 150 µs and backs off when that is not enough.
+
+**The limit of 133 writers was the block cache**, not a lock. Their storage CPU was *higher* than that of 64, which larger batches cannot explain. 160 MiB is 1.2 MB per database,
+less than SQLite's own 2 MB, so pages that SQLite still had were logged whole, and others were fetched. See [client-cache.md](client-cache.md).
+
+| Rejected | Result |
+|---|---|
+| One batch in flight per client, sent to all three nodes together, to keep their flushes in step | 20 cores: 38,700-40,000 against 45,000 commits/s, and client CPU 120-127 against 154. The nodes idled for 310 µs between flushes, which is more than the alignment saved |
+| Holding a record until the connection's next reply, above 16 pending calls | 32 cores: client CPU 127 against 147 in a closed loop, and 174 against 216 at 400/s, for 0.15 ms more median latency and no more throughput. With other clients on the node a held record would miss a whole flush |
+| Pinning each node to two cores | Storage CPU 37 against 43, and 7% more commits/s. It is the operator's choice, and a bad default on a shared machine |
+| Preparing 240 MB of log in advance, so that no file is zeroed during the run | p99 at 400/s 3.0 (2.8-4.5) against 4.4 (3.1-6.5); the ranges overlap. A log stops growing after some seconds anyway |
+| Checkpoint parts of 48 KB instead of 1 MiB | Commits that overlap one take 1.15 instead of 1.24 times as long as others, but four times as many parts are flushed. One noisy run |
+| No clock reading in the reply to an append | 2% of a node's samples. It blinded the simulation's check of fences, which tells processes apart by that clock, and a mutation test caught it. Reverted |
+
+What remains, from the trace on 32 cores at 25,600 commits/s, as means in µs: three sends 72, the third acknowledgement at 980-1,080, waking the writer 120-130. A node's cycle
+is 75 of handling, 45 of replies and 285 of flush. In a closed loop a commit takes three such cycles: its own, most of the running one at the last of three nodes,
+and one for waking, SQLite and sending. Checkpoint flushes on the shared disk overlap 7% of commits, and raise their p90 from 1.2 to 2.0 ms.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
   allow for two torn batches.
-- Letting a lone writer read its own replies. The handoff from the poller takes about 50 µs of the 140 by which one database misses the reference.
-- Pacing the deletion of surplus log files. On a file system mounted with `discard` each one stalls the disk for 2-6 ms, about 10 s after a bulk load.
-- Finding the limit of 133 writers in one process, which reach 48,000 of 53,200 commits/s on 12 cores.
+- A minimum interval between flushes. It would cut the storage CPU of a lightly loaded node, at the cost of the mean latency.

@@ -45,3 +45,9 @@ Two first guesses were wrong.
 
 A burst of small entries that outruns that pass gets `StatusDiskFull` until the pass ends. The full disk is tested on the
 simulated file system only.
+
+## Freeing files in steps
+
+On a file system mounted with `discard`, deleting one 8 MiB file stalled the disk for 2-6 ms. Surplus files were deleted all together, and
+runs that followed a bulk load had one stall of 50-90 ms about 6 s later. A file is now truncated by 1 MiB at a time, with a pause of 15 times
+the duration of the step, so a disk that does not discard frees them almost at once. A file that has not begun to shrink can still be reused.
