@@ -4,8 +4,6 @@ package fanout
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -110,28 +108,4 @@ func (c *Collector) HasFailure(target error) bool {
 func RequireBody[T wire.Message](response *Response) error {
 	_, err := wire.GetBody[T](&response.Reply)
 	return err
-}
-
-// ShortfallError reports too few successes. It wraps the error of each failure.
-type ShortfallError struct {
-	SuccessCount  int
-	RequiredCount int
-	Failures      []Response
-}
-
-func (e *ShortfallError) Error() string {
-	var message strings.Builder
-	fmt.Fprintf(&message, "%d of %d required nodes succeeded in time", e.SuccessCount, e.RequiredCount)
-	for _, failure := range e.Failures {
-		fmt.Fprintf(&message, "; node %d: %v", failure.Node, failure.Err)
-	}
-	return message.String()
-}
-
-func (e *ShortfallError) Unwrap() []error {
-	causes := make([]error, len(e.Failures))
-	for index, failure := range e.Failures {
-		causes[index] = failure.Err
-	}
-	return causes
 }

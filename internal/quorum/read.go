@@ -76,6 +76,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
 					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
 					s.client.sendRequest(view, response.Node, transport.LaneControl, report, transport.CompletionFunc(func(*wire.Reply, error) {}))
+					return fmt.Errorf("replica at version %d, begun %d: %w", blocks.Version, blocks.Begun, err)
 				}
 				return err
 			},
