@@ -168,37 +168,3 @@ func (d *Directory) GetSpace() (capacity, available uint64, err error) {
 
 // GetSectorSize implements FileSystem.
 func (d *Directory) GetSectorSize() int { return d.sectorSize }
-
-type osFile struct {
-	*os.File
-}
-
-func (f osFile) GetSize() (int64, error) {
-	information, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return information.Size(), nil
-}
-
-func (f osFile) Allocate(size int64) error {
-	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
-}
-
-func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
-
-// callWithDescriptor keeps the descriptor valid during call, even if the file is closed concurrently.
-func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
-	connection, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var callErr error
-	err = connection.Control(func(descriptor uintptr) {
-		callErr = retryInterrupted(func() error { return call(int(descriptor)) })
-	})
-	if err := errors.Join(err, callErr); err != nil {
-		return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
-	}
-	return nil
-}

@@ -79,12 +79,6 @@ func GetFailureCount() uint64 {
 	return processRegistry.failureCount.Load()
 }
 
-// GetHeapGoal returns the bytes of Go heap that allow for liveSize, and for a quarter of the memory budgets as garbage.
-func GetHeapGoal(liveSize int64) int64 {
-	const minGarbageSize = 64 << 20 // Less makes collections frequent enough to set the p99.
-	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
-}
-
 func setLastError(err error) error {
 	processRegistry.lastError.Store(&err)
 	return err

@@ -9,7 +9,14 @@ const (
 	backgroundProcessorCount = 8
 	// A garbage collection stops the world for longer with more processors.
 	maxScaledProcessorCount = 256
+	// With less garbage than minGarbageSize bytes, collections are frequent enough to set the p99.
+	minGarbageSize = 64 << 20
 )
+
+// GetHeapGoal returns the bytes of Go heap that allow for liveSize, and for a quarter of the memory budgets as garbage.
+func GetHeapGoal(liveSize int64) int64 {
+	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
+}
 
 // processorScaler keeps GOMAXPROCS above the number of threads that may call SQLite.
 //
