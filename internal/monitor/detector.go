@@ -63,8 +63,8 @@ func (d *detector) isOutage(m *placement.Map, now time.Time) bool {
 
 // countMembers counts the nodes that are in a group, among those set in isSelected, which it modifies.
 func countMembers(m *placement.Map, isSelected []bool) (count int) {
-	for index := range m.Groups {
-		for _, member := range m.Groups[index].Members {
+	for _, group := range m.Groups {
+		for _, member := range group.Members {
 			if isSelected[member.Node] {
 				isSelected[member.Node] = false
 				count++

@@ -22,9 +22,11 @@ var errWindowFull = fmt.Errorf("%w: large map updates are in flight", wire.Statu
 
 // transfer is a large update that its receiver has not confirmed.
 type transfer struct {
-	bootID, since uint64
-	size          int
-	startTime     time.Time
+	bootID uint64
+	// baseVersion is the map version to which the update applies.
+	baseVersion uint64
+	size        int
+	startTime   time.Time
 }
 
 // updateWindow limits the large updates in flight to what the leader's network delivers. A heartbeat
@@ -39,7 +41,7 @@ type updateWindow struct {
 // admitRequest reports whether the sender of report may get an update now. If so, addTransfer must follow.
 func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool {
 	previous, hasPrevious := w.transfers[report.Node]
-	if hasPrevious && previous.bootID == report.BootID && previous.since == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
+	if hasPrevious && previous.bootID == report.BootID && previous.baseVersion == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
 		return false
 	}
 	w.removeTransfer(report.Node)
@@ -66,7 +68,7 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 
 func (w *updateWindow) addTransfer(report *wire.NodeReport, size int, now time.Time) {
 	if size > maxSmallUpdateSize {
-		w.transfers[report.Node] = transfer{report.BootID, report.MapVersion, size, now}
+		w.transfers[report.Node] = transfer{bootID: report.BootID, baseVersion: report.MapVersion, size: size, startTime: now}
 		w.size += size
 	}
 }

@@ -23,9 +23,9 @@ func (n *Node) listMemberships(clusterMap *placement.Map) []placement.GroupIndex
 		return cached.indexes
 	}
 	var indexes []placement.GroupIndex
-	for index := range clusterMap.Groups {
-		if _, isMember := clusterMap.Groups[index].FindMember(n.options.ID); isMember {
-			indexes = append(indexes, placement.GroupIndex(index))
+	for _, row := range clusterMap.Groups {
+		if _, isMember := row.FindMember(n.options.ID); isMember {
+			indexes = append(indexes, row.Index)
 		}
 	}
 	n.memberships.Store(&memberships{clusterMap.Version, indexes})
@@ -63,8 +63,7 @@ func (n *Node) initializeDisk() error {
 		return nil
 	}
 	var sequence wal.Sequence
-	for index := range clusterMap.Groups {
-		row := clusterMap.Groups[index]
+	for _, row := range clusterMap.Groups {
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
 			var err error
 			if sequence, err = n.setMergedGeneration(row.Index, placement.InitialVersion); err != nil {

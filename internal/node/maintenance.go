@@ -25,8 +25,8 @@ func (n *Node) runMaintenance() {
 			continue
 		}
 		clusterMap := n.clusterMap.Load()
-		for index := range clusterMap.Groups {
-			if row := clusterMap.Groups[index]; row.Generation > visitedVersion {
+		for _, row := range clusterMap.Groups {
+			if row.Generation > visitedVersion {
 				n.startMaintenance(row.Index, false)
 			}
 		}

@@ -26,11 +26,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (inter
 	}
 	var held []*groupSurvey
 	var differences [][]task
-	var settled map[placement.GroupIndex]groupProgress
-	if skipsSettledGroups {
-		settled = map[placement.GroupIndex]groupProgress{}
-	}
-	surveys, peerCount := r.surveyGroups(ctx, clusterMap, settled)
+	surveys, progress, peerCount := r.surveyGroups(ctx, clusterMap, skipsSettledGroups)
 	interval = time.Duration(peerCount) * intervalPerPeer
 	for _, survey := range surveys {
 		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
@@ -46,8 +42,6 @@ func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (inter
 		return interval
 	}
 	var tasks []task
-	progress := make(map[placement.GroupIndex]groupProgress, len(held)+len(settled))
-	maps.Copy(progress, settled)
 	for index, survey := range held {
 		stale := slices.DeleteFunc(differences[index], func(t task) bool {
 			r.adoptEpoch(&t)

@@ -61,18 +61,18 @@ func isHolder(group *placement.Group, node placement.NodeID) bool {
 }
 
 // surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
-// If settled is not nil, it skips the settled groups and adds their progress to it.
+// skipped has the progress of the groups that skipsSettledGroups has left out.
 func (r *Repairer) surveyGroups(
-	ctx context.Context, clusterMap *placement.Map, settled map[placement.GroupIndex]groupProgress,
-) (surveys []*groupSurvey, peerCount int) {
+	ctx context.Context, clusterMap *placement.Map, skipsSettledGroups bool,
+) (surveys []*groupSurvey, skipped map[placement.GroupIndex]groupProgress, peerCount int) {
+	skipped = make(map[placement.GroupIndex]groupProgress)
 	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
 	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
-	for index := range clusterMap.Groups {
-		group := clusterMap.Groups[index]
+	for _, group := range clusterMap.Groups {
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
-			if progress := r.getGroupProgress(group); settled != nil && len(formerHolders[group.Index]) == 0 &&
+			if progress := r.getGroupProgress(group); skipsSettledGroups && len(formerHolders[group.Index]) == 0 &&
 				progress.isSettled(group, clusterMap.GetNode(r.options.NodeID)) {
-				settled[group.Index] = progress
+				skipped[group.Index] = progress
 				continue
 			}
 			survey := &groupSurvey{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
@@ -110,7 +110,7 @@ func (r *Repairer) surveyGroups(
 	for _, survey := range surveys {
 		r.keepFormerHolders(survey, formerHolders[survey.group.Index])
 	}
-	return surveys, len(peers)
+	return surveys, skipped, len(peers)
 }
 
 // listPeer adds to listings the groups for which node answers.

@@ -28,8 +28,8 @@ type throttle struct {
 	bytesPerSecond   int
 	dutyCycle        float64
 	isServingCommits func() bool
-	// turn is held by the worker that starts the next page.
-	turn *semaphore.Weighted
+	// startLock is held by the worker that starts the next page.
+	startLock *semaphore.Weighted
 
 	mutex     sync.Mutex
 	readyTime time.Time
@@ -40,16 +40,16 @@ type throttle struct {
 func newThrottle(options *Options) *throttle {
 	return &throttle{
 		bytesPerSecond: options.RepairRate, dutyCycle: min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle),
-		isServingCommits: options.IsServingCommits, turn: semaphore.NewWeighted(1),
+		isServingCommits: options.IsServingCommits, startLock: semaphore.NewWeighted(1),
 	}
 }
 
 // reservePage waits until a page may start, and returns the interval that it has reserved for it.
 func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err error) {
-	if err := t.turn.Acquire(ctx, 1); err != nil {
+	if err := t.startLock.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	defer t.turn.Release(1)
+	defer t.startLock.Release(1)
 	for {
 		t.mutex.Lock()
 		now := time.Now()

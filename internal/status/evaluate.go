@@ -23,8 +23,8 @@ func Evaluate(m *placement.Map, reports Reports) *Cluster {
 	for _, row := range m.Nodes {
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
 	}
-	for index := range m.Groups {
-		cluster.addGroup(m.Groups[index], reports)
+	for _, group := range m.Groups {
+		cluster.addGroup(group, reports)
 	}
 	slowLatency := computeSlowLatency(cluster.Nodes)
 	isDraining := false

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxSpinDuration covers a read from a node's page cache on a local network.
-	maxSpinDuration = 250 * time.Microsecond
+	// maxReadSpinDuration covers a read from a node's page cache on a local network.
+	maxReadSpinDuration = 250 * time.Microsecond
 	// maxQuorumSpinDuration covers the time from the first acknowledgement to the third if the nodes are otherwise idle.
 	maxQuorumSpinDuration = 150 * time.Microsecond
 	// maxSkippedSpinCount bounds the share of waits that spin while replies are slow.
@@ -68,15 +68,15 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 		}
 	}
 	// The first of several replies shows that the others are imminent.
-	spinDuration := maxSpinDuration
+	spinDuration := maxReadSpinDuration
 	if len(endpoints) > 1 && !signal.isSet() {
 		spinDuration = maxQuorumSpinDuration
 		r.readStreams(time.Until(deadline))
 	}
 	// A spin costs more CPU time than it saves latency, so a read spins only within a chain of reads.
-	isWorthSpin := len(endpoints) > 1 || time.Since(r.lastReadTime) < maxSpinDuration
-	if backoff := &r.backoffs[lane]; isWorthSpin && !signal.isSet() && backoff.allowSpin() {
-		for spinEnd := time.Now().Add(spinDuration); r.isAwaited(signal, spinEnd); {
+	shouldSpin := len(endpoints) > 1 || time.Since(r.lastReadTime) < maxReadSpinDuration
+	if backoff := &r.backoffs[lane]; shouldSpin && !signal.isSet() && backoff.allowSpin() {
+		for spinEnd := time.Now().Add(spinDuration); r.shouldKeepReading(signal, spinEnd); {
 			r.readStreams(0)
 		}
 		if signal.isSet() {
@@ -85,7 +85,7 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 			*backoff = spinBackoff{backoff.nextSkipCount, min(2*backoff.nextSkipCount+1, maxSkippedSpinCount)}
 		}
 	}
-	for r.isAwaited(signal, deadline) {
+	for r.shouldKeepReading(signal, deadline) {
 		r.readStreams(time.Until(deadline))
 	}
 	if len(endpoints) == 1 {
@@ -93,7 +93,7 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 	}
 }
 
-func (r *replyReader) isAwaited(signal *futexSignal, deadline time.Time) bool {
+func (r *replyReader) shouldKeepReading(signal *futexSignal, deadline time.Time) bool {
 	return !signal.isSet() && r.waiterCount.Load() == 1 && time.Until(deadline) > 0
 }
 

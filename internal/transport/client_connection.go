@@ -133,7 +133,7 @@ func (c *clientConnection) failCall(completion Completion, err error) {
 
 func (c *clientConnection) handleFrame(received frame) error {
 	defer func() { c.reply = wire.Reply{} }()
-	if err := received.decodeOwned(&c.reply); err != nil {
+	if err := received.decodePayload(&c.reply, false); err != nil {
 		return fmt.Errorf("decode reply: %w", err)
 	}
 	c.callsMutex.Lock()

@@ -78,13 +78,13 @@ func encodeFrame(pool *bufferPool, requestID uint64, payload codec.Value) (*[]by
 type frame struct {
 	requestID uint64
 	payload   []byte
-	// isBorrowed is true if payload aliases the scratch buffer of readFrame.
-	isBorrowed bool
+	// aliasesScratch is true if payload aliases the scratch buffer of readFrame.
+	aliasesScratch bool
 }
 
-// decodeOwned decodes the payload into a value that the caller may retain.
-func (f frame) decodeOwned(value codec.Value) error {
-	if f.isBorrowed {
+// decodePayload decodes into value, which the caller may retain unless allowsAlias is set.
+func (f frame) decodePayload(value codec.Value, allowsAlias bool) error {
+	if f.aliasesScratch && !allowsAlias {
 		return codec.DecodeCopy(f.payload, value)
 	}
 	return codec.DecodeValue(f.payload, value)
@@ -115,7 +115,7 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 		return frame{}, &oversizedFrameError{result.requestID, payloadSize}
 	case result.payload != nil:
 	case payloadSize <= len(scratch):
-		result.payload, result.isBorrowed = scratch[:0], true
+		result.payload, result.aliasesScratch = scratch[:0], true
 	default:
 		result.payload = make([]byte, 0, payloadSize)
 	}
@@ -123,7 +123,7 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 	result.payload = result.payload[: len(result.payload)+size : payloadSize]
 	if err != nil {
 		r.partialPayload = result.payload
-		if result.isBorrowed {
+		if result.aliasesScratch {
 			r.partialPayload = append(make([]byte, 0, payloadSize), result.payload...)
 		}
 		return frame{}, err

@@ -37,11 +37,9 @@ func (c *serverConnection) isSaturated() bool {
 
 func (c *serverConnection) handleFrame(received frame) error {
 	// A message starts with its type. Only an Append may alias the poller's buffer.
-	if len(received.payload) > 0 && wire.Type(received.payload[0]) == (*wire.Append)(nil).GetType() {
-		received.isBorrowed = false
-	}
+	isAppend := len(received.payload) > 0 && wire.Type(received.payload[0]) == (*wire.Append)(nil).GetType()
 	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
-	if err := received.decodeOwned(&call.request); err != nil {
+	if err := received.decodePayload(&call.request, isAppend); err != nil {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, err))
 		return nil
 	}

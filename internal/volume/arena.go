@@ -41,8 +41,8 @@ func (a *arena[T]) copyElements(pool *sync.Pool, slabCapacity int, elements ...T
 // arenaPosition is that of an element in an arena. The zero value is the start.
 type arenaPosition struct{ slabIndex, offset int }
 
-// listElements yields the elements from position on in the order of their allocation, and advances position.
-func (a *arena[T]) listElements(position *arenaPosition) iter.Seq[*T] {
+// consumeElements yields the elements from position on in the order of their allocation, and advances position.
+func (a *arena[T]) consumeElements(position *arenaPosition) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for position.slabIndex < len(a.slabs) {
 			slab := *a.slabs[position.slabIndex]

@@ -122,8 +122,8 @@ func (m *Manager) Close() {
 	}
 }
 
-// countOpenVolumes adds difference to the number of open volumes, and grows cache to match.
-func (m *Manager) countOpenVolumes(cache *blockcache.Cache, difference int64) {
+// adjustOpenCount adds difference to the number of open volumes, and grows cache to match.
+func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.openCount += difference; !m.isClosed {

@@ -41,7 +41,7 @@ type layer struct {
 func (l *layer) getLatestChanges() map[uint64]*change {
 	l.linkMutex.Lock()
 	defer l.linkMutex.Unlock()
-	for added := range l.changes.listElements(&l.linkedEnd) {
+	for added := range l.changes.consumeElements(&l.linkedEnd) {
 		if !added.isWhole {
 			added.previous = l.latestChanges[added.Index]
 		}

@@ -82,7 +82,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
-	m.countOpenVolumes(v.cache, 1)
+	m.adjustOpenCount(v.cache, 1)
 	v.checksumSeed = delta.GetSeed(v.name)
 	v.namespace.Store(m.acquireNamespace(v.name, recovery))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
@@ -182,7 +182,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.accountBacklog(v.overlay.memorySize, 0)
 	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
-	v.manager.countOpenVolumes(v.cache, -1)
+	v.manager.adjustOpenCount(v.cache, -1)
 	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
 
 	if ctx.Err() != nil || drainErr != nil {

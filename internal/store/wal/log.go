@@ -189,7 +189,7 @@ func (l *Log) recordEnd() error {
 	if err := l.saveManifest(nil); err != nil {
 		return err
 	}
-	l.pool.surplusCount = len(l.pool.files)
+	l.pool.markAllFiles()
 	return l.pool.deleteSurplusFiles()
 }
 

@@ -241,7 +241,7 @@ func (l *Log) freeSurplus() error {
 			return err
 		}
 	}
-	l.pool.surplusCount = len(l.pool.files)
+	l.pool.markAllFiles()
 	return nil
 }
 

@@ -128,6 +128,9 @@ func (p *filePool) takeFiles(count int) []segmentFile {
 // markUnusedFiles makes surplus as many files as were never needed since its last call.
 func (p *filePool) markUnusedFiles() { p.surplusCount, p.unusedCount = p.unusedCount, len(p.files) }
 
+// markAllFiles makes every file in the pool surplus.
+func (p *filePool) markAllFiles() { p.surplusCount = len(p.files) }
+
 func (p *filePool) hasSurplusFiles() bool { return p.surplusCount > 0 || p.shrinkingSize > 0 }
 
 // freeSurplusBytes frees up to size bytes of one surplus file, if there is any.
