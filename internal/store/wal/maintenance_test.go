@@ -20,6 +20,7 @@ func TestSurplusFilesAreFreedGradually(t *testing.T) {
 			options := Options{SegmentSize: segmentSize, IsBulk: true, IsLazy: true}
 			log := openCompactingTable(t, fileSystem, options)
 			log.commitKeys(t, keyCount, freeStepSize)
+			synctest.Wait() // The log is still allocating a spare segment, which initialSize must include.
 			var stepCount atomic.Int64
 			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
 				if operation.Kind == memdisk.OperationTruncate || operation.Kind == memdisk.OperationRemove {
