@@ -14,9 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/bench"
 	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
 const (
@@ -77,11 +75,7 @@ func createWatchFilter(ctx context.Context, configPath string, node placement.No
 	if node == 0 {
 		return func(string) bool { return false }, nil
 	}
-	configuration, err := config.LoadClient(configPath)
-	if err != nil {
-		return nil, err
-	}
-	client, err := quorum.Connect(configuration, nil)
+	client, err := bench.ConnectClient(configPath)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func Run(ctx context.Context, phases []Options, newWorkerCommand func() *exec.Cm
 		}
 	}
 	options := phases[0]
-	client, err := connectClient(options.ConfigPath)
+	client, err := ConnectClient(options.ConfigPath)
 	if err != nil {
 		return nil, err
 	}

@@ -176,7 +176,7 @@ func (w *worker) cleanUp() error {
 	if len(w.databases) == 0 {
 		return nil
 	}
-	client, err := connectClient(w.options.ConfigPath)
+	client, err := ConnectClient(w.options.ConfigPath)
 	if err != nil {
 		return err
 	}
@@ -195,7 +195,8 @@ func (w *worker) cleanUp() error {
 	})
 }
 
-func connectClient(configPath string) (*quorum.Client, error) {
+// ConnectClient returns a client without logging for the configuration at configPath, or at $PICKET_CONFIG if that is empty.
+func ConnectClient(configPath string) (*quorum.Client, error) {
 	clientConfig, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err
