@@ -1,6 +1,6 @@
 # Assumptions about SQLite, the kernel and etcd
 
-A review by someone who did not write the code. Sources: the amalgamation of SQLite 3.54.1, Debian 12's man pages, and
+A review by a model that did not write the code. Sources: the amalgamation of SQLite 3.54.1, Debian 12's man pages, and
 etcd 3.7.4. "Source" and "man" mean that the text was read for this review; "reasoned" means from knowledge of it only.
 The source of SQLite 3.40.1 was not read. No power was cut.
 
@@ -18,7 +18,7 @@ Each has a regression test. "Reproduced" means that the test was seen to fail be
 | Every snapshot holds a read lock | `sqlite3_snapshot_open` revives one whose frames are folded, and would read newer pages | Source; unit test only, since neither SQLite here has the API | Declined at its shared `WAL_CKPT_LOCK`, which nothing else takes |
 | Nothing fails after a WAL commit frame | `walRewriteChecksums` reads the WAL afterwards, and that checked the lease. In exclusive mode, reads would mix two states until the next write | Source; unit test only | Those reads do not check the lease |
 
-A second reviewer reproduced and fixed four faults that this review had left open:
+A second model reproduced and fixed four faults that this review had left open:
 
 | Fault | Test, seen to fail first | Fix |
 |---|---|---|
@@ -61,7 +61,7 @@ promises only for `xOpen`, and a wrong "exists" would open a WAL on a database i
 
 The test then entered exclusive mode beside other connections again, between two reads. 330 seeds passed on 3.54.1.
 
-**Verdict of a second reviewer: still less strict.** The first read excluded every connection that enters exclusive mode before it has opened the WAL,
+**Verdict of a second model: still less strict.** The first read excluded every connection that enters exclusive mode before it has opened the WAL,
 or while it is blocked, and the second excluded a write as the first statement. The original generator is back. The test now skips only `journal_mode`, on an
 exclusive connection whose read has just failed, which is the documented difference. Seeds 1058 to 1099 pass, 1061 among them. The read before each `journal_mode` remains.
 

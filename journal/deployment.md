@@ -3,7 +3,7 @@
 ## Problem
 
 The tests ran `cluster init` with well-formed input only, and nothing had ever started the systemd units. The manual was followed once more, from the
-release files, by someone who had written none of it.
+release files, by a model that had written none of it.
 
 ## Input that was accepted and wrong
 

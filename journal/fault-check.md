@@ -3,7 +3,7 @@
 ## Problem
 
 The simulation runs the protocol without SQLite, sockets, etcd or a real disk. The promises are about what an application sees, so
-they also need a check from outside, by someone who did not write the product, that scales to ten million commits.
+they also need a check from outside, by a model that did not write the product, that scales to ten million commits.
 
 ## Design
 
@@ -57,7 +57,7 @@ Such a gap needs an entry of a higher epoch, so the open now retries when it see
 
 ## Review of the changes to the tests
 
-By someone who wrote neither the tests nor the changes.
+By a model that wrote neither the tests nor the changes.
 
 | Change | Verdict |
 |---|---|
@@ -122,7 +122,7 @@ On an idle 2-core VM it had 2,512, so the minimum stayed at 1,000.
 | `fault.test -databases 8 -duration 120s`, 4 times on each of 36 8-core VMs | `0e469a7` | 15,102,460 | 54,101 | 18.0 s | 0 |
 | Separate machines, 345 s | `0e469a7` | 282,440 | 637 | 20.7 s | 0 |
 
-The last four are a repetition by someone who wrote neither the product nor the test. Both runs on separate machines declared the outages to the checker.
+The last four are a repetition by a model that wrote neither the product nor the test. Both runs on separate machines declared the outages to the checker.
 
 `64db123` passed although it could lose commits: [the simulation](simulation.md) found that in seed 45,621, at the same time. The bug needs a
 checkpoint's batch to stay incomplete across a wipe and its repair. This test injects one fault at a time, so it is unlikely to reach that state.

@@ -113,7 +113,7 @@ The quorum auditor took every chunk sent during a commit for part of it. Once tr
 checks the chunks whose checksums are in the record, which includes the early ones. Both seeds pass with the same schedule.
 
 The injector could cut a node's power just after the end of that fault had found the node running (seed 48,417). Nothing started it again.
-It now does; no check changed. The author of this correction is the only one who has checked it.
+It now does; no check changed. [fault-check.md](fault-check.md) has the review of this correction.
 
 The injector could delete a file of a node that the end of another fault had just started, although that damage is meant for stopped nodes (seed 575,216). The node stopped with an error, as it should.
 The power cut and the damage are now one step.
