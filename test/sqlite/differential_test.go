@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -101,6 +102,8 @@ type comparison struct {
 	reference *connectionSet
 	subject   *sqlclient.Client
 	history   []string
+
+	referencePath string
 }
 
 func (c *comparison) startSubject() {
@@ -135,7 +138,38 @@ func (c *comparison) compareStatement(connectionIndex int, statement string) str
 		c.t.Fatalf("statement %d returned %q, expected the last result of:\n%s",
 			len(c.history), actual, strings.Join(c.history[max(0, len(c.history)-historySize):], "\n"))
 	}
+	if statement == closeCommand {
+		c.truncateOrphanedWAL()
+	}
 	return actual
+}
+
+// truncateOrphanedWAL empties the reference's WAL if no connection has it open, as Picket does. SQLite leaves
+// that file if an exclusive connection holds a shared lock without having opened the WAL.
+func (c *comparison) truncateOrphanedWAL() {
+	wal, err := os.Stat(c.referencePath + "-wal")
+	if err != nil || wal.Size() == 0 {
+		return
+	}
+	descriptorPaths, err := filepath.Glob("/proc/self/fd/*")
+	require.NoError(c.t, err)
+	for _, path := range descriptorPaths {
+		if opened, err := os.Stat(path); err == nil && os.SameFile(opened, wal) {
+			return
+		}
+	}
+	output, err := c.checkpointReference()
+	require.NoError(c.t, err)
+	require.Equal(c.t, "0|0|0", output)
+}
+
+func (c *comparison) checkpointReference() (string, error) {
+	connection, err := c.reference.pool.Conn(c.t.Context())
+	if err != nil {
+		return "", err
+	}
+	output, err := sqlclient.QueryRows(c.t.Context(), connection, "PRAGMA wal_checkpoint(TRUNCATE)")
+	return output, errors.Join(err, connection.Close())
 }
 
 func (c *comparison) compareRandomStatements() {
@@ -216,9 +250,13 @@ func (c *comparison) compareContents() {
 }
 
 func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
-	reference, err := openConnectionSet("sqlite3", filepath.Join(t.TempDir(), "reference.db"))
+	referencePath := filepath.Join(t.TempDir(), "reference.db")
+	reference, err := openConnectionSet("sqlite3", referencePath)
 	require.NoError(t, err)
-	c := &comparison{t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))}, reference: reference}
+	c := &comparison{
+		t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))},
+		reference: reference, referencePath: referencePath,
+	}
 	c.startSubject()
 	for _, statement := range generatedSchema {
 		c.compareStatement(0, statement)
