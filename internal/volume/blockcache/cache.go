@@ -58,7 +58,9 @@ func New(size, maxSize int64) (*Cache, error) {
 	blockCount := int(max(size, maxSize) / blockSize)
 	partitionCount := min(max(int(size/blockSize)/minPartitionSize, 1), maxPartitionCount)
 	memory, err := createMapping(blockCount * blockSize)
-	if err != nil {
+	if err != nil && maxSize > size {
+		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.
+	} else if err != nil {
 		return nil, fmt.Errorf("map a block cache of %d bytes: %w", blockCount*blockSize, err)
 	}
 	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}

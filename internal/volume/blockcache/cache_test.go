@@ -142,3 +142,18 @@ func TestGrowKeepsBlocksAndStopsAtMaxSize(t *testing.T) {
 		}
 	}
 }
+
+// A limit on the address space, or strict overcommit, can refuse maxSize and allow size.
+func TestUnmappableMaxSizeLeavesCacheAtSize(t *testing.T) {
+	cache, err := New(blockSize, 1<<60)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cache.Grow(2 * blockSize)
+	if count := cache.CountUnprotectedBlocks(); count != 1 {
+		t.Errorf("the cache has room for %d blocks, expected 1", count)
+	}
+	if err := cache.Close(); err != nil {
+		t.Error(err)
+	}
+}
