@@ -44,3 +44,18 @@ func TestLargeCommitIsCachedWhileNoBlockIsProtected(t *testing.T) {
 		require.Zero(t, v.counters.cacheMisses.Load())
 	})
 }
+
+func TestDecodedChangesRetainNoPayload(t *testing.T) {
+	runWithVolume(t, ComputeLimits(DefaultMemoryBudget), func(t *testing.T, _ *modelCluster, v *Volume) {
+		content := generateBytes(1, (maxRetainedChangeCount+1)*blockSize)
+		commitBytes(t, v, content, 0)
+		for _, blockCount := range []int{3, maxRetainedChangeCount + 1} {
+			for block := range slices.Chunk(content[:blockCount*blockSize], blockSize) {
+				block[0]++
+			}
+			commitBytes(t, v, content, 0)
+			require.Equal(t, make([]change, cap(v.decodedChanges)), v.decodedChanges[:cap(v.decodedChanges)])
+		}
+		checkContent(t, v, content)
+	})
+}

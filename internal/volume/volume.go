@@ -202,10 +202,10 @@ func (v *Volume) appendRecord(record quorum.Commit) error {
 	if err != nil {
 		return err
 	}
-	defer clear(content.changes)
 	if count := len(content.changes); count > len(v.decodedChanges) && count <= maxRetainedChangeCount {
 		v.decodedChanges = content.changes
 	}
+	defer clear(v.decodedChanges[:min(len(content.changes), cap(v.decodedChanges))])
 	position, err := v.session.Append(record)
 	if err != nil {
 		return err
