@@ -142,6 +142,7 @@ By a model that had not written the simulation.
 | `5f16ba0`, from seed 300,001 | 1 | 393,588, the assumed lease |
 | `c8d0d58`, from seed 400,001 | 0 | |
 | `2700516`, from seed 500,001 | 3 | 508,167 and 555,243 need an operator, and pass with that step; 575,216 is a race in the injector |
+| `066e7f5`, from seed 600,001 | 0 | |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
