@@ -66,7 +66,8 @@ or while it is blocked, and the second excluded a write as the first statement. 
 exclusive connection whose read has just failed, which is the documented difference. Seeds 1058 to 1099 pass, 1061 among them. The read before each `journal_mode` remains.
 
 Seed 20064 fails, also at `408b33b`: `wal_checkpoint` counts 368 frames where a local file has 454. Its history fits the documented restart of the counts.
-An exclusive connection that could not open the WAL keeps its shared lock while the others close, so a local WAL file outlives them. The test does not exclude this.
+An exclusive connection that could not open the WAL keeps its shared lock while the others close, so a local WAL file outlives them.
+The comparison was wrong, and `5d51430` corrects it; see [fault-check.md](fault-check.md#review-of-the-changes-for-speed-and-scale).
 
 ## Memory of a 5 GB transaction
 
@@ -99,3 +100,25 @@ Nothing sets a Go memory limit. "Runs in a process limited to 512 MB" is plausib
 | A dead member can be removed under the strict reconfiguration check | Source, `mayRemoveMember` | Holds; other refusals are retried |
 | The range that a whole map deletes excludes its own key, and versions only grow | `SaveMap`, `restoreMap` | Holds |
 | A blank majority may form a new cluster | Reasoned | It gets the old cluster's IDs, so a third monitor that returns with its old disk joins with a foreign log. `docs/operations.md` therefore empties all of them |
+
+## The changes for speed and scale
+
+Checked by a model that wrote none of them, against Debian 12's man pages and the source of Go 1.26.8.
+
+| Assumption | Checked in | Result |
+|---|---|---|
+| An untouched `MAP_NORESERVE` mapping is free | man, mmap(2) and proc(5) | **Not in overcommit mode 2**, nor under `RLIMIT_AS` (reasoned). A refusal of the cache's 1 GiB failed every open. The cache now keeps its initial size |
+| `MADV_POPULATE_WRITE` does not change bytes that another thread is writing | man, madvise(2) | Holds: it faults without the access. Before Linux 5.14 it fails, which is ignored |
+| `RWF_NOWAIT` returns correct bytes or fewer | man, preadv2(2) | Holds. Linux 5.9 and 5.10 can return 0; the block then fails its checksum, and the blocking read follows |
+| `RWF_DONTCACHE` is refused by older kernels | Reasoned | Any error repeats the read without the flag |
+| An open shard file reveals its removal or replacement | man, unlink(2); `TestOpenFileDetectsRemovalAndReplacement` | The link count is 0. A file that is renamed away stays linked and correct, until the next fold raises the expected generation |
+| One epoll instance can watch another | man, epoll_ctl(2) | Holds up to a depth of 5; `idleWaiter` makes it 3 |
+| A borrowed socket can be closed during `ppoll` | man, poll(2); `closeDescriptor` | The shutdown ends the wait, and reads check the descriptor under a lock. `POLLNVAL` can make the caller spin until its hedge delay |
+| A keep-alive time of 300 s does not delay failures | man, tcp(7) | `TCP_USER_TIMEOUT` bounds unacknowledged data. A middlebox that drops a connection sooner costs one request its timeout (reasoned) |
+| `time.Since` measures the age of a lease check | man, clock_gettime(2) | It does not count a suspend, so up to 1 ms of reads after one are unchecked. They belong to a transaction that began under the lease, or to an exclusive connection, which SQLite also serves from its own cache. Commits always check |
+| `TryLock` alone cannot leave a `sync.Mutex` in starvation mode | Source, `internal/sync/mutex.go` | Holds: only `Lock` enters it |
+| No holder of a `spin.Mutex` blocks | All six uses read | Holds, apart from short mutexes, non-blocking system calls and the cache's page faults |
+| The cleanup of an object with a pointer runs once it is unreachable | Source, the comment of `runtime.AddCleanup` | Holds; only tiny pointer-free objects are batched |
+| `GOMAXPROCS` can be raised at any time | Source, `runtime.GOMAXPROCS` | It stops the world, and ends the runtime's tracking of the cgroup's CPU limit |
+| `crypto/tls` reports a close between records as `io.EOF` | Source, `readRecordOrCCS` | Holds; the fallback to the control lane depends on it |
+| SQLite writes a commit's pages whole and in ascending order | `streamSegment` read | Only speed depends on it: any other write ends the stream |

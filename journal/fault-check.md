@@ -82,6 +82,38 @@ generation, the log is trimmed, and C is wiped. `writeChunk` already checked aga
 - By reading only: a reply took its map version after the shards were listed. `02d75c8` closes that, and a third path, on which the status was healthy before the wiped replica had compared its shards.
 - The fix's own scenario failed 2 of 1,000 runs before `02d75c8`, both with the wiped replica still behind after a healthy status, and 0 of 1,000 with it.
 
+### Review of the changes for speed and scale
+
+By a model that wrote none of them: the product code from `408b33b` to `7ef8ccd`, and every change to an existing test. It found no way to lose a commit,
+give a wrong answer or admit a second writer. What it checked about the kernel and the runtime is in [assumptions.md](assumptions.md#the-changes-for-speed-and-scale).
+
+| Fault | Test, seen to fail first | Fix |
+|---|---|---|
+| A node at `408b33b` refuses the renewal and read lanes, so a newer client got `disk I/O error` after 10 s | `TestUnknownLaneFallsBackToControlLane`, and the two builds by hand | The client dials again for the control lane |
+| Every open failed if the cache's maximum of 1 GiB could not be mapped | `TestUnmappableMaxSizeLeavesCacheAtSize` | The cache keeps its initial size |
+| After a commit of more than 512 blocks, a volume kept its payload in memory | `TestDecodedChangesRetainNoPayload` | The retained slice is cleared |
+
+With the fallback, five nodes and three monitors were upgraded from `408b33b` one at a time, under an old and a new client. Each client made 36,000 commits on 18 databases and verified them.
+
+| Change to a test | Verdict |
+|---|---|
+| `066e7f5`: offline corruption is one step with its power cut | As strict. That damage was always meant for a stopped node |
+| `066e7f5`: the operator replaces a node if a group has two destroyed members and no spare | **Less strict for liveness, in that one state**: two seeds that never recovered now pass with help. No safety check changed, the state is beyond the loss of one replica, and `docs/operations.md` names the step |
+| `6bf11bd`: the log's initial size is read after its spare segment exists | As strict. Only the set-up changes |
+| `TestCachedReadLeavesInvalidBlocksToTheBlockingRead` first makes a point read | As strict. A cached read now needs the open file, and the added call is checked too |
+| `TestFileOperations` opens with `OpenUncached` | As strict. Its short read falls back to the plain one |
+| The others | Types, shared helpers and added assertions |
+
+**Differential seed 20064: the comparison was wrong.** Both connections that had the WAL open closed, while a blocked exclusive connection kept its shared lock. SQLite then leaves a local
+WAL file with its frames. Picket's frames are already in the store, so its counts restart, as `docs/sqlite.md` says. In exactly that state the test now checkpoints and
+truncates the reference's WAL (`5d51430`). It skips no statement and masks no result. Seeds 20060 to 20185 pass. The reviewer wrote this change, so it lacks a second verdict.
+
+Left as they are, by reading only:
+
+- A restarted node asks the sources of six groups at a time. Groups whose sources are silent hold a slot for 3 s each, and delay the others' merges.
+- The last close of a removed shard file frees its blocks under the shard's mutex.
+- A panic under a `spin.Mutex` without a deferred unlock now makes its waiters spin instead of sleep.
+
 ## Does it find bugs
 
 The checker's unit test has 30 invalid histories. I also ran the one-minute test on nodes with one mechanism removed:
