@@ -85,8 +85,8 @@ differences count. "32 cores" is an idle machine: six rounds, of which the first
 At 25,600 commits/s the client slept five times per commit, where I expected two. Three things came out of that.
 
 **Threads that return to C keep their processor.** The runtime takes it back only when none is idle, and then about 150 µs late. A benchmark
-thread that sleeps between commits so holds one, and 0.6 callbacks per commit found none and went through two handoffs. The extension now
-raises `GOMAXPROCS` to its number of connections plus 8. I had rejected `GOMAXPROCS=256` above, by p99 and closed-loop throughput, and had not looked at the median.
+thread that sleeps between commits so holds one, and 0.6 callbacks per commit found none and went through two handoffs. I made the extension
+raise `GOMAXPROCS` to its number of connections plus 8. I had rejected `GOMAXPROCS=256` above, by p99 and closed-loop throughput, and had not looked at the median.
 
 | 32 cores, median (range) of four | p50 at 400/s, ms | p99 there | Closed loop, commits/s |
 |---|---|---|---|
@@ -94,8 +94,10 @@ raises `GOMAXPROCS` to its number of connections plus 8. I had rejected `GOMAXPR
 | Scaled | 1.30 (1.28-1.48) | 4.4 (3.1-6.5) | 40,800 (37,900-43,100) |
 | Scaled, and the mutex still parks | 1.34 (1.26-1.45) | 5.3 (5.1-20) | 37,400 (37,100-43,000) |
 
-On 20 cores the median went from 1.8 to 1.1-1.2 ms. The tail did not gain, and may have lost. The first version doubled the count, which gave 276 processors for 133
-connections, and collections that stopped the world for 3-10 ms; it now grows in steps of 16. The runtime also preempts each busy processor every 10 ms, because
+On 20 cores the median went from 1.8 to 1.1-1.2 ms. The first version doubled the count, which gave 276 processors for 133 connections, and collections that stopped the
+world for 3-10 ms. With steps of 16 (`7dc804e`) I ran 18 more alternating pairs on 32 cores. In the four with almost no stolen time, scaling lowered the median from 1.55 to 1.38 ms, but raised
+the p99 from 3.4 to 4.5 ms, and the client's CPU time by 7%; 133 writers were slower with it in five of six pairs. The p99 is the target, so **the count now stops at 32**, which changes only smaller
+machines. On 4 cores at 6,400 commits/s, three noisy runs had a p99 of 2.0, 4.8 and 46 ms unscaled, and 1.8, 4.6 and 5.0 ms with 32 processors. The runtime also preempts each busy processor every 10 ms, because
 callbacks never pass through its scheduler. That hits about 4% of commits, and I found no way to avoid it short of patching the runtime.
 
 **The spinning mutex still formed convoys**, and more processors made that worse: scaling alone *lowered* the closed loop from 39,000 to 33,500-35,200. Once a waiter

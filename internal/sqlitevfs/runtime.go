@@ -7,8 +7,8 @@ const (
 	processorStep = 16
 	// backgroundProcessorCount is for the pollers and checkpoints.
 	backgroundProcessorCount = 8
-	// A garbage collection stops the world for longer with more processors.
-	maxScaledProcessorCount = 256
+	// More processors than this lower the median latency a little, but raise the p99 and the CPU time.
+	maxScaledProcessorCount = 32
 	// With less garbage than minGarbageSize bytes, collections are frequent enough to set the p99.
 	minGarbageSize = 64 << 20
 )
@@ -18,7 +18,7 @@ func GetHeapGoal(liveSize int64) int64 {
 	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
 }
 
-// processorScaler keeps GOMAXPROCS above the number of threads that may call SQLite.
+// processorScaler raises GOMAXPROCS on a small machine toward the number of threads that may call SQLite.
 //
 // A thread that returns from Go to C keeps its processor for up to 10 ms, even if it
 // sleeps. With more such threads than processors, most commits would wait for the
