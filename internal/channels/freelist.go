@@ -1,7 +1,7 @@
 package channels
 
 // FreeList keeps as many unused buffers as its capacity. It is for large buffers in the client. A sync.Pool
-// hides one in each processor, and the extension has hundreds; see journal/client-cache.md.
+// hides one in each processor, and so mostly misses on a large machine; see journal/client-cache.md.
 type FreeList chan *[]byte
 
 // GetBuffer returns an empty buffer. A new one has initialCapacity.
