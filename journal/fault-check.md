@@ -89,7 +89,7 @@ give a wrong answer or admit a second writer. What it checked about the kernel a
 
 | Fault | Test, seen to fail first | Fix |
 |---|---|---|
-| A node at `408b33b` refuses the renewal and read lanes, so a newer client got `disk I/O error` after 10 s | `TestUnknownLaneFallsBackToControlLane`, and the two builds by hand | The client dials again for the control lane |
+| A node at `408b33b` refuses the renewal and read lanes, so a newer client got `disk I/O error` after 10 s | The two builds by hand | Nodes are upgraded first, as the changelog says. `66f5569` made the client fall back to the control lane; it was removed, as it served only old programs |
 | Every open failed if the cache's maximum of 1 GiB could not be mapped | `TestUnmappableMaxSizeLeavesCacheAtSize` | The cache keeps its initial size |
 | After a commit of more than 512 blocks, a volume kept its payload in memory | `TestDecodedChangesRetainNoPayload` | The retained slice is cleared |
 

@@ -3,9 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -133,11 +131,7 @@ func (c *Client) removeConnection(connection *clientConnection) {
 }
 
 func (c *Client) establishConnection(connection *clientConnection) {
-	established, err := c.dialLink(connection.key, connection.key.lane)
-	if errors.Is(err, io.EOF) && connection.key.lane > LaneBulk {
-		// An older server closes the connection for a lane that it does not know.
-		established, err = c.dialLink(connection.key, LaneControl)
-	}
+	established, err := c.dialLink(connection.key)
 	if err == nil {
 		err = c.lanes[connection.key.lane].attachStream(&connection.stream, established)
 	}
@@ -155,7 +149,7 @@ func (c *Client) establishConnection(connection *clientConnection) {
 	connection.closeStream(err)
 }
 
-func (c *Client) dialLink(key connectionKey, serverLane Lane) (_ link, err error) {
+func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	defer panics.Capture(&err)
 	dialer := net.Dialer{Timeout: connectTimeout}
 	connection, err := dialer.DialContext(c.ctx, "tcp", c.getDialAddress(key.Address))
@@ -167,7 +161,7 @@ func (c *Client) dialLink(key connectionKey, serverLane Lane) (_ link, err error
 	tlsConfig.ServerName = key.ServerName
 	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
 	result.session = tls.Client(result.socket, tlsConfig)
-	if err := result.requestLane(serverLane); err != nil {
+	if err := result.requestLane(key.lane); err != nil {
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}
 	return result, result.socket.detachDescriptor(&c.lanes[key.lane].buffers, clientUserTimeout)

@@ -46,16 +46,11 @@ func (f fixture) dialRawPeer(endpoint transport.Endpoint) *rawPeer {
 	return peer
 }
 
-func (f fixture) acceptTLS(listener net.Listener) *rawPeer {
+func (f fixture) acceptRawPeer(listener net.Listener) *rawPeer {
 	peer := f.wrapSocket(listener.Accept())
 	tlsConfig := f.createTLS(nodePeer)
 	tlsConfig.NextProtos = []string{wire.Protocol}
 	peer.session = tls.Server(peer.socket, tlsConfig)
-	return peer
-}
-
-func (f fixture) acceptRawPeer(listener net.Listener) *rawPeer {
-	peer := f.acceptTLS(listener)
 	peer.writeBytes(peer.readBytes(1))
 	return peer
 }
