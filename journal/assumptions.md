@@ -120,5 +120,4 @@ Checked by a model that wrote none of them, against Debian 12's man pages and th
 | No holder of a `spin.Mutex` blocks | All six uses read | Holds, apart from short mutexes, non-blocking system calls and the cache's page faults |
 | The cleanup of an object with a pointer runs once it is unreachable | Source, the comment of `runtime.AddCleanup` | Holds; only tiny pointer-free objects are batched |
 | `GOMAXPROCS` can be raised at any time | Source, `runtime.GOMAXPROCS` | It stops the world, and ends the runtime's tracking of the cgroup's CPU limit |
-| `crypto/tls` reports a close between records as `io.EOF` | Source, `readRecordOrCCS` | Holds; the fallback to the control lane depends on it |
 | SQLite writes a commit's pages whole and in ascending order | `streamSegment` read | Only speed depends on it: any other write ends the stream |

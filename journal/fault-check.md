@@ -84,7 +84,7 @@ generation, the log is trimmed, and C is wiped. `writeChunk` already checked aga
 
 ### Review of the changes for speed and scale
 
-By a model that wrote none of them: the product code from `408b33b` to `7ef8ccd`, and every change to an existing test. It found no way to lose a commit,
+By a model that wrote none of them: the product code from `408b33b` to `7fa900c`, and every change to an existing test. It found no way to lose a commit,
 give a wrong answer or admit a second writer. What it checked about the kernel and the runtime is in [assumptions.md](assumptions.md#the-changes-for-speed-and-scale).
 
 | Fault | Test, seen to fail first | Fix |
@@ -93,7 +93,7 @@ give a wrong answer or admit a second writer. What it checked about the kernel a
 | Every open failed if the cache's maximum of 1 GiB could not be mapped | `TestUnmappableMaxSizeLeavesCacheAtSize` | The cache keeps its initial size |
 | After a commit of more than 512 blocks, a volume kept its payload in memory | `TestDecodedChangesRetainNoPayload` | The retained slice is cleared |
 
-With the fallback, five nodes and three monitors were upgraded from `408b33b` one at a time, under an old and a new client. Each client made 36,000 commits on 18 databases and verified them.
+While the fallback existed, five nodes and three monitors were upgraded from `408b33b` one at a time, under an old and a new client. Each client made 36,000 commits on 18 databases and verified them.
 
 | Change to a test | Verdict |
 |---|---|
@@ -106,7 +106,7 @@ With the fallback, five nodes and three monitors were upgraded from `408b33b` on
 
 **Differential seed 20064: the comparison was wrong.** Both connections that had the WAL open closed, while a blocked exclusive connection kept its shared lock. SQLite then leaves a local
 WAL file with its frames. Picket's frames are already in the store, so its counts restart, as `docs/sqlite.md` says. In exactly that state the test now checkpoints and
-truncates the reference's WAL (`5d51430`). It skips no statement and masks no result. Seeds 20060 to 20185 pass. The reviewer wrote this change, so it lacks a second verdict.
+truncates the reference's WAL (`5d51430`). It skips no statement and masks no result. Seeds 20060 to 20185 pass. The reviewing model wrote this change, and a second model found it acceptable: rows, errors and all later counts are still compared exactly.
 
 Left as they are, by reading only:
 
