@@ -124,7 +124,12 @@ static int handle_pragma(picket_file *file, char **arguments) {
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
-        return check_connection(file);
+        int code = check_connection(file);
+        if (code == ABI_OK) {
+            // The result is also the column's name, and bindings take a NULL name for a failed allocation.
+            arguments[0] = file->vfs->sqlite.mprintf("ok");
+        }
+        return code;
     }
     if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
         return ABI_NOTFOUND;
