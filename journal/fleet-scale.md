@@ -84,7 +84,7 @@ The first start took 3 minutes and 650 map versions. The runs below have ten nod
 
 | Change | Outcome |
 |---|---|
-| Versions at least 375 ms apart; at most 4 heartbeats/s per node; nodes visit only changed rows | After 53 s, 26,000 groups were unavailable, and the profiled node had not registered. The leader sent about 13 GB |
+| Versions at least 375 ms apart; at most 4 heartbeats/s per node; nodes visit only changed rows | After 53 s, 26,000 groups were unavailable, and the profiled node had not registered. The leader sent over 10 GB |
 | Late replies are applied; at most 32 MiB of updates in flight | Nodes missed heartbeats 833 times in 42 s |
 | The transport dials 8 nodes at a time (removed) | 13 misses, but only 20 registrations/s |
 | First maps have priority | All registered in 21 s, and then the merges made no progress for 40 s |
