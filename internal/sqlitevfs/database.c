@@ -126,7 +126,7 @@ static int handle_pragma(picket_file *file, char **arguments) {
     if (strcasecmp(name, "picket_check_connection") == 0) {
         int code = check_connection(file);
         if (code == ABI_OK) {
-            // The result is also the column's name, and bindings take a NULL name for a failed allocation.
+            // The result also names the column. Python reports a NULL name as MemoryError.
             arguments[0] = file->vfs->sqlite.mprintf("ok");
         }
         return code;
