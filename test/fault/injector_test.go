@@ -52,7 +52,7 @@ func (i *injector) chooseMonitor() *harness.Server {
 }
 
 // sleepDuringFault lets the writers run for a time that may be shorter or longer than the lease and the monitors' timeouts.
-func sleepDuringFault() { time.Sleep(*lease/4 + rand.N(*lease*7/2)) }
+func sleepDuringFault() { time.Sleep(*lease/4 + rand.N(recorder.GetTimeScale(*lease)*7/2)) }
 
 func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 	for _, server := range servers {

@@ -74,7 +74,8 @@ func TestPromisesUnderFaults(t *testing.T) {
 func (i *injector) runRounds(minDuration time.Duration) (roundCount int) {
 	for deadline := time.Now().Add(minDuration); roundCount == 0 || time.Now().Before(deadline); roundCount++ {
 		for _, index := range rand.Perm(len(faults)) {
-			time.Sleep(*lease)
+			// A restart renews every lease, so a long lease needs more time for an open between two outages.
+			time.Sleep(2**lease - recorder.GetTimeScale(*lease))
 			i.t.Logf("%d %s", i.recorder.GetTime(), faults[index].name)
 			faults[index].inject(i)
 		}

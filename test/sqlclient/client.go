@@ -10,12 +10,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"sync"
+	"syscall"
 )
 
 // ExtensionScript serves the protocol with the loadable extension:
-// python3 -c SCRIPT EXTENSION_PATH DATABASE.
+// python3 -c SCRIPT EXTENSION_PATH DATABASE [DATABASE...].
 //
 //go:embed extension_client.py
 var ExtensionScript string
@@ -73,6 +75,43 @@ func Start(command *exec.Cmd) (*Client, error) {
 		_ = command.Process.Kill() // The process may have exited already.
 		_ = command.Wait()         // The error only repeats the signal.
 	})}, nil
+}
+
+// StartClients is Start for a command that serves clientCount connections at the same time: the first on its
+// standard input and output, and the others on sockets from descriptor 3 on. Kill of any client ends all.
+func StartClients(command *exec.Cmd, clientCount int) ([]*Client, error) {
+	var sockets []*os.File
+	defer func() { closeFiles(command.ExtraFiles) }()
+	for range clientCount - 1 {
+		pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+		if err != nil {
+			closeFiles(sockets)
+			return nil, fmt.Errorf("create a socket pair: %w", err)
+		}
+		sockets = append(sockets, os.NewFile(uintptr(pair[0]), "parent socket"))
+		command.ExtraFiles = append(command.ExtraFiles, os.NewFile(uintptr(pair[1]), "child socket"))
+	}
+	first, err := Start(command)
+	if err != nil {
+		closeFiles(sockets)
+		return nil, err
+	}
+	killProcess := first.kill
+	first.kill = sync.OnceFunc(func() {
+		killProcess()
+		closeFiles(sockets)
+	})
+	clients := []*Client{first}
+	for _, socket := range sockets {
+		clients = append(clients, &Client{json.NewEncoder(socket), json.NewDecoder(socket), first.kill})
+	}
+	return clients, nil
+}
+
+func closeFiles(files []*os.File) {
+	for _, file := range files {
+		_ = file.Close() // A socket has no buffered data to lose.
+	}
 }
 
 // Execute executes statements until one fails, and returns the rows of the last,

@@ -113,6 +113,8 @@ func (c *checker) checkTraffic() {
 		{"WAL commits", summary.WALCommitCount, 1},
 		{"rollback journal commits", summary.CommitCount - summary.WALCommitCount, 1},
 		{"multi-stripe commits", summary.MultiStripeCommitCount, 1},
+		{"commits in a shared process", summary.SharedProcessCommitCount, 1},
+		{"commits on a second connection", summary.SecondConnectionCommitCount, 1},
 	} {
 		if count.actual < count.minimum {
 			c.addViolation(Traffic, fmt.Sprintf("the history has %d %s, expected at least %d", count.actual, count.name, count.minimum))

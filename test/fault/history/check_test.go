@@ -27,14 +27,14 @@ func createValidHistory() testHistory {
 	h := testHistory{}
 	h.addEvent("open 1", 1, Event{Kind: Open, Session: 1, Epoch: 1})
 	h.addEvent("read 1", 2, Event{Kind: Read, Session: 1})
-	h.addEvent("commit 10", 3, Event{Kind: Commit, Session: 1, Transaction: 10, Digest: 1, IsWAL: true})
+	h.addEvent("commit 10", 3, Event{Kind: Commit, Session: 1, Transaction: 10, Digest: 1, IsWAL: true, IsSharedProcess: true})
 	h.addEvent("rollback 11", 4, Event{Kind: Rollback, Session: 1, Transaction: 11, Parent: 10, Digest: 2})
 	h.addEvent("commit 12", 5, Event{Kind: Commit, Session: 1, Transaction: 12, Parent: 10, Digest: 4, Code: CodeKilled})
 	h.addEvent("kill 1", 6, Event{Kind: Kill, Session: 1})
 	h.addEvent("open 2", 100, Event{Kind: Open, Session: 2, Epoch: 3})
 	h["kill 1"].End = 90 * time.Second
 	h.addEvent("read 2", 101, Event{Kind: Read, Session: 2, Transaction: 12, Digest: 5})
-	h.addEvent("commit 20", 102, Event{Kind: Commit, Session: 2, Transaction: 20, Parent: 12, Digest: 8, IsMultiStripe: true})
+	h.addEvent("commit 20", 102, Event{Kind: Commit, Session: 2, Transaction: 20, Parent: 12, Digest: 8, Connection: 1, IsMultiStripe: true})
 	h.addEvent("pause 2", 103, Event{Kind: Pause, Session: 2})
 	h.addEvent("open 3", 110, Event{Kind: Open, Session: 3, Epoch: 4})
 	h.addEvent("read 3", 111, Event{Kind: Read, Session: 3, Transaction: 20, Digest: 13})
@@ -63,6 +63,7 @@ func TestCheckAcceptsValidHistory(t *testing.T) {
 	summary, violations := createValidHistory().checkEvents()
 	expected := Summary{
 		CommitCount: 2, WALCommitCount: 1, MultiStripeCommitCount: 1, AppliedUnacknowledgedCount: 1, AbsentUnacknowledgedCount: 1,
+		SharedProcessCommitCount: 1, SecondConnectionCommitCount: 1,
 		OpenCount: 3, TakeoverCount: 2, ReadCount: 4, KillCount: 1, PauseCount: 1, IOErrorCount: 1,
 		MaxKillToOpenTime: 10500 * time.Millisecond, MaxOperationTime: time.Second / 2,
 	}
@@ -107,6 +108,8 @@ func TestCheckRejectsInvalidHistories(t *testing.T) {
 		"too few commits":                               {Traffic, func(h testHistory) { h["commit 10"].Code = CodeKilled }},
 		"no commit in WAL mode":                         {Traffic, func(h testHistory) { h["commit 10"].IsWAL = false }},
 		"no multi-stripe commit":                        {Traffic, func(h testHistory) { h["commit 20"].IsMultiStripe = false }},
+		"no commit in a shared process":                 {Traffic, func(h testHistory) { h["commit 10"].IsSharedProcess = false }},
+		"no commit on a second connection":              {Traffic, func(h testHistory) { h["commit 20"].Connection = 0 }},
 		"too few takeovers":                             {Traffic, func(h testHistory) { h.addEvent("close 2", 104, Event{Kind: Close, Session: 2}) }},
 		"empty history":                                 {Traffic, func(h testHistory) { clear(h) }},
 	} {

@@ -36,7 +36,7 @@ const (
 
 // The faults.
 const (
-	// Kill and Pause hit the writer of Session.
+	// Kill and Pause hit the process of a writer of Database.
 	Kill  Kind = "kill"
 	Pause Kind = "pause"
 	// Outage is an interval in which no group has a majority. It has no Database.
@@ -56,8 +56,11 @@ const (
 type Event struct {
 	Kind     Kind   `json:"kind"`
 	Database string `json:"database,omitempty"`
-	// Session identifies one connection.
-	Session int64 `json:"session,omitempty"`
+	// Session identifies one ownership, and Connection is 0 or 1 within it.
+	Session    int64 `json:"session,omitempty"`
+	Connection int   `json:"connection,omitempty"`
+	// IsSharedProcess means that the process also writes to other databases.
+	IsSharedProcess bool `json:"is_shared_process,omitempty"`
 	// Start and End are offsets from the Unix epoch. They advance with the recorder's monotonic clock.
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
@@ -78,6 +81,8 @@ type Event struct {
 	Damage        string `json:"damage,omitempty"`
 	IsWAL         bool   `json:"is_wal,omitempty"`
 	IsMultiStripe bool   `json:"is_multi_stripe,omitempty"`
+	// IsLarge marks a transaction that changes more than 1 MiB.
+	IsLarge bool `json:"is_large,omitempty"`
 	// TwoCopyCommitCount is the session's count of commits with two acknowledgements, at a read.
 	TwoCopyCommitCount uint64 `json:"two_copy_commits,omitempty"`
 }

@@ -10,7 +10,8 @@ import (
 // Summary holds the figures of a history.
 type Summary struct {
 	// These count acknowledged commits.
-	CommitCount, WALCommitCount, MultiStripeCommitCount int
+	CommitCount, WALCommitCount, MultiStripeCommitCount, LargeCommitCount int
+	SharedProcessCommitCount, SecondConnectionCommitCount                 int
 	// These count the commits that failed or whose process was killed.
 	AppliedUnacknowledgedCount, AbsentUnacknowledgedCount int
 	// TakeoverCount counts the successful opens whose predecessor had not closed the database.
@@ -37,22 +38,35 @@ func (s *Summary) addEvent(event *Event) {
 	case event.Code == CodeOK && event.Kind == Open:
 		s.OpenCount++
 	case event.Code == CodeOK && event.Kind == Commit:
-		s.CommitCount++
-		if event.IsWAL {
-			s.WALCommitCount++
-		}
-		if event.IsMultiStripe {
-			s.MultiStripeCommitCount++
-		}
+		s.addCommit(event)
 	}
 	s.MaxOperationTime = max(s.MaxOperationTime, event.End-event.Start-event.PausedTime)
 }
 
+func (s *Summary) addCommit(event *Event) {
+	s.CommitCount++
+	s.SecondConnectionCommitCount += event.Connection
+	if event.IsWAL {
+		s.WALCommitCount++
+	}
+	if event.IsMultiStripe {
+		s.MultiStripeCommitCount++
+	}
+	if event.IsLarge {
+		s.LargeCommitCount++
+	}
+	if event.IsSharedProcess {
+		s.SharedProcessCommitCount++
+	}
+}
+
 // String returns one line of NAME=VALUE pairs.
 func (s Summary) String() string {
-	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
+	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d large_commits=%d "+
+		"shared_process_commits=%d second_connection_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
 		"opens=%d takeovers=%d reads=%d kills=%d pauses=%d busy=%d ioerr=%d max_kill_to_open_s=%.1f max_operation_s=%.1f",
-		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
+		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.LargeCommitCount,
+		s.SharedProcessCommitCount, s.SecondConnectionCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
 		s.OpenCount, s.TakeoverCount, s.ReadCount, s.KillCount, s.PauseCount, s.BusyCount, s.IOErrorCount,
 		s.MaxKillToOpenTime.Seconds(), s.MaxOperationTime.Seconds())
 }

@@ -1,8 +1,9 @@
 // Package recorder runs competing writers through the loadable extension, kills
 // and pauses them, and writes their history.
 //
-// Each writer is a Python process with one connection. The recorder sends it the
-// statements and takes the times, so a killed writer loses no event.
+// A writer has one or two connections in a Python process, which half of the writers share with
+// those of other databases. The recorder sends the statements and takes the times, so a killed
+// writer loses no event.
 package recorder
 
 import (
@@ -22,6 +23,10 @@ import (
 
 // auditTimeout bounds the attempts to read a database after the run.
 const auditTimeout = 2 * time.Minute
+
+// GetTimeScale returns the unit of the random durations of sessions and faults. Its maximum keeps
+// a live owner or one outage from delaying an open for longer than history.TakeoverTimeout.
+func GetTimeScale(lease time.Duration) time.Duration { return min(lease, 4*time.Second) }
 
 // Options configure a Recorder.
 type Options struct {
@@ -68,48 +73,70 @@ func (r *Recorder) AddEvent(event *history.Event) {
 
 // Run runs the writers until ctx ends, and then audits every database.
 func (r *Recorder) Run(ctx context.Context) error {
-	var databases errgroup.Group
+	var groups errgroup.Group
+	var sharedNames []string
 	for index := range r.options.DatabaseCount {
-		databases.Go(func() error { return r.runDatabase(ctx, fmt.Sprintf("%s-%d", r.options.DatabasePrefix, index)) })
+		if name := fmt.Sprintf("%s-%d", r.options.DatabasePrefix, index); index%2 == 0 {
+			groups.Go(func() error { return r.runDatabases(ctx, name) })
+		} else {
+			sharedNames = append(sharedNames, name)
+		}
 	}
-	err := databases.Wait()
+	if len(sharedNames) > 0 {
+		groups.Go(func() error { return r.runDatabases(ctx, sharedNames...) })
+	}
+	err := groups.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return errors.Join(err, r.output.Flush())
 }
 
-func (r *Recorder) runDatabase(ctx context.Context, name string) error {
-	var writers errgroup.Group
+// runDatabases runs competing processes, each of which writes to all of names.
+func (r *Recorder) runDatabases(ctx context.Context, names ...string) error {
+	var processes, audits errgroup.Group
 	for range r.options.WritersPerDatabase {
-		writers.Go(func() error {
-			return r.repeatSessions(ctx, name, func(s *session) { s.runWorkload(ctx) })
+		processes.Go(func() error {
+			return r.repeatSessions(ctx, names, func(s *session) { s.runWorkload(ctx) })
 		})
 	}
-	if err := writers.Wait(); err != nil {
+	if err := processes.Wait(); err != nil {
 		return err
 	}
-	auditCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTimeout)
+	for _, name := range names {
+		audits.Go(func() error { return r.auditDatabase(context.WithoutCancel(ctx), name) })
+	}
+	return audits.Wait()
+}
+
+func (r *Recorder) auditDatabase(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	return r.repeatSessions(auditCtx, name, func(s *session) {
-		if s.openDatabase() && s.readDatabase(history.Audit) {
+	return r.repeatSessions(ctx, []string{name}, func(s *session) {
+		if s.openDatabase() && s.readHead(history.Audit, 0) {
 			cancel()
 		}
 	})
 }
 
-// repeatSessions calls runSession until ctx ends, and replaces the process when it has ended.
-func (r *Recorder) repeatSessions(ctx context.Context, name string, runSession func(*session)) error {
+// repeatSessions calls runSession for each of names until ctx ends, and replaces the process when it has ended.
+func (r *Recorder) repeatSessions(ctx context.Context, names []string, runSession func(*session)) error {
 	for ctx.Err() == nil {
-		writer, err := startWriter(r, name)
+		p, err := startProcess(r, names)
 		if err != nil {
 			return err
 		}
-		for ctx.Err() == nil && !writer.hasEnded.Load() {
-			s := &session{writer: writer, id: generateID()}
-			runSession(s)
-			s.closeDatabase()
+		var writers sync.WaitGroup
+		for _, w := range p.writers {
+			writers.Go(func() {
+				for ctx.Err() == nil && !p.hasEnded.Load() {
+					s := &session{writer: w, id: generateID()}
+					runSession(s)
+					s.closeDatabase()
+				}
+			})
 		}
-		writer.client.Kill()
+		writers.Wait()
+		p.endProcess()
 	}
 	return nil
 }

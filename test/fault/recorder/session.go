@@ -12,107 +12,157 @@ import (
 // openRetryDelay keeps a writer whose opens fail at once from filling the history.
 const openRetryDelay = 20 * time.Millisecond
 
-// session is one connection of a writer.
+// session is one ownership of a database, from the open of a writer's first connection to its close.
 type session struct {
 	writer *writer
 	id     int64
 	isOpen bool
 	isWAL  bool
-	// head is the transaction that the session last read or committed.
-	head int64
+
+	// writeMutex orders the transactions of the connections, and guards the fields below.
+	writeMutex sync.Mutex
+	// head is the transaction that the session last read or committed. It is unknown if hasFailed.
+	head      int64
+	hasFailed bool
 }
 
-// runWorkload opens the database, runs transactions, and injects one random fault or none.
+// runWorkload opens the database and runs transactions. The first writer of a process also injects one random fault or none.
 func (s *session) runWorkload(ctx context.Context) {
-	lease := s.writer.recorder.options.Lease
+	w := s.writer
+	timeScale := GetTimeScale(w.recorder.options.Lease)
+	injectsFaults := w == w.writers[0]
 	var fault sync.WaitGroup
 	defer fault.Wait()
-	killWriter := func() { s.writer.killProcess(s.id) }
-	pauseWriter := func() { s.writer.pauseProcess(s.id, lease/2+rand.N(2*lease)) }
 	injectFault := func(delay time.Duration, inject func()) {
 		fault.Go(func() {
 			time.Sleep(delay)
 			inject()
 		})
 	}
-	if rand.IntN(20) == 0 {
-		injectFault(rand.N(lease), killWriter) // Often in the middle of the open.
+	if injectsFaults && rand.IntN(20) == 0 {
+		injectFault(rand.N(timeScale), w.killProcess) // Often in the middle of the open.
 	}
-	if !s.openDatabase() || !s.readDatabase(history.Read) {
+	if !s.openDatabase() || !s.readHead(history.Read, 0) {
 		return
 	}
-	duration := rand.N(2 * lease)
-	switch rand.IntN(8) {
-	case 0, 1, 2, 3:
-		injectFault(duration, killWriter)
-	case 4, 5:
-		injectFault(duration, pauseWriter)
-	case 6:
-		// The writer is paused between operations, and then starts a read with a warm cache.
+	if rand.IntN(4) == 0 {
+		defer s.startSecondConnection(ctx)()
+	}
+	duration := rand.N(2 * timeScale)
+	switch draw := rand.IntN(8); {
+	case !injectsFaults:
+	case draw < 4:
+		injectFault(duration, w.killProcess)
+	case draw < 6:
+		injectFault(duration, w.pauseProcess)
+	case draw < 7:
+		// The connection is paused between operations, and then starts a read with a warm cache.
 		if s.runOperations(ctx, duration) {
-			pauseWriter()
-			_ = s.readDatabase(history.Read) && s.runOperations(ctx, lease/4)
+			w.pauseProcess()
+			_ = s.readDatabase(s.newEvent(history.Read, 0)) && s.runOperations(ctx, timeScale/4)
 		}
 		return
 	}
-	s.runOperations(ctx, duration+lease/4)
+	s.runOperations(ctx, duration+timeScale/4)
 }
 
-func (s *session) executeOperation(kind history.Kind, handleOutput func(string, *history.Event), statements ...string) bool {
-	return s.writer.executeOperation(&history.Event{Kind: kind, Session: s.id}, handleOutput, statements...)
+// startSecondConnection runs transactions between those of the first connection, and reads during them.
+func (s *session) startSecondConnection(ctx context.Context) (closeConnection func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var operations sync.WaitGroup
+	// If the first connection has failed, the second has taken a new lease and is not part of the session.
+	if s.configureConnection(1, nil, generateSettings()...) && s.configureConnection(0, nil, "PRAGMA picket_check_connection") {
+		operations.Go(func() {
+			for ctx.Err() == nil && s.runOperation(1) {
+				if rand.IntN(50) == 0 {
+					s.readDatabase(s.newEvent(history.Read, 1))
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		operations.Wait()
+		s.configureConnection(1, nil)
+	}
+}
+
+func (s *session) newEvent(kind history.Kind, connection int) *history.Event {
+	return &history.Event{Kind: kind, Session: s.id, Connection: connection}
+}
+
+func (s *session) configureConnection(connection int, handleOutput func(string, *history.Event), statements ...string) bool {
+	return s.writer.executeOperation(s.newEvent(history.Configure, connection), handleOutput, statements...)
 }
 
 func (s *session) openDatabase() bool {
-	if s.isOpen = s.executeOperation(history.Open, decodeOutput, "PRAGMA picket_status"); !s.isOpen {
+	if s.isOpen = s.writer.executeOperation(s.newEvent(history.Open, 0), decodeOutput, "PRAGMA picket_status"); !s.isOpen {
 		time.Sleep(openRetryDelay)
 		return false
 	}
 	setJournalMode := func(output string, _ *history.Event) { s.isWAL = output == "wal" }
-	return s.executeOperation(history.Configure, setJournalMode, generateSettings()...) &&
-		s.executeOperation(history.Configure, nil, schemaStatements...)
+	return s.configureConnection(0, setJournalMode, append(generateSettings(), "PRAGMA journal_mode = "+chooseElement(journalModes))...) &&
+		s.configureConnection(0, nil, schemaStatements...)
 }
 
-func (s *session) readDatabase(kind history.Kind) bool {
-	return s.executeOperation(kind, func(output string, event *history.Event) {
-		decodeReadOutput(output, event)
-		s.head = event.Transaction
-	}, readStatement)
+func (s *session) readDatabase(event *history.Event) bool {
+	return s.writer.executeOperation(event, decodeReadOutput, readStatement)
+}
+
+// readHead reads the database while no other connection writes.
+func (s *session) readHead(kind history.Kind, connection int) bool {
+	event := s.newEvent(kind, connection)
+	if !s.readDatabase(event) {
+		return false
+	}
+	s.head = event.Transaction
+	return true
 }
 
 // closeDatabase also runs after a failed open, which may have left a connection.
 func (s *session) closeDatabase() {
 	if s.isOpen {
-		s.executeOperation(history.Configure, decodeOutput, "PRAGMA picket_status")
+		s.configureConnection(0, decodeOutput, "PRAGMA picket_status")
 	}
-	s.executeOperation(history.Close, nil)
+	s.writer.executeOperation(s.newEvent(history.Close, 0), nil)
 }
 
-// runOperations reports whether the connection is still usable after duration.
+// runOperations reports whether the first connection is still usable after duration.
 func (s *session) runOperations(ctx context.Context, duration time.Duration) bool {
 	for deadline := time.Now().Add(duration); ctx.Err() == nil && time.Now().Before(deadline); {
-		if s.runOperation() {
-			continue
-		}
-		// A connection that still reads after an error must have the right state, and goes on.
-		// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
-		if !s.executeOperation(history.Configure, nil, "SAVEPOINT cleanup", "ROLLBACK") || !s.readDatabase(history.Read) {
+		if !s.runOperation(0) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *session) runOperation() bool {
-	event := &history.Event{Kind: history.Commit, Session: s.id, Parent: s.head, IsWAL: s.isWAL}
+// runOperation reports whether the session is still usable.
+func (s *session) runOperation(connection int) bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if !s.hasFailed && !s.executeRandomOperation(connection) {
+		// A connection that still reads after an error must have the right state, and goes on.
+		// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
+		s.hasFailed = !s.configureConnection(connection, nil, "SAVEPOINT cleanup", "ROLLBACK") || !s.readHead(history.Read, connection)
+	}
+	return !s.hasFailed
+}
+
+func (s *session) executeRandomOperation(connection int) bool {
+	event := s.newEvent(history.Commit, connection)
+	event.Parent, event.IsWAL = s.head, s.isWAL
 	switch draw := rand.IntN(2000); {
 	case draw < 1:
-		return s.executeOperation(history.Configure, nil, "VACUUM")
+		return s.configureConnection(connection, nil, "VACUUM")
 	case draw < 5:
-		return s.readDatabase(history.Read)
+		return s.readHead(history.Read, connection)
 	case draw < 15:
 		event.Kind, event.IsMultiStripe = history.Rollback, draw < 10
 	case draw < 55:
 		event.IsMultiStripe = true
+	case draw < 57:
+		return s.configureConnection(connection, nil, "PRAGMA picket_drop_cache")
 	}
 	isSuccess := s.writer.executeOperation(event, nil, generateTransaction(event)...)
 	if isSuccess && event.Kind == history.Commit {

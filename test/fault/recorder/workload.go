@@ -65,12 +65,11 @@ func decodeReadOutput(output string, event *history.Event) {
 	}
 }
 
-// generateSettings returns a connection's PRAGMA statements, the last of which returns the journal mode.
+// generateSettings returns a connection's PRAGMA statements.
 func generateSettings() []string {
 	return []string{
 		"PRAGMA synchronous = " + chooseElement([]string{"OFF", "NORMAL", "FULL"}),
 		fmt.Sprintf("PRAGMA cache_size = %d", chooseElement([]int{10, 2000})),
-		"PRAGMA journal_mode = " + chooseElement(journalModes),
 	}
 }
 
@@ -81,6 +80,7 @@ func generateTransaction(event *history.Event) []string {
 	if event.IsMultiStripe {
 		stride = 1 + rand.Int64N(1+rand.Int64N(maxStride))
 		firstID, lastID = stride, rowCount
+		event.IsLarge = stride <= 2
 	}
 	for id := firstID; id <= lastID; id += stride {
 		event.Digest += id * increment

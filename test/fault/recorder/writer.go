@@ -3,8 +3,10 @@ package recorder
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,44 +15,62 @@ import (
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// writer is a client process.
-type writer struct {
+// process is a client process with one writer for each of its databases.
+type process struct {
 	recorder *Recorder
-	database string
-	client   *sqlclient.Client
-	process  *os.Process
+	handle   *os.Process
+	writers  []*writer
 	hasEnded atomic.Bool
-	// pausedTime is the sum of the completed pauses, in nanoseconds.
-	pausedTime atomic.Int64
+
+	pauseMutex sync.Mutex
+	// pausedTime is the sum of all pauses, the last of which ends at resumeTime.
+	pausedTime time.Duration
+	resumeTime time.Time
 }
 
-func startWriter(recorder *Recorder, database string) (*writer, error) {
+// writer runs the sessions of one database in a process. Each connection has its own thread.
+type writer struct {
+	*process
+	database    string
+	connections [2]*sqlclient.Client
+}
+
+func startProcess(recorder *Recorder, databases []string) (*process, error) {
 	options := &recorder.options
-	// Half of the processes wait for a live owner's lease, and the others get SQLITE_BUSY.
-	uri := database + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
-	command := exec.Command(options.PythonPath, "-S", "-c", sqlclient.ExtensionScript, options.ExtensionPath, uri)
+	arguments := []string{"-S", "-c", sqlclient.ExtensionScript, options.ExtensionPath}
+	for _, database := range databases {
+		// Half of the writers wait for a live owner's lease, and the others get SQLITE_BUSY.
+		uri := database + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
+		arguments = append(arguments, uri, uri)
+	}
+	command := exec.Command(options.PythonPath, arguments...)
 	command.Env = append(os.Environ(), "PICKET_CONFIG="+chooseElement(options.ConfigPaths))
 	command.Stderr = options.ErrorOutput
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	client, err := sqlclient.Start(command)
+	clients, err := sqlclient.StartClients(command, 2*len(databases))
 	if err != nil {
-		return nil, fmt.Errorf("start a writer for database %q: %w", database, err)
+		return nil, fmt.Errorf("start a process for databases %q: %w", databases, err)
 	}
-	return &writer{recorder: recorder, database: database, client: client, process: command.Process}, nil
+	p := &process{recorder: recorder, handle: command.Process}
+	for index, database := range databases {
+		p.writers = append(p.writers, &writer{p, database, [2]*sqlclient.Client(clients[2*index:])})
+	}
+	return p, nil
 }
 
-// executeOperation executes statements, lets handleOutput complete event after a success, and records it.
-// It kills a process that does not answer in twice the time that the checker allows.
+// executeOperation executes statements on the connection that event names, lets handleOutput complete event after
+// a success, and records it. It kills a process that does not answer in twice the time that the checker allows.
 func (w *writer) executeOperation(event *history.Event, handleOutput func(string, *history.Event), statements ...string) (isSuccess bool) {
 	if w.hasEnded.Load() {
 		return false
 	}
-	watchdog := time.AfterFunc(2*(w.recorder.options.Lease+history.OperationTimeout), w.client.Kill)
+	client := w.connections[event.Connection]
+	watchdog := time.AfterFunc(2*(w.recorder.options.Lease+history.OperationTimeout), client.Kill)
 	defer watchdog.Stop()
-	initialPausedTime := w.pausedTime.Load()
-	event.Database, event.Start = w.database, w.recorder.GetTime()
-	output, err := w.client.Execute(statements...)
-	event.PausedTime = time.Duration(w.pausedTime.Load() - initialPausedTime)
+	initialPausedTime := w.getPausedTime()
+	event.Database, event.IsSharedProcess, event.Start = w.database, len(w.writers) > 1, w.recorder.GetTime()
+	output, err := client.Execute(statements...)
+	event.PausedTime = w.getPausedTime() - initialPausedTime
 	if err != nil {
 		event.Code, event.Message = cmp.Or(sqlclient.GetCode(err), history.CodeCrashed), err.Error()
 	} else if handleOutput != nil {
@@ -63,18 +83,39 @@ func (w *writer) executeOperation(event *history.Event, handleOutput func(string
 	return event.Code == history.CodeOK
 }
 
-func (w *writer) killProcess(session int64) {
-	event := &history.Event{Kind: history.Kill, Database: w.database, Session: session, Start: w.recorder.GetTime()}
-	w.hasEnded.Store(true)
-	w.client.Kill()
-	w.recorder.AddEvent(event)
+// getPausedTime returns the time for which the process has been stopped so far.
+func (p *process) getPausedTime() time.Duration {
+	p.pauseMutex.Lock()
+	defer p.pauseMutex.Unlock()
+	return p.pausedTime - max(0, time.Until(p.resumeTime))
 }
 
-func (w *writer) pauseProcess(session int64, duration time.Duration) {
-	event := &history.Event{Kind: history.Pause, Database: w.database, Session: session, Start: w.recorder.GetTime()}
-	_ = w.process.Signal(syscall.SIGSTOP) // The next operation reports a process that has ended.
-	time.Sleep(duration)
-	w.pausedTime.Add(int64(duration))
-	_ = w.process.Signal(syscall.SIGCONT)
-	w.recorder.AddEvent(event)
+func (p *process) endProcess() {
+	p.hasEnded.Store(true)
+	p.writers[0].connections[0].Kill()
+}
+
+// recordFault runs inject, and adds an event to the history of each database.
+func (p *process) recordFault(kind history.Kind, inject func()) {
+	start := p.recorder.GetTime()
+	inject()
+	for _, w := range p.writers {
+		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database, Start: start})
+	}
+}
+
+func (p *process) killProcess() { p.recordFault(history.Kill, p.endProcess) }
+
+// pauseProcess stops the process for a time that may be shorter or longer than the lease. Calls must not overlap.
+func (p *process) pauseProcess() {
+	lease := p.recorder.options.Lease
+	duration := lease/2 + rand.N(2*GetTimeScale(lease))
+	p.recordFault(history.Pause, func() {
+		_ = p.handle.Signal(syscall.SIGSTOP) // The next operation reports a process that has ended.
+		p.pauseMutex.Lock()
+		p.pausedTime, p.resumeTime = p.pausedTime+duration, time.Now().Add(duration)
+		p.pauseMutex.Unlock()
+		time.Sleep(duration)
+		_ = p.handle.Signal(syscall.SIGCONT)
+	})
 }
