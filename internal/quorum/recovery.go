@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ type Recovery struct {
 	Checkpoint wire.Checkpoint
 	// Records holds every record above Checkpoint. The last one is the new owner's barrier.
 	Records []wire.Record
+	// IsCheckpointOnMinority means that one lost disk may undo Checkpoint, so the owner must store another.
+	IsCheckpointOnMinority bool
 }
 
 // recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's Acquire.
@@ -35,6 +38,8 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 		return nil, err
 	}
 	s.committed = recovery.Checkpoint.Position
+	holders := slices.DeleteFunc(listStates(grants), func(state *wire.LockState) bool { return state.Checkpoint.LSN < s.committed.LSN })
+	recovery.IsCheckpointOnMinority = len(holders) < s.client.view.Load().Groups[s.groupIndex].CountMajority()
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {
 		fences.Go(func() (err error) {

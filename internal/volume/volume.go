@@ -95,12 +95,13 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 
 func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
 	recovered := overlay{pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
-	if records := recovery.Records; len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size {
+	records := recovery.Records
+	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.IsCheckpointOnMinority {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
 		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
 		return recovered, nil
 	}
-	for _, record := range recovery.Records {
+	for _, record := range records {
 		content, err := decodePayload(record.Payload, layout, nil)
 		if err != nil {
 			return overlay{}, fmt.Errorf("decode record %d: %w", record.LSN, err)

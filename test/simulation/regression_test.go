@@ -282,3 +282,24 @@ func TestRegressionMergeLearnsCheckpointThatFreedChunks(t *testing.T) {
 		s.requireEqual("checkpoint of A", s.readLog('A').Checkpoint.LSN, owner.volume.GetStatus().LSN)
 	})
 }
+
+// The commit is on A and C, and only C stores its checkpoint. An idle owner adopts that checkpoint, and C is wiped.
+func TestRegressionAdoptedCheckpointReachesMajority(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn("AC")
+		unblockA := s.blockMessages(selectTypes("A", &wire.SetCheckpoint{}))
+		owner.requireCommit(1, "on A and C")
+		time.Sleep(checkpointDelay)
+		owner.client.killProcess()
+		unblockA()
+		s.requireEqual("checkpoint of C", s.readLog('C').Checkpoint.LSN, s.model.getLastCommit().lsn)
+
+		successor := s.openOn("BC")
+		s.restartOnDisk('C', nil)
+		s.requireHealth()
+		s.requireSuccess("replicate the log", s.waitUntil(func() error { return s.checkLogCopies(s.model) }))
+		successor.client.killProcess()
+		s.verifyOn("ABC", owner)
+	})
+}
