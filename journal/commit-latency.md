@@ -102,7 +102,18 @@ callbacks never pass through its scheduler. That hits about 4% of commits, and I
 
 **The spinning mutex still formed convoys**, and more processors made that worse: scaling alone *lowered* the closed loop from 39,000 to 33,500-35,200. Once a waiter
 has parked for 1 ms, `sync.Mutex` hands the lock from waiter to waiter and `TryLock` always fails. Each handoff takes longer than the gap between two writers, so the queue stays. The p99 of
-the three sends was 1.8 ms. The mutex now yields instead of parking, and that p99 is 0.4-0.6 ms. A first limit of 20,000 attempts was only about 10 µs, and yielded in 6% of commits; it is now 200,000.
+the three sends was 1.8 ms. The mutex now yields instead of parking, and that p99 is 0.4-0.6 ms.
+
+Wrong guess: 20,000 attempts yielded in 6% of commits, and a yield costs two handoffs, so I raised the limit to 200,000 without measuring. The next comparison with `408b33b` showed no gain at all
+for 64 writers. A holder that is late has probably lost its processor, and spinning keeps it from getting one. The three rounds of six with the least stolen time, 32 cores:
+
+| Attempts | Closed loop, commits/s | Client CPU there | p99 at 400/s, ms |
+|---|---|---|---|
+| 200,000 | 35,900, 37,000, 39,200 | 174, 171, 164 | 50, 3.6, 3.1 |
+| 20,000 | 39,900, 38,500, 42,500 | 150, 154, 137 | 3.7, 2.9, 2.6 |
+| 4,000 (kept) | 40,700, 41,600, 43,400 | 154, 150, 144 | 3.1, 2.8, 2.5 |
+
+The 18 pairs above ran with 200,000, which may have counted against more processors.
 
 **A lone writer reads its own replies.** It sleeps in `ppoll` on its three sockets until the first acknowledgement, and then spins for the others. One database, 20 cores, two rounds, reference 0.48-0.56 ms:
 
@@ -135,4 +146,5 @@ and one for waking, SQLite and sending. Checkpoint flushes on the shared disk ov
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
   allow for two torn batches.
+- Lock-free queues for a connection's frames and pending calls, where the yields are.
 - A minimum interval between flushes. It would cut the storage CPU of a lightly loaded node, at the cost of the mean latency.

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// attemptCount makes Lock spin for about 100 us between yields, which is what a yield costs a locked goroutine.
-const attemptCount = 200_000
+// attemptCount makes Lock spin for a few microseconds between yields. A longer spin costs throughput.
+const attemptCount = 4_000
 
 // Mutex is a sync.Mutex that never parks, so its holder must not block. SQLite's threads run
 // goroutines that are locked to them, and waking one takes two thread handoffs. A sync.Mutex with
