@@ -39,6 +39,7 @@ From four processors on, a poller blocks in `epoll_wait`. Each return wakes the 
   survives a stall of 6.5 s instead of 7.7 s, and a contender needs up to 3.5 s to see it live. A process that commits keeps 2 s.
 - **Reconciliation skips four of five passes** in a group where the node knows of no ownerless log. Its own gain is unknown: that run had 200 abandoned databases
   per node, left by a failed start, and gave 1.0-2.2, 1.8-2.8 and 2.0-3.4%.
+- With all of these, nodes alone on 1, 2 and 8 cores used 0.9%, 1.5% and 1.2%, on other machines than those above.
 - Not built: renewing at three members of five. A hedged write would find the standby's lease expired, unless writes extended leases, which weakens the node's own check.
 
 ## Renewals fed an overload (fixed)
@@ -69,14 +70,26 @@ between the faults and 50 to 85 during them. The faults were 28 s apart, and so 
 A slowly growing backlog was written after 15 random timers of 1 to 3 s. Their sum has a standard deviation of 2.2 s, so databases that start together, as after a takeover, checkpoint
 in waves for minutes. The count is now drawn from 8 to 22. Run A had the same timers, so this probably explains it too.
 
-## Throughput per machine
+## Throughput per machine (missed)
 
-From 5 to 30 storage machines, commits/s per machine fell by 36%. The first guess was too few writers for the longer latency. With 4.7 times the writers the loss
-was 30%, and the application machines were equally busy at each size. Records per network read fell from 9.1 to 3.0, and client CPU per commit rose from 314 to 379 µs, without
-the tunnels' work. So the five-node figure profits from a batching that a large cluster cannot have.
+The first runs lost 30% to 36% from 5 to 30 machines, with load generators that were 75% to 79% busy. Wrong guess: that the generators were the limit. With one-core storage machines
+at saturation, and the same machines at both sizes, the loss is 46%, and three repeats agree within 4%.
 
-Two remedies were not built. Deferring writes adds a round trip (`transport.md`). Placing one server's databases on a few nodes would restore the batching,
-but makes placement depend on the owner.
+The limit is packets. A machine moved 17,000 packets/s in clusters of 5 and 14,000 in the cluster of 30, and a commit took 2.7 against 4.2 of them. The node process used 41 against 47 µs per commit,
+of the machine's 163 against 301 µs. Second wrong guess: that many small processes would have no batching at either size, and so equal rates. They still had 3.8 records per read on 5 nodes, and lost 49%.
+
+Two remedies were not built. Holding records until the connection's next reply adds a round trip (`transport.md`), helps the small cluster too, and finds only about three records per connection with 120 nodes.
+Placing one server's databases on a few nodes would restore the batching, but makes placement depend on the owner.
+
+At saturation a commit makes 3.2 to 3.5 appends instead of 3, through hedges and probes that find no faster node.
+
+## A takeover on saturated storage (missed)
+
+With two nodes on each one-core machine, the last of 4,020 databases committed after 18.1 s at 9,200 commits/s, and after 25.5 s at 39,700, where the median commit already took 100 ms.
+The earlier and the current build took 10.5 and 10.3 s on 30 less loaded machines, so the changes on this page are not the cause.
+
+The others' p99 rises before any lease has expired, from about 60 to 200 ms in the first of those runs, where a storage node had also stopped. A contender probes five members every 125 to 250 ms, which is at least 80,000 requests/s for the rack,
+beside 28,000 appends/s. Not tried: probing less often while the lease has long to run, and combining one process's probes as its renewals are.
 
 ## Starting 1,000 nodes at once
 
