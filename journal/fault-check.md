@@ -44,6 +44,69 @@ had its epoch when its links were cut. Two later owners committed meanwhile, and
 at different times, so that their union had a gap. No data was at risk, but P4 allows only `SQLITE_BUSY` and `SQLITE_IOERR`, and the message claimed data loss.
 Such a gap needs an entry of a higher epoch, so the open now retries when it sees one. A unit test covers the rule; nothing reproduces the timing.
 
+## The check after the changes for speed and scale
+
+By a model that wrote none of the product before this check. It compared the promises of the brief and of the documents with the tests.
+
+| Promise | Recorded histories | Otherwise |
+|---|---|---|
+| P1 to P3, in every journal mode and at every `synchronous` level | Yes | |
+| P4 and P6 | Yes, except unreachable stripes and the count of flushed copies | The simulation |
+| P5 | Yes, for up to 40 databases | `bench/fleet` for 4,000 |
+| Power loss of all machines needs no operator; clocks may jump; monitors may all stop | Yes | |
+| A process may have any number of connections and threads; `SQLITE_BUSY` between them commits nothing | **Added** | `test/sqlite` |
+| Databases share a process's cache, memory budget and connections | **Added** | |
+| The default lease, whose renewals have their own lane, and the default stripe size | **Added** | |
+| `picket_drop_cache`, `picket_check_connection` | **Added** | |
+| Large commits, a lone writer that reads its own replies, the read lane | The workload had them: the proxies copy bytes, so they keep the lanes. Commits above 1 MiB are now counted | |
+| Full disks, scrubbing, adding, draining and replacing servers, rolling restarts | No | Directed tests in `test/fault` and `test/membership` |
+| The Go driver, `ATTACH`, `fork`, `locking_mode=EXCLUSIVE` | No | `test/sqlite` |
+
+No history is known to reach the slower renewal of a process with 16 idle leases.
+
+Every writer had had a process and a connection to itself. To see what that hid, I built an extension whose cache key has the epoch instead of the volume's
+namespace, so that two databases can share blocks. The earlier test passed 2 of 2 runs with it. The present one failed 2 of 2, both because a
+shard stayed stale on all three replicas, before the history was checked. With the race detector on 2 cores a round has 4,454 to 5,656 commits, against the minimum of 1,000.
+
+### A PRAGMA that raised `MemoryError`
+
+The first run with second connections had 45 crashed writers. On a healthy connection `PRAGMA picket_check_connection` gave SQLite no result. SQLite also uses the result as the
+column's name, and Python takes a NULL name for a failed allocation. Only the Go driver had called it. It now answers `ok` (`24a634c`), and `TestConnectionsWorkAgainAfterOutage` failed first.
+
+### A checkpoint on one member
+
+Seed 766,400 at `bfeceae` ended with a record on two of three members, 140 s after the faults. The record had committed on two copies, as P6 allows there. Its checkpoint reached the stripes, and only
+one member's lock object. The next open adopted that checkpoint, and so had nothing to write. Then that member's disk was rolled back. The group needed the record again, but members
+restore copies only for logs without an owner, and the idle owner believed that it was checkpointed. Nothing was lost.
+
+| Option | Outcome |
+|---|---|
+| The open stores the checkpoint on a majority | Fixes it, but the open gains a round trip and a way to fail. `TestRuleTrimFollowsOwnCheckpoint` failed |
+| The barrier stays in the backlog unless a majority of the grants has the checkpoint | Chosen (`450183c`). The ordinary idle checkpoint stores it, with its retries |
+
+`TestRegressionAdoptedCheckpointReachesMajority` fails without the fix, with the seed's message.
+
+### Time limits on an overloaded machine
+
+Both runs of `-databases 40 -duration 240s` on one 8-core VM failed, and I changed neither the product nor the limits for them. A single round with 40 databases had passed before.
+
+- **P4, five times.** A full read took 51 to 66 s, and returned the right result. All five were in processes with 20 databases.
+- **P5, three times.** An open came 32 s after a kill. The killed process was a contender, and each database had a live owner in a read of 33 s. The checker does not distinguish a contender's kill from
+  an owner's, so these are no violations of the promise. The one open that I traced succeeded 2 s after the owner's read ended.
+
+The VM had 60 to 100 runnable threads, and a small commit took 36 ms on average in that minute. I repeated the read alone, with a budget of 4 MiB and `cache_size=10`:
+
+| Databases in the process | Condition | Cache misses of a read | Time |
+|---|---|---|---|
+| 1 | Healthy | 23 | 0.07 s |
+| 20 | Healthy | 589 to 811 | 0.76 to 0.95 s |
+| 20 | One node paused | 674 to 838 | 0.66 to 0.79 s |
+| 20 | One node killed | 705 to 899 | 0.91 to 1.03 s |
+| 20 | 70 busy loops on the machine | 448 to 720 | 4.7 to 6.5 s |
+
+So a stopped node does not slow such a read, and a busy machine does. 800 sequential round trips of 36 ms are 29 s, and that minute had at least 15 faults, several of them outages. That fits, but it is an estimate:
+the history does not have a read's misses, and I did not reproduce 66 s alone. A statement has no time limit while each of its reads succeeds, which `docs/guarantees.md` now says.
+
 ## Mistakes in the test
 
 - `integrity_check` reports a failed read as a row, "unable to get the page. error code=266". The first recorder took that for damage, and failed
@@ -154,7 +217,24 @@ On an idle 2-core VM it had 2,512, so the minimum stayed at 1,000.
 | `fault.test -databases 8 -duration 120s`, 4 times on each of 36 8-core VMs | `0e469a7` | 15,102,460 | 54,101 | 18.0 s | 0 |
 | Separate machines, 345 s | `0e469a7` | 282,440 | 637 | 20.7 s | 0 |
 
-The last four are a repetition by a model that wrote neither the product nor the test. Both runs on separate machines declared the outages to the checker.
+The last four are a repetition by a model that wrote neither the product nor the test. Both runs on separate machines declared the outages to the checker, as do those below.
+
+With shared processes and second connections:
+
+| Run | Commit | Acknowledged commits | Takeovers | Longest time from a kill to an open | Violations |
+|---|---|---|---|---|---|
+| `-databases 8`, 67 runs of 120 to 240 s on 24 8-core VMs | `bfeceae` | 10,502,829 | 33,822 | 13.6 s | 0 |
+| `-databases 8 -lease 10s`, 3 rounds | `bfeceae` | 930,398 | 377 | 32.0 s | 0 |
+| `-databases 8 -nodes 3 -duration 240s`, twice | `bfeceae` | 296,205 | 1,103 | 7.5 s | 0 |
+| `-databases 40 -duration 240s`, twice | `bfeceae` | 102,493 | 2,252 | 32.0 s | [8](#time-limits-on-an-overloaded-machine) |
+| Separate machines, 465 s, 4 s lease | `bfeceae` | 318,065 | 459 | 24.2 s | 0 |
+| The same, default settings | `bfeceae` | 201,293 | 229 | 24.3 s | 0 |
+| `-databases 8 -duration 180s`, 6 runs, one with `-nodes 3` | `450183c` | 853,015 | 2,791 | 8.7 s | 0 |
+| Separate machines, 465 s, 4 s lease | `450183c` | 359,974 | 463 | 25.3 s | 0 |
+| The same, default settings | `450183c` | 222,110 | 239 | 23.9 s | 0 |
+
+The first three rows have 4,340 faults of servers and links. Of their 11,729,432 commits, 4,982,317 are in WAL mode, 5,470,393 in a shared process, 1,061,520 on a second connection and 29,761 above 1 MiB.
+Of the commits without an acknowledgement, 10,058 are present and 15,377 absent.
 
 `64db123` passed although it could lose commits: [the simulation](simulation.md) found that in seed 45,621, at the same time. The bug needs a
 checkpoint's batch to stay incomplete across a wipe and its repair. This test injects one fault at a time, so it is unlikely to reach that state.

@@ -143,6 +143,8 @@ By a model that had not written the simulation.
 | `c8d0d58`, from seed 400,001 | 0 | |
 | `2700516`, from seed 500,001 | 3 | 508,167 and 555,243 need an operator, and pass with that step; 575,216 is a race in the injector |
 | `066e7f5`, from seed 600,001 | 0 | |
+| `bfeceae`, from seed 700,001 | 1 | 766,400, [a checkpoint on one member](fault-check.md#a-checkpoint-on-one-member) |
+| `450183c`, from seed 800,001 | 0 | |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
