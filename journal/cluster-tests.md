@@ -25,6 +25,31 @@ Over its 10 rounds (about 60 MB each) the peak heap rose from 22 to 30 MB and th
 client 97-123 MB, disk 52-60 MB. The test's limits are 24 MiB of growth on the node and 50% on the client, so it
 finds a log that is not trimmed or a retained payload, but not a leak of a few bytes per commit.
 
+### A peak that followed the machine's load
+
+After the changes for speed the test failed 1 of 3 runs, with a disk usage that rose from 52 to 82 MB. I suspected the deltas that
+folds retain, and the paced release of log files. Neither shows in these runs on a tmpfs. Sizes are in MiB, sampled after each round.
+
+| Run | Rounds | Commit log | Chunk log | Shard log | Peak in rounds 1-3 | Later peak |
+|---|---|---|---|---|---|---|
+| `408b33b`, closed loop | 30 | 12-28 | 13-22 | 12-19 | 57 | 72 |
+| `ce35acf`, closed loop | 30 | 21-37 | 13-15 | 13-15 | 73 | 73 |
+| The same, with busy loops in rounds 1-3 | 10 | 14-25 | 14-27 | 11-14 | 51 | 73 |
+| `ce35acf`, `--rate 250` | 50 | 11-18 | 13-23 | 11-19 | 50 | 58 |
+| The same, with busy loops in rounds 1-3 | 10 | 11-14 | 14 | 12-15 | 48 | 47 |
+
+The shard files grow by 12 KiB per round, as the ledger gains 50 rows. The other directories are bounded, and two of them vary:
+
+- **The commit log** holds the commits of one `picket bench` run, which checkpoints when it closes its databases after 1 s. In a closed loop
+  that is as many as the machine can make: a round had 5,400 commits with the busy loops and up to 15,700 without.
+- **The chunk log** gains up to 13 MiB for a few rounds, also at `408b33b`. That fits commits of 6 MB that arrive before the previous one's checkpoint.
+
+Together they came within 2 MiB of the limit. The test now runs the benchmark at 250 commits/s per database, which is the 4,000 commits that a round
+already required. The limits and the product are unchanged. It passed 5 of 5 runs, with at most 7 MiB of growth. A node that never releases
+a segment of its commit log fails it with 90 MiB. On a fast machine a round has fewer small commits than before, so a leak per commit must be about three times as large to show.
+
+The failed run has no sizes by directory, and I did not repeat these runs on a disk.
+
 ## One disk limits the parallelism
 
 With 5 packages of 10 parallel tests each, on a machine that other work also loaded, commits took 5-13 s and three

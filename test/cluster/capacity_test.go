@@ -48,7 +48,8 @@ func TestLongRunGrowsNeitherDiskNorMemory(t *testing.T) {
 		ConfigPath: cluster.SaveClientConfig(clientConfig), ProgramPath: harness.BuildProgramWithoutRace(t, harness.ClientPackage),
 	})
 	l := createLedger(client, wideTable, chunkedTable)
-	const benchFlags = "--prefix constant --databases 16 --rows 100 --delete-fraction 1"
+	// The commit log holds all commits of one run, so a closed loop would make its size depend on the machine's load.
+	const benchFlags = "--prefix constant --databases 16 --rows 100 --delete-fraction 1 --rate 250"
 	runBench(t, cluster, benchFlags+" --keep")
 
 	type usage struct{ DiskBytes, HeapBytes, ClientResidentBytes int64 }
