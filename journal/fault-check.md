@@ -177,6 +177,26 @@ Left as they are, by reading only:
 - The last close of a removed shard file frees its blocks under the shard's mutex.
 - A panic under a `spin.Mutex` without a deferred unlock now makes its waiters spin instead of sleep.
 
+### Review of `450183c` and `bfeceae`
+
+By a model that wrote neither.
+
+**`450183c`, a checkpoint on a minority: right.** It only disables a shortcut, so the barrier takes the path of any recovered record: the idle checkpoint
+stores it on a majority, with retries. The count errs on the safe side, because a member that did not grant is no holder, and a checkpoint that is newer
+than the grants has none. A new database has LSN 0, which every grant holds. A needless `true` costs one checkpoint without blocks.
+The regression test passed 20 of 20 runs, and failed 20 of 20 without the new condition.
+
+**`bfeceae`, shared processes and second connections: as strict**, by reading only.
+
+| Change | Verdict |
+|---|---|
+| The checker | Stricter. No rule or limit changes, and there are two more traffic minimums |
+| The paused time of an operation | Stricter. Only the overlap with a pause is excused, where it was the whole pause |
+| `Kill` and `Pause` events have no session | As strict. The checker never read it, and each database of the process gets the event |
+| A read during another connection's commit | It is checked like every read, and does not set the parent of the next transaction |
+| Only a process's first writer injects faults | The others get its kills and pauses at arbitrary points, but not the directed read after a pause. Half of the databases keep their own process, and all of the earlier faults |
+| Durations stop growing at a lease of 4 s | Identical up to 4 s, which includes the default of `fault.test`. **Milder above**: at 10 s, the default of `faultcheck`, 3 of 8 pauses outlast the lease instead of 3 of 4. Faults of servers are shorter and further apart |
+
 ## Does it find bugs
 
 The checker's unit test has 30 invalid histories. I also ran the one-minute test on nodes with one mechanism removed:
