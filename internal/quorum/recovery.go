@@ -37,8 +37,8 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	if err != nil {
 		return nil, err
 	}
-	s.committed = recovery.Checkpoint.Position
-	holders := slices.DeleteFunc(listStates(grants), func(state *wire.LockState) bool { return state.Checkpoint.LSN < s.committed.LSN })
+	s.setCommitted(recovery.Checkpoint.Position)
+	holders := slices.DeleteFunc(listStates(grants), func(state *wire.LockState) bool { return state.Checkpoint.LSN < recovery.Checkpoint.LSN })
 	recovery.IsCheckpointOnMinority = len(holders) < s.client.view.Load().Groups[s.groupIndex].CountMajority()
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {

@@ -94,6 +94,12 @@ func (s *Session) getCommitted() wire.Position {
 	return s.committed
 }
 
+func (s *Session) setCommitted(position wire.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.committed = position
+}
+
 // Append makes commit the next record, and returns once three members have it
 // on disk. Calls must not overlap. It does not retain commit.Payload.
 func (s *Session) Append(commit Commit) (wire.Position, error) {
@@ -132,9 +138,7 @@ func (s *Session) replicateRecord(record wire.Record) error {
 	err := s.replicateWrite(write{lane, &s.appendRequest, &s.appendRequest.Guard, s.appendSignal})
 	s.appendRequest.Record.Payload = nil
 	if err == nil {
-		s.mutex.Lock()
-		s.committed = record.Position
-		s.mutex.Unlock()
+		s.setCommitted(record.Position)
 	}
 	return err
 }

@@ -51,7 +51,7 @@ func listMutations() []mutation {
 		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
 		{"rewrite of the last record", harness.Patch{
 			Path: "internal/quorum/session.go", Function: "replicateRecord",
-			Statement: "if record.OriginEpoch != s.epoch.Load() { s.committed = record.Position; return nil }",
+			Statement: "if record.OriginEpoch != s.epoch.Load() { s.setCommitted(record.Position); return nil }",
 		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
 		{"merge of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
