@@ -142,6 +142,21 @@ What remains, from the trace on 32 cores at 25,600 commits/s, as means in µs: t
 is 75 of handling, 45 of replies and 285 of flush. In a closed loop a commit takes three such cycles: its own, most of the running one at the last of three nodes,
 and one for waking, SQLite and sending. Checkpoint flushes on the shared disk overlap 7% of commits, and raise their p90 from 1.2 to 2.0 ms.
 
+### The second pass as a whole
+
+`408b33b` against `bfeceae`, which still had 200,000 attempts, three alternating runs on 32 cores. The reference ran at 68,600-81,100 commits/s beside the old commit and at 69,000-70,400 beside the new.
+
+| | `408b33b` | `bfeceae` |
+|---|---|---|
+| 1 database, p50, ms, and the reference's | 0.59 (0.59-0.61), 0.48 | 0.55 (0.54-0.56), 0.55 |
+| 64 databases, commits/s | 35,900 (34,100-38,100) | 36,400 (31,000-36,800) |
+| Storage CPU there | 54 (51-57) | 49 (48-53) |
+| 133 at 400/s: commits/s, storage CPU | 45,800 (39,500-46,600), 70 | 54,100 (52,700-54,600), 44 |
+| Wide, p50, ms | 1.98 (1.96-2.16) | 1.49 (1.47-1.98) |
+| Cold read, p50, ms | 0.70 (0.65-0.79) | 0.39 (0.37-0.41) |
+
+The lone writer's 250 µs on a busy machine is about 50 µs on an idle one. The 64-writer loop did not move.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to

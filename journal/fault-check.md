@@ -277,3 +277,8 @@ through tunnels that use the VMs' cores. The p99 is the median of the seconds' v
 In the third run the delayed node's share fell to 241 records in 5 s, against about 17,000 on each of three others. The last two runs have
 seconds with a p99 near 200 ms, in one of them also before the delay. The cause is not established. The commits differ only in what a batch does after a change of generation.
 A further 30 s without delay had a p99 of 16 ms and a maximum of 41 ms, while two of the servers lost 11% and 27% of their time to the hypervisor.
+
+## A data race that only the whole CI found
+
+The renewal schedule began to read a session's last position, which an open wrote without the lock. The simulation had been run without `-race`, so nothing showed it
+until `.ci/run`. The value only selects a renewal interval. The write now takes the lock; the fault runs above predate that change.
