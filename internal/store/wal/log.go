@@ -189,8 +189,7 @@ func (l *Log) recordEnd() error {
 	if err := l.saveManifest(nil); err != nil {
 		return err
 	}
-	l.pool.markAllFiles()
-	return l.pool.deleteSurplusFiles()
+	return errors.Join(l.pool.deleteShrinkingFile(), l.pool.deleteFiles(len(l.pool.files)))
 }
 
 func (l *Log) closeFiles() error {

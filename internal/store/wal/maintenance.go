@@ -53,7 +53,7 @@ func (l *Log) runMaintenance() {
 			err = l.freeSurplus()
 		case <-freeTimer:
 			startTime := time.Now()
-			err = l.pool.freeSurplusBytes(freeStepSize)
+			err = l.pool.shrinkSurplusFile()
 			freeTimer, freePause = nil, min(freePauseFactor*time.Since(startTime), retryInterval)
 		case <-l.stopped:
 			return

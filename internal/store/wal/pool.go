@@ -133,8 +133,8 @@ func (p *filePool) markAllFiles() { p.surplusCount = len(p.files) }
 
 func (p *filePool) hasSurplusFiles() bool { return p.surplusCount > 0 || p.shrinkingSize > 0 }
 
-// freeSurplusBytes frees up to size bytes of one surplus file, if there is any.
-func (p *filePool) freeSurplusBytes(size uint64) error {
+// shrinkSurplusFile frees up to freeStepSize bytes of one surplus file, if there is any.
+func (p *filePool) shrinkSurplusFile() error {
 	if !p.hasSurplusFiles() {
 		return nil
 	}
@@ -142,20 +142,18 @@ func (p *filePool) freeSurplusBytes(size uint64) error {
 		p.surplusCount--
 		p.shrinkingFile, p.shrinkingSize = p.takeFiles(1)[0], p.fileSize
 	}
-	if p.shrinkingSize -= min(size, p.shrinkingSize); p.shrinkingSize > 0 {
-		return p.shrinkingFile.Truncate(int64(p.shrinkingSize))
+	if p.shrinkingSize <= freeStepSize {
+		return p.deleteShrinkingFile()
 	}
-	file := p.shrinkingFile
-	p.shrinkingFile = segmentFile{}
-	return p.deleteFile(file)
+	p.shrinkingSize -= freeStepSize
+	return p.shrinkingFile.Truncate(int64(p.shrinkingSize))
 }
 
-// deleteSurplusFiles frees at once what freeSurplusBytes would.
-func (p *filePool) deleteSurplusFiles() (err error) {
-	for err == nil && p.hasSurplusFiles() {
-		err = p.freeSurplusBytes(p.fileSize)
-	}
-	return err
+// deleteShrinkingFile does nothing if no file is shrinking.
+func (p *filePool) deleteShrinkingFile() error {
+	file := p.shrinkingFile
+	p.shrinkingFile, p.shrinkingSize = segmentFile{}, 0
+	return p.deleteFile(file)
 }
 
 func (p *filePool) deleteFiles(count int) (err error) {
