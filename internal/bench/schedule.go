@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/pumice-fleetworks/picket/internal/blocking"
 )
 
 // permutationPrime exceeds every row count, so rank * permutationPrime % rowCount is a permutation.
@@ -63,11 +63,11 @@ func (s schedule) getStartSeconds(sequence int) float64 {
 
 // sleepUntil returns at deadline or soon after ctx ends. It avoids the runtime's
 // timers, which fire up to 1 ms late in an idle process and would add that to the latency.
+// Like a parked goroutine, and unlike unix.Nanosleep, it leaves its processor to the others.
 func sleepUntil(ctx context.Context, deadline time.Time) {
 	const cancellationInterval = 100 * time.Millisecond
 	for remaining := time.Until(deadline); remaining > 0 && ctx.Err() == nil; remaining = time.Until(deadline) {
-		duration := unix.NsecToTimespec(int64(min(remaining, cancellationInterval)))
-		_ = unix.Nanosleep(&duration, nil) // The loop continues after EINTR.
+		blocking.Sleep(min(remaining, cancellationInterval))
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/blocking"
 )
 
 const (
@@ -113,7 +115,7 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 	}
 	if e.shortWaitCount == 0 {
 		const noTimeout = ^uintptr(0)
-		result, errno := runBlockingSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
+		result, errno := blocking.RunSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
 		if errno != 0 {
 			return 0, errno
 		}
