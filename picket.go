@@ -104,6 +104,9 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	}
 	connection, err := c.driver.SQLite.Open(c.uri)
 	if err != nil {
+		if sqliteError, isSQLite := errors.AsType[sqlite3.Error](err); isSQLite && sqliteError.Code == sqlite3.ErrIoErr {
+			err = errors.Join(err, database.GetLastError())
+		}
 		return nil, errors.Join(err, database.Release())
 	}
 	return &Conn{SQLiteConn: connection.(*sqlite3.SQLiteConn), database: database}, nil

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/cgo"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -66,10 +67,19 @@ type openFile struct {
 	vfs *C.picket_vfs
 }
 
+// logError splits a long message at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
 func logError(vfs *C.picket_vfs, code C.int, err error) {
-	message := C.CString(err.Error())
-	defer C.free(unsafe.Pointer(message))
-	C.picket_log(vfs, code, message)
+	const maxPartSize = 200
+	for text := err.Error(); text != ""; {
+		size := min(len(text), maxPartSize)
+		if space := strings.LastIndexByte(text[:size], ' '); size < len(text) && space > 0 {
+			size = space + 1
+		}
+		part := C.CString(text[:size])
+		C.picket_log(vfs, code, part)
+		C.free(unsafe.Pointer(part))
+		text = text[size:]
+	}
 }
 
 func (f *openFile) reportError(code C.int, err error) {

@@ -26,6 +26,7 @@ type Database struct {
 	openError error
 
 	failure   atomic.Pointer[error]
+	lastError atomic.Pointer[error]
 	closeOnce sync.Once
 	// commitMutex orders commits, and closing after them.
 	commitMutex sync.Mutex
@@ -116,7 +117,14 @@ func (d *Database) recordError(err error) error {
 	if errors.Is(err, quorum.ErrFailed) {
 		d.setFailure(err)
 	}
-	return setLastError(fmt.Errorf("database %q: %w", d.key.name, err))
+	namedError := fmt.Errorf("database %q: %w", d.key.name, err)
+	d.lastError.Store(&namedError)
+	return setLastError(namedError)
+}
+
+// GetLastError returns the most recent error of any connection to d, or nil.
+func (d *Database) GetLastError() error {
+	return loadError(&d.lastError)
 }
 
 // CheckLease returns nil if d is usable now. After a lapse it waits a bounded time for the lease.

@@ -56,7 +56,7 @@ func limitHandshake(ctx context.Context, connection net.Conn) (closeConnection f
 // requestLane performs the client's side of the handshake.
 func (l link) requestLane(lane Lane) error {
 	if err := l.session.Handshake(); err != nil {
-		return markUntrusted(err)
+		return markUntrusted(explainRefusedProtocol(err))
 	}
 	// If the write fails because the server has rejected the certificate, the read returns its alert.
 	_, writeErr := l.session.Write([]byte{byte(lane)})
@@ -64,7 +64,7 @@ func (l link) requestLane(lane Lane) error {
 	if err == nil && echoedLane != lane {
 		err = fmt.Errorf("server confirmed lane %d, expected %d", echoedLane, lane)
 	}
-	return errors.Join(markUntrusted(err), writeErr)
+	return errors.Join(markUntrusted(explainRefusedLane(err, lane)), writeErr)
 }
 
 // acceptLane performs the server's side of the handshake.

@@ -87,12 +87,16 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 // markUntrusted wraps ErrUntrusted around an error that rejects a certificate.
 func markUntrusted(err error) error {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
-		// crypto/tls does not export the type of a received alert.
-		isUntrusted = strings.Contains(alert.Err.Error(), "certificate")
-	}
-	if isUntrusted {
+	if isUntrusted || strings.Contains(getAlertText(err), "certificate") {
 		return fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
 	return err
+}
+
+// getAlertText returns the text of the received TLS alert that err wraps, or "". crypto/tls does not export its type.
+func getAlertText(err error) string {
+	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
+		return alert.Err.Error()
+	}
+	return ""
 }
