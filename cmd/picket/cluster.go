@@ -30,6 +30,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterAddNodeCommand(&directory),
 		newClusterAddClientCommand(&directory),
 		newClusterRenewCommand(&directory),
+		newClusterRevokeCommand(&directory),
 	} {
 		subcommand.Args = cobra.MatchAll(subcommand.Args, requireValue("--dir", &directory))
 		command.AddCommand(subcommand)

@@ -46,13 +46,22 @@ func (c Credentials) Issue(authority *security.Authority, peer transport.Peer) e
 	return pair.Save(c.CertificateFile, c.KeyFile)
 }
 
+// LoadCertificate returns the certificate, after checking that it matches the key.
+func (c Credentials) LoadCertificate() (*x509.Certificate, error) {
+	certificate, err := (&certificateLoader{credentials: c}).loadCertificate()
+	if err != nil {
+		return nil, err
+	}
+	return certificate.Leaf, nil
+}
+
 // LoadPeer returns the identity that the certificate states.
 func (c Credentials) LoadPeer() (transport.Peer, error) {
-	certificate, err := (&certificateLoader{credentials: c}).loadCertificate()
+	certificate, err := c.LoadCertificate()
 	if err != nil {
 		return transport.Peer{}, err
 	}
-	return transport.ParsePeer(certificate.Leaf)
+	return transport.ParsePeer(certificate)
 }
 
 // LoadClusterID returns a hash of the first certificate in the authority file,
@@ -71,7 +80,7 @@ func (c Credentials) LoadClusterID() (string, error) {
 
 // LoadTLS returns a mutual TLS 1.3 configuration for both clients and servers.
 // Every handshake reads the certificate and key again, so that a renewal needs
-// no restart. The authority is read once.
+// no restart. The authority and its revocations are read once.
 func (c Credentials) LoadTLS() (*tls.Config, error) {
 	authorityPEM, err := os.ReadFile(c.AuthorityFile)
 	if err != nil {
@@ -80,6 +89,10 @@ func (c Credentials) LoadTLS() (*tls.Config, error) {
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("authority_file %s contains no PEM certificate", c.AuthorityFile)
+	}
+	revocations, err := security.ParseRevocations(authorityPEM)
+	if err != nil {
+		return nil, fmt.Errorf("authority_file %s: %w", c.AuthorityFile, err)
 	}
 	loader := &certificateLoader{credentials: c}
 	if _, err := loader.loadCertificate(); err != nil {
@@ -92,6 +105,10 @@ func (c Credentials) LoadTLS() (*tls.Config, error) {
 		ClientAuth:           tls.RequireAndVerifyClientCert,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loader.loadCertificate() },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return loader.loadCertificate() },
+		// A resumed session would skip this check, but package transport resumes none.
+		VerifyPeerCertificate: func(_ [][]byte, chains [][]*x509.Certificate) error {
+			return revocations.CheckCertificate(chains[0][0])
+		},
 	}, nil
 }
 

@@ -31,8 +31,9 @@ const (
 
 // Authority signs the certificates of one cluster.
 type Authority struct {
-	pair   KeyPair
-	signer tls.Certificate
+	pair        KeyPair
+	signer      tls.Certificate
+	revocations Revocations
 }
 
 // CreateAuthority generates the authority of a new cluster.
@@ -74,7 +75,11 @@ func parseAuthority(pair KeyPair) (*Authority, error) {
 	if !signer.Leaf.IsCA {
 		return nil, fmt.Errorf("certificate %q is not that of an authority", signer.Leaf.Subject)
 	}
-	return &Authority{pair: pair, signer: signer}, nil
+	revocations, err := ParseRevocations(pair.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{pair: pair, signer: signer, revocations: revocations}, nil
 }
 
 // Save writes AuthorityCertificateName and AuthorityKeyName to directory.
@@ -82,7 +87,7 @@ func (a *Authority) Save(directory string) error {
 	return a.pair.Save(filepath.Join(directory, AuthorityCertificateName), filepath.Join(directory, AuthorityKeyName))
 }
 
-// SaveCertificate writes the public certificate that every member of the cluster trusts.
+// SaveCertificate writes the public certificate that every member of the cluster trusts, and the revocations.
 func (a *Authority) SaveCertificate(path string) error {
 	return durable.WriteFile(path, a.pair.Certificate, publicFileMode)
 }
@@ -94,7 +99,7 @@ func (a *Authority) IssueCertificate(peer transport.Peer) (KeyPair, error) {
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: string(peer.Role)},
-		NotAfter:    time.Now().Add(certificateLifetime),
+		NotAfter:    a.selectExpiry(peer),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		DNSNames:    peer.GetServerNames(),

@@ -15,7 +15,7 @@ import (
 
 // ErrUntrusted reports that either side of a connection rejected the other's
 // certificate. A retry with the same credentials fails in the same way.
-var ErrUntrusted = errors.New("certificate is not trusted (from another cluster, expired, or issued for another name)")
+var ErrUntrusted = errors.New("certificate is not trusted (from another cluster, expired, revoked, or issued for another name)")
 
 // A certificate states its Peer in one subject alternative name:
 // picket://ROLE, picket://node?id=ID or picket://client?prefix=PREFIX.

@@ -33,6 +33,18 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 			return err
 		})
 	}
+	restartServers(t, cluster)
+	stopWriters()
+	require.NoError(t, writers.Wait())
+	for index, client := range clients {
+		client.MustClose()
+		expectEqual(t, "content", client.MustExecute(selectRows), formatRows(rowCounts[index]))
+	}
+}
+
+// restartServers restarts the monitors and then the nodes, one at a time.
+func restartServers(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
 	for _, server := range slices.Concat(cluster.ListMonitors(), cluster.ListNodes()) {
 		require.NoError(t, syscall.Kill(server.GetProcessID(), syscall.SIGTERM))
 		harness.WaitUntil(t, harness.DefaultTimeout, func() error {
@@ -46,11 +58,5 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 			_, err := cluster.RunPicket("status")
 			return err
 		})
-	}
-	stopWriters()
-	require.NoError(t, writers.Wait())
-	for index, client := range clients {
-		client.MustClose()
-		expectEqual(t, "content", client.MustExecute(selectRows), formatRows(rowCounts[index]))
 	}
 }
