@@ -45,8 +45,8 @@ type poller struct {
 
 	mutex   sync.Mutex
 	streams map[int32]*stream
-	// resumed holds streams that may have input although their sockets are not readable.
-	resumed   []*stream
+	// scheduled holds streams that have work although their sockets report no event.
+	scheduled []*stream
 	isStopped bool
 }
 
@@ -117,10 +117,11 @@ func (p *poller) handleEvent(event unix.EpollEvent) {
 
 func (p *poller) handleInterrupt() (isStopped bool) {
 	p.mutex.Lock()
-	resumed, isStopped := p.resumed, p.isStopped
-	p.resumed = nil
+	scheduled, isStopped := p.scheduled, p.isStopped
+	p.scheduled = nil
 	p.mutex.Unlock()
-	for _, s := range resumed {
+	for _, s := range scheduled {
+		p.serveStream(s, s.flushFrames)
 		p.readStream(s)
 	}
 	return isStopped
@@ -173,10 +174,10 @@ func (p *poller) countStreams() int {
 	return len(p.streams)
 }
 
-// scheduleRead makes the poller read s once.
-func (p *poller) scheduleRead(s *stream) {
+// scheduleStream makes the poller write and read s once.
+func (p *poller) scheduleStream(s *stream) {
 	p.mutex.Lock()
-	p.resumed = append(p.resumed, s)
+	p.scheduled = append(p.scheduled, s)
 	p.mutex.Unlock()
 	p.epoll.interruptWait()
 }

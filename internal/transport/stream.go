@@ -81,7 +81,7 @@ func (s *stream) attachLink(connection link, assigned *poller) error {
 	s.link, s.poller, s.events = connection, assigned, unix.EPOLLIN
 	assigned.addStream(descriptor, s)
 	// The handshake may have read beyond its last message.
-	assigned.scheduleRead(s)
+	assigned.scheduleStream(s)
 	return nil
 }
 
@@ -107,22 +107,33 @@ func (s *stream) queueFrame(buffer *[]byte) {
 // flushFrames writes the queue on the caller's thread, unless another thread
 // is writing and will include it.
 func (s *stream) flushFrames() {
+	if hasRemainder := s.writeInline(); hasRemainder {
+		// Delegating would take two system calls under the mutex, while senders spin on it.
+		s.poller.scheduleStream(s)
+	}
+}
+
+// writeInline reports whether it has left frames that no thread is about to write.
+func (s *stream) writeInline() (hasRemainder bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.poller == nil {
-		return
+		return false
 	}
 	if !s.isWriting && !s.isDelegated {
 		s.isWriting = true
-		for range maxInlineWrites {
-			if len(s.queue) == 0 || s.hasUnsentOutput || s.queuedSize.Load() > maxInlineSize {
-				break
-			}
+		for count := 0; count < maxInlineWrites && len(s.queue) > 0 && !s.needsDelegationLocked(); count++ {
 			s.writeOnceLocked()
 		}
-		s.isWriting, s.isDelegated = false, s.hasOutputLocked()
+		s.isWriting, s.isDelegated = false, s.needsDelegationLocked()
+		hasRemainder = !s.isDelegated && len(s.queue) > 0
 	}
 	s.updateEventsLocked()
+	return hasRemainder
+}
+
+func (s *stream) needsDelegationLocked() bool {
+	return s.hasUnsentOutput || s.queuedSize.Load() > maxInlineSize
 }
 
 // continueWriting is called by the poller when the socket is writable.
@@ -136,11 +147,9 @@ func (s *stream) continueWriting() {
 		s.progressCount.Add(1)
 	}
 	s.writeOnceLocked()
-	s.isDelegated = s.hasOutputLocked()
+	s.isDelegated = len(s.queue) > 0 || s.hasUnsentOutput
 	s.updateEventsLocked()
 }
-
-func (s *stream) hasOutputLocked() bool { return len(s.queue) > 0 || s.hasUnsentOutput }
 
 // writeOnceLocked makes one write system call, during which it releases the
 // mutex. Other senders only append to the queue meanwhile.
@@ -187,7 +196,7 @@ func (s *stream) updateEventsLocked() {
 	}
 	if s.isPaused && !s.owner.isSaturated() {
 		s.isPaused = false
-		s.poller.scheduleRead(s)
+		s.poller.scheduleStream(s)
 	}
 	var events uint32
 	if !s.isPaused && !s.isBorrowed {
