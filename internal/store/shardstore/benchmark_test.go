@@ -178,6 +178,32 @@ func measureReads(b *testing.B, store *shardstore.Store, writers []*shardWriter)
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "read-p99-µs")
 }
 
+// BenchmarkPointRead reports the median time to read a random block, by the number of unfolded parts in its shard.
+// A part changes 150 blocks. Between two reads the benchmark displaces the processor's private caches, as a sleep does.
+func BenchmarkPointRead(b *testing.B) {
+	store, closeStore := openDiskStore(b, b.TempDir(), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30})
+	defer closeStore()
+	writers, otherData, writtenCount := loadShards(b, store, benchmarkShardCount, benchmarkBlockCount), make([]byte, 4<<20), 0
+	for _, partCount := range []int{0, 15, 64, 256, 511} {
+		runWriters(b, writers, func(w *shardWriter) error { return w.writeCommits(store, (partCount-writtenCount)*commitsPerPart, false) })
+		writtenCount = partCount
+		b.Run(fmt.Sprint("parts=", partCount), func(b *testing.B) {
+			var latencies []time.Duration
+			for b.Loop() {
+				copy(otherData, otherData[len(otherData)/2:])
+				w := writers[len(latencies)%len(writers)]
+				request := &wire.ReadBlocks{Route: wire.Route{Name: w.name}, FirstBlock: w.random.Uint64N(benchmarkBlockCount), BlockCount: 1, MaxVersion: w.version}
+				start := time.Now()
+				result := store.ReadPointBlocks(request)
+				latencies = append(latencies, time.Since(start))
+				require.NotNil(b, result)
+			}
+			slices.Sort(latencies)
+			b.ReportMetric(float64(latencies[len(latencies)/2].Nanoseconds()), "ns/op")
+		})
+	}
+}
+
 // BenchmarkTransfer copies four shards at once between two stores, without a network or a throttle.
 func BenchmarkTransfer(b *testing.B) {
 	options := shardstore.Options{Layout: benchmarkLayout}

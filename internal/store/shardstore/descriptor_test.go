@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -67,4 +68,24 @@ func TestOpenFileCountEvictsOldestFile(t *testing.T) {
 	require.EqualValues(t, 3, openCount.Load())
 	require.Nil(t, r.ReadCachedBlocks(requests[0]))
 	require.NotNil(t, r.ReadCachedBlocks(requests[1]))
+}
+
+func TestPointReadFindsDeltasOfManyParts(t *testing.T) {
+	r, history := createReplica(t, 48)
+	request := createPointRead(history)
+	for index := range 240 {
+		commitToAll(t, history, 12+index%7%4, r)
+		switch index {
+		case 80:
+			require.NoError(t, r.FoldLargeDeltas(testKey))
+		case 160:
+			r.restartOn(r.fileSystem.Crash())
+		}
+		request.FirstBlock, request.MaxVersion = 12+uint64(index%4), history.GetLSN()
+		blocks := r.ReadPointBlocks(request)
+		require.NotNil(t, blocks, "part %d", index)
+		stripe, err := r.ReadBlocks(&wire.ReadBlocks{Route: request.Route, FirstBlock: 12, BlockCount: 12, MaxVersion: request.MaxVersion})
+		require.NoError(t, err)
+		require.Equal(t, stripe.Data[index%4*placement.BlockSize:][:placement.BlockSize], blocks.Data, "part %d", index)
+	}
 }

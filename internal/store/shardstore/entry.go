@@ -120,6 +120,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 		s.runCount.Add(1)
 		s.pendingSize.Add(added.getMemorySize())
 	}
+	shard.filter.addRuns(shard.runs)
 	if len(shard.runs) > 0 {
 		shard.oldestSegment = shard.runs[0].location.Segment
 	}
@@ -144,7 +145,7 @@ func (s *Store) releaseRuns(shard *shard, next header, addsRun bool) (locations 
 			s.pendingSize.Add(-r.getMemorySize())
 		}
 	}
-	shard.runs = liveRuns
+	shard.runs, shard.filter = liveRuns, runFilter{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.memoryFreed)

@@ -70,7 +70,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 		}
 	}
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
-	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.runs, blocks))
+	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.filter.selectRuns(shard.runs, blocks), blocks))
 	defer s.returnWindow(buffer)
 	buffer.reportsDamage = mode.isByPath()
 	return read(buffer, blocks)

@@ -17,12 +17,9 @@ type run struct {
 	location wal.Location
 	deltas   []byte
 	index    []runElement
-	// filter has the bit of each slot modulo filterBitCount. It saves a point read most binary searches.
-	filter [filterBitCount / 64]uint64
 }
 
 const (
-	filterBitCount = 2048
 	// runFixedSize and runElementSize are the bytes of memory that a run uses beside its deltas.
 	runFixedSize   = 512
 	runElementSize = 8
@@ -50,9 +47,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 			return nil, fmt.Errorf("%w: delta for block %d, expected a block of %v in [%d, %d)",
 				wire.StatusInvalid, block.Index, h.key, minIndex, uint64(maxBlockCount))
 		}
-		index := h.countSlots(block.Index)
-		result.index = append(result.index, runElement{index, uint32(len(deltas) - len(remaining))})
-		result.filter[index%filterBitCount/64] |= 1 << (index % 64)
+		result.index = append(result.index, runElement{h.countSlots(block.Index), uint32(len(deltas) - len(remaining))})
 		minIndex, remaining = block.Index+1, rest
 	}
 	result.index = slices.Clone(result.index) // Growth can leave half of the capacity unused.
@@ -120,9 +115,6 @@ type overlayDelta struct {
 func newOverlay(runs []*run, blocks span) overlay {
 	var cursors overlay
 	for _, r := range runs {
-		if blocks.getSize() == 1 && r.filter[blocks.first%filterBitCount/64]&(1<<(blocks.first%64)) == 0 {
-			continue
-		}
 		if remaining := r.findElements(blocks.first); len(remaining) > 0 && remaining[0].slot < blocks.end {
 			cursors = append(cursors, runCursor{r, remaining})
 		}

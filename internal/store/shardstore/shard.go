@@ -58,7 +58,8 @@ type shard struct {
 	mutex  sync.RWMutex
 	header header
 	// runs are the unfolded parts, oldest first. The elements are never overwritten.
-	runs []*run
+	runs   []*run
+	filter runFilter
 	// extent is the end of the slots that hold the version or a stream in progress.
 	extent slot
 	// oldestSegment is the first log segment with a live entry of the shard.

@@ -78,7 +78,6 @@ func (w *window) getBuffer() []byte {
 // loadTable moves the window forward to blocks, and selects those that satisfy predicate.
 func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
 	w.span = blocks
-	w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
 	clear(w.blocks[:w.getSize()])
 	clear(w.deltas)
 	w.deltas = w.overlay.consumeDeltas(w.deltas[:0], w.end)
@@ -86,6 +85,9 @@ func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
 		block := &w.blocks[change.slot-w.first]
 		block.tableEntry = tableEntry{change.Checksum, change.stamp}
 		block.isOverlaid, block.isWhole = true, block.isWhole || change.IsWhole()
+	}
+	if slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return !block.isOverlaid }) {
+		w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
 	}
 	for index := range w.getSize() {
 		block := &w.blocks[index]
