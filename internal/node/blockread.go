@@ -34,7 +34,7 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 	}
 	blocks := n.shards.ReadCachedBlocks(request)
 	if blocks != nil {
-		c.queueReply(blocks, nil)
+		c.queuePointReply(blocks)
 	}
 	batch := &n.pointReads
 	batch.mutex.Lock()
@@ -45,6 +45,11 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 		batch.misses = append(batch.misses, pointRead{c, request})
 	}
 	batch.hasReads.Store(true)
+}
+
+func (c *call) queuePointReply(blocks *wire.BlockRange) {
+	c.queueReply(blocks, nil)
+	c.node.shards.RecyclePointRead(blocks)
 }
 
 func (n *Node) readBlocksInBackground(c *call, request *wire.ReadBlocks) {
@@ -77,7 +82,7 @@ func (n *Node) finishPointReads(lane transport.Lane) {
 			n.readBlocksInBackground(miss.call, miss.request)
 			continue
 		}
-		miss.call.queueReply(blocks, nil)
+		miss.call.queuePointReply(blocks)
 		miss.call.responder.FlushReplies()
 	}
 }

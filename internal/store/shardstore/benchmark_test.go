@@ -185,7 +185,9 @@ func BenchmarkPointRead(b *testing.B) {
 	defer closeStore()
 	writers, otherData, writtenCount := loadShards(b, store, benchmarkShardCount, benchmarkBlockCount), make([]byte, 4<<20), 0
 	for _, partCount := range []int{0, 15, 64, 256, 511} {
-		runWriters(b, writers, func(w *shardWriter) error { return w.writeCommits(store, (partCount-writtenCount)*commitsPerPart, false) })
+		runWriters(b, writers, func(w *shardWriter) error {
+			return w.writeCommits(store, (partCount-writtenCount)*commitsPerPart, false)
+		})
 		writtenCount = partCount
 		b.Run(fmt.Sprint("parts=", partCount), func(b *testing.B) {
 			var latencies []time.Duration
@@ -197,6 +199,7 @@ func BenchmarkPointRead(b *testing.B) {
 				result := store.ReadPointBlocks(request)
 				latencies = append(latencies, time.Since(start))
 				require.NotNil(b, result)
+				store.RecyclePointRead(result)
 			}
 			slices.Sort(latencies)
 			b.ReportMetric(float64(latencies[len(latencies)/2].Nanoseconds()), "ns/op")

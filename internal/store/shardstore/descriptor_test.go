@@ -87,5 +87,6 @@ func TestPointReadFindsDeltasOfManyParts(t *testing.T) {
 		stripe, err := r.ReadBlocks(&wire.ReadBlocks{Route: request.Route, FirstBlock: 12, BlockCount: 12, MaxVersion: request.MaxVersion})
 		require.NoError(t, err)
 		require.Equal(t, stripe.Data[index%4*placement.BlockSize:][:placement.BlockSize], blocks.Data, "part %d", index)
+		r.RecyclePointRead(blocks)
 	}
 }

@@ -17,6 +17,9 @@ const maxScannedWindowCount = 256
 // MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
 const MaxPointReadBlockCount = 4
 
+// pointReadBuffer holds the Data of a point read.
+type pointReadBuffer = [MaxPointReadBlockCount * blockSize]byte
+
 type readMode int
 
 const (
@@ -88,7 +91,7 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // is lost, or beyond the replica's BlockCount, has checksum 0.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	s.counters.blockingReads.Add(1)
-	return s.readBlocks(request, readByPath)
+	return s.readBlocks(request, readByPath, nil)
 }
 
 // ReadPointBlocks is a cheaper ReadBlocks that may wait for its own blocks, but for no other
@@ -107,15 +110,23 @@ func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode, successCou
 	if request.BlockCount > MaxPointReadBlockCount {
 		return nil
 	}
-	result, err := s.readBlocks(request, mode)
+	buffer := s.pointReadBuffers.Get().(*pointReadBuffer)
+	result, err := s.readBlocks(request, mode, buffer[:request.BlockCount*blockSize])
 	if err != nil || slices.Contains(result.Checksums, 0) {
+		s.pointReadBuffers.Put(buffer)
 		return nil
 	}
 	successCount.Add(1)
 	return result
 }
 
-func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode) (*wire.BlockRange, error) {
+// RecyclePointRead takes back the memory of a result of ReadPointBlocks or ReadCachedBlocks.
+func (s *Store) RecyclePointRead(result *wire.BlockRange) {
+	s.pointReadBuffers.Put((*pointReadBuffer)(result.Data[:cap(result.Data)]))
+}
+
+// readBlocks allocates data if it is nil. It leaves the bytes of the blocks beyond the replica's BlockCount unchanged.
+func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte) (*wire.BlockRange, error) {
 	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
 	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
 		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
@@ -136,9 +147,10 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode) (*wire.Block
 		if state.Begun > request.MaxVersion {
 			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, request.MaxVersion)
 		}
-		result = &wire.BlockRange{
-			Version: state.Version, Begun: state.Begun, Checksums: make([]uint64, count), Data: make([]byte, count*blockSize),
+		if data == nil {
+			data = make([]byte, count*blockSize)
 		}
+		result = &wire.BlockRange{Version: state.Version, Begun: state.Begun, Checksums: make([]uint64, count), Data: data}
 		for next := blocks.first; next < blocks.end; next = w.end {
 			offset := int(next - firstSlot)
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)

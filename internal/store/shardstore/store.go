@@ -60,13 +60,14 @@ type Options struct {
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
 type Store struct {
-	options       Options
-	fileSystem    disk.FileSystem
-	fileDirectory string
-	log           *wal.Log
-	windows       sync.Pool
-	descriptors   descriptorCache
-	counters      counters
+	options          Options
+	fileSystem       disk.FileSystem
+	fileDirectory    string
+	log              *wal.Log
+	windows          sync.Pool
+	pointReadBuffers sync.Pool
+	descriptors      descriptorCache
+	counters         counters
 
 	pendingSize atomic.Int64
 	// runCount counts the runs that were ever added.
@@ -113,6 +114,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		memoryFreed:   make(chan struct{}),
 	}
 	s.windows.New = func() any { return new(window) }
+	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
 	if err := s.recoverShards(directory + "/log"); err != nil {
 		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
 	}
