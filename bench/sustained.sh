@@ -1,16 +1,22 @@
 #!/usr/bin/env bash
-# Commits to databases of 1 GB, one process each, with a client cache of 5% of the data, in five phases
+# Commits to large databases, with a client cache of 5% of the data, in five phases
 # without a pause. One transaction in five also deletes. The last phase repeats the first, so that their
 # difference is the decay. Prints each interval and the totals, once every database is verified. Needs jq.
 #   bench/sustained.sh DATABASE_COUNT SECONDS_PER_PHASE [PICKET_BENCH_FLAG...]
-# Each database takes 3.1 GB of disk, the logs 5 GB, and a million commits 0.6 GB.
+# DATABASE_MB is the size of each database (default 1000), PROCESS_COUNT the number of client processes (default one for each
+# database), and TOTAL_RATE the commits/s that the third phase offers in all (default 4800). The fourth offers half of that.
+# The databases take 3.1 times their size on disk, the logs 5 GB, and a million commits 0.6 GB.
 # If NODE_CGROUP names a cgroup that limits memory, the nodes join it. Otherwise they may cache all data.
 # shellcheck source=bench/cluster.sh
 . bench/cluster.sh
 database_count=${1:?usage: bench/sustained.sh DATABASE_COUNT SECONDS_PER_PHASE [PICKET_BENCH_FLAG...]}
 phase_seconds=${2:?SECONDS_PER_PHASE is missing}
 shift 2
-phases=('--key-skew 0' '--key-skew 0.99' '--key-skew 0 --rate 400' '--key-skew 0 --rate 200 --burst 4 --database-skew 0.3' '--key-skew 0')
+database_mb=${DATABASE_MB:-1000}
+process_count=${PROCESS_COUNT:-$database_count}
+rate=$(jq -n "${TOTAL_RATE:-4800} / $database_count")
+phases=('--key-skew 0' '--key-skew 0.99' "--key-skew 0 --rate $rate"
+    "--key-skew 0 --rate $(jq -n "$rate / 2") --burst 4 --database-skew 0.3" '--key-skew 0')
 
 start_cluster
 mapfile -t node_pids < <(awk 1 "$cluster_directory"/node-*.pid)
@@ -20,9 +26,10 @@ if [[ -n ${NODE_CGROUP:-} ]]; then
     done
 fi
 # The block cache gets 5/8 of the budget.
-jq '.memory_budget_mib = 80' "$PICKET_CONFIG" >"$cluster_directory/small-cache.json"
-reports=$("$picket" bench --config "$cluster_directory/small-cache.json" --databases "$database_count" --processes "$database_count" \
-    --rows 4700000 --keep --delete-fraction 0.2 --warmup 0s --duration "${phase_seconds}s" --timeline $((phase_seconds / 6))s \
+budget_mib=$(((database_count * database_mb * 8 - 1) / (100 * process_count) + 1))
+jq ".memory_budget_mib = $budget_mib" "$PICKET_CONFIG" >"$cluster_directory/small-cache.json"
+reports=$("$picket" bench --config "$cluster_directory/small-cache.json" --databases "$database_count" --processes "$process_count" \
+    --rows $((database_mb * 4700)) --keep --delete-fraction 0.2 --warmup 0s --duration "${phase_seconds}s" --timeline $((phase_seconds / 6))s \
     --json "${phases[@]/#/--phase=}" "$@" | jq -s)
 
 echo "intervals: start, commits/s, p50 ms, p99 ms, max ms"
