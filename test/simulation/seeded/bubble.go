@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 const (
@@ -19,6 +21,11 @@ const (
 // seed. In a build with ListPatches, seed also determines the schedule.
 // run must not call synctest.Wait.
 func RunBubble(t *testing.T, seed uint64, run func(t *testing.T, random *rand.Rand)) {
+	// Go 1.26 gives a bubble's timers one race detector context, and crashes if two threads run
+	// timers at once. The detector judges by happens-before order, which needs no second thread.
+	if harness.IsRaceEnabled() {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		go func() {
 			for t.Context().Err() == nil {
