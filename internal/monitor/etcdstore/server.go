@@ -98,9 +98,22 @@ func Start(options Options) (*Store, error) {
 
 // newEtcdLogger forwards etcd's errors to logger. Its warnings repeat for as long as a peer is down.
 func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
-	writer := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
+	writer := etcdLogWriter{logger.With("component", "etcd")}
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
 	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(writer), level))
+}
+
+// etcdLogWriter receives one of etcd's errors in each Write.
+type etcdLogWriter struct{ logger *slog.Logger }
+
+func (w etcdLogWriter) Write(line []byte) (int, error) {
+	message, level := strings.TrimSpace(string(line)), slog.LevelError
+	// A new member can look for its storage version before its first term is stored. It tries again after 4 s.
+	if strings.Contains(message, "cannot detect storage schema version: missing term information") {
+		level = slog.LevelInfo
+	}
+	w.logger.Log(context.Background(), level, message)
+	return len(line), nil
 }
 
 // WaitForFailure returns nil when ctx ends, and an error if the member stops before.
