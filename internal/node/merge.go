@@ -50,11 +50,23 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 
 func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) error {
 	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
-	n.sourceSlots <- struct{}{}
+	slots := n.acquireSourceSlot(row)
 	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
-	<-n.sourceSlots
+	<-slots
 	if err != nil {
 		return err
 	}
 	return n.mergeDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
+}
+
+// acquireSourceSlot returns the channel in which it has taken a slot. A group with too few sources that are
+// up may wait for mergeRequestTimeout. It asks them all the same, but only delays other such groups.
+func (n *Node) acquireSourceSlot(row *placement.Group) chan struct{} {
+	n.sourceSlots <- struct{}{}
+	if countUpNodes(n.clusterMap.Load(), n.listOtherMembers(row)) >= int(row.SourceCount) {
+		return n.sourceSlots
+	}
+	<-n.sourceSlots
+	n.downSourceSlots <- struct{}{}
+	return n.downSourceSlots
 }

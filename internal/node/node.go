@@ -81,8 +81,8 @@ type Node struct {
 	mapChanged       chan struct{}
 	// mergeSlots limits the number of databases that are copied at a time.
 	mergeSlots chan struct{}
-	// sourceSlots limits the number of groups whose sources are asked at a time.
-	sourceSlots chan struct{}
+	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
+	sourceSlots, downSourceSlots chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -114,6 +114,7 @@ func Start(options Options) (*Node, error) {
 		mapChanged:       make(chan struct{}, 1),
 		mergeSlots:       make(chan struct{}, mergeConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
+		downSourceSlots:  make(chan struct{}, sourceConcurrency),
 	}
 	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)

@@ -27,6 +27,9 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var sources []fanout.Response
 	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
 		sources = selectSources(collector, sufficientCount)
+		if collector.HasFailure(wire.StatusNotReady) && collector.CountPending() <= len(others)-countUpNodes(clusterMap, others) {
+			break // That source fetches the map sooner than a node that is down answers.
+		}
 	}
 	requiredCount := int(row.SourceCount)
 	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 {
@@ -77,6 +80,15 @@ func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Re
 	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
 		return !response.Reply.Body.(*wire.LockList).IsVoter
 	})
+}
+
+func countUpNodes(clusterMap *placement.Map, nodes []placement.NodeID) (count int) {
+	for _, node := range nodes {
+		if clusterMap.GetNode(node).IsUp {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *Node) listOtherMembers(row *placement.Group) (others []placement.NodeID) {

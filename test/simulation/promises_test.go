@@ -132,6 +132,30 @@ func TestPromiseTakeoverNeedsNoMonitor(t *testing.T) {
 	})
 }
 
+// Only the monitors raise a generation, so without them a restarted node counts as stopped.
+func TestPromiseRestartWithoutMonitorsCountsAsStop(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.monitors.killProcesses()
+		restartMember := func(letter rune) {
+			s.getMember(letter).cutPower()
+			s.getMember(letter).startProcess()
+		}
+		restartMember('A')
+		restartMember('D')
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(1, "on B, C and E")
+		owner.client.killProcess()
+		s.verifyOn(memberLetters, owner)
+
+		restartMember('E')
+		s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+		s.monitors.startProcesses()
+		s.requireHealth()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
 // When commits have filled every disk, a takeover and a delete still work, and the delete restores service.
 func TestPromiseDeleteFreesFullDisks(t *testing.T) {
 	const freeSize, maxCommitCount = 1 << 20, 400

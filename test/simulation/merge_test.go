@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+func TestRegressionSilentSourcesDelayNoOtherGroup(t *testing.T) {
+	useManyGroups := func(changed *settings) { changed.NodeCount, changed.Layout.GroupCount = maxNodeCount, 128 }
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		restarted, silentNodes := s.nodes[0], s.nodes[1:3]
+		removeFilter := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if slices.ContainsFunc(silentNodes, func(h *nodeHost) bool { return h.name == message.Server || h.name == message.Client }) {
+				return simnet.Hold
+			}
+			return simnet.Deliver
+		})
+		time.Sleep(10 * time.Second)
+		restarted.killProcess()
+		restarted.startProcess()
+		time.Sleep(2 * time.Second)
+
+		unmerged := slices.DeleteFunc(restarted.getReport().Groups, func(report wire.GroupReport) bool { return report.MergedGeneration > 0 })
+		s.requireEqual("some groups lack sources", len(unmerged) > 0, true)
+		for _, report := range unmerged {
+			for _, silent := range silentNodes {
+				_, isMember := s.monitors.getMap().Groups[report.Group].FindMember(silent.id)
+				s.requireEqual("an unmerged group includes "+silent.name, isMember, true)
+			}
+		}
+		removeFilter()
+		s.requireHealth()
+	})
+}
