@@ -58,6 +58,7 @@ type Client struct {
 	firstMapLock *semaphore.Weighted
 	// hedgeCredit is the budget for hedged appends; see hedgeCost.
 	hedgeCredit atomic.Int64
+	readLatency medianLatency
 
 	ctx            context.Context
 	cancel         context.CancelFunc

@@ -30,6 +30,8 @@ type BlockRead struct {
 	BlockCount int
 	MinVersion uint64
 	MaxVersion uint64
+	// IsPrefetch says that the caller is one of many background goroutines.
+	IsPrefetch bool
 }
 
 // CorruptBlockError is returned by the verify function of ReadBlocks for a block whose checksum is wrong.
@@ -62,7 +64,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 			MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
 		}
 		return s.client.readFromAny(ctx, view, hedgedRead{
-			nodes: holders, lane: lane, hedgeDelay: readHedgeDelay + time.Duration(read.BlockCount)*readHedgeDelayPerBlock,
+			nodes: holders, lane: lane, isPrefetch: read.IsPrefetch, hedgeDelay: readHedgeDelay + time.Duration(read.BlockCount)*readHedgeDelayPerBlock,
 			buildRequest: func(placement.NodeID) wire.Message { return request },
 			check: func(response *fanout.Response) error {
 				blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)

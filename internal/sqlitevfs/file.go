@@ -72,30 +72,35 @@ func (f *file) close() error {
 	return f.database.Release()
 }
 
-func (f *file) read(data []byte, offset int64) error {
+func (f *file) read(data []byte, offset int64) (err error) {
 	if err := f.checkLease(); err != nil {
 		return err
 	}
 	switch {
 	case f.transaction != nil:
-		return readPadded(f.transaction, data, offset)
+		err = readPadded(f.transaction, data, offset)
 	case f.wal != nil:
-		return f.wal.readBase(data, offset)
+		err = f.wal.readBase(data, offset)
 	default:
-		return readPadded(f.database.volume, data, offset)
+		err = readPadded(f.database.volume, data, offset)
 	}
+	f.announceChildren(data)
+	return err
 }
 
 // readWAL lets a checkpoint proceed without the lease, because that only moves local data.
 // Nor does it check the lease when SQLite recomputes checksums, which follows the
 // commit point: after an error there, SQLite would roll back what the volume has.
 func (f *file) readWAL(data []byte, offset int64) error {
-	if !f.wal.isBackfilling && f.wal.isPageOffset(offset) {
-		if err := f.checkLease(); err != nil {
-			return err
-		}
+	if f.wal.isBackfilling || !f.wal.isPageOffset(offset) {
+		return f.wal.read(data, offset)
 	}
-	return f.wal.read(data, offset)
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	err := f.wal.read(data, offset)
+	f.announceChildren(data)
+	return err
 }
 
 func (f *file) getSize() int64 {

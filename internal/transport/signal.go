@@ -25,8 +25,11 @@ func NewSignal(network Network) Signal {
 	if client, isClient := network.(*Client); isClient {
 		return &futexSignal{queue: &client.wakeQueue}
 	}
-	return make(channelSignal, 1)
+	return NewChannelSignal()
 }
+
+// NewChannelSignal returns a signal whose wait occupies no thread.
+func NewChannelSignal() Signal { return make(channelSignal, 1) }
 
 type channelSignal chan struct{}
 

@@ -53,16 +53,18 @@ type Manager struct {
 
 	bufferedBlocks                          *semaphore.Weighted
 	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
+	pageReadSlots                           *semaphore.Weighted
 	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
 	backlogSize, backlogCount atomic.Int64
 
 	lastNamespace atomic.Uint64
+	// openCount changes only under mutex.
+	openCount atomic.Int64
 
 	mutex sync.Mutex
 	// closedVolumes holds closedVolume values, oldest first.
 	closedVolumes       list.List
 	closedVolumesByName map[string]*list.Element
-	openCount           int64
 	isClosed            bool
 }
 
@@ -94,6 +96,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
 		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
+		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
 		closedVolumesByName: map[string]*list.Element{},
 	}
 }
@@ -126,8 +129,8 @@ func (m *Manager) Close() {
 func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.openCount += difference; !m.isClosed {
-		cache.Grow(m.openCount * cacheSizePerVolume)
+	if openCount := m.openCount.Add(difference); !m.isClosed {
+		cache.Grow(openCount * cacheSizePerVolume)
 	}
 }
 

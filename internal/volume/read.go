@@ -212,6 +212,7 @@ func (f *fetch) readReplicas() error {
 		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
 		MinVersion: getShardVersion(f.checkpoint, v.layout.GetShard(first)),
 		MaxVersion: f.head.LSN,
+		IsPrefetch: f.priority == blockcache.Prefetched,
 	}
 	v.counters.fetchedBlocks.Add(uint64(read.BlockCount))
 	err := v.session.ReadBlocks(v.ctx, read, func(reply *wire.BlockRange) error {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
 )
@@ -27,7 +29,9 @@ type readAhead struct {
 	mutex sync.Mutex
 	// descendingScans holds mirrored positions. PRAGMA integrity_check, for one, reads leaves in descending order.
 	ascendingScans, descendingScans scanList
-	requests                        []*readAheadRequest
+	// pageLists is ordered by last use, newest first.
+	pageLists [pageListCount]pageList
+	requests  []*readAheadRequest
 }
 
 // scanList is ordered by last use, newest first.
@@ -90,6 +94,7 @@ func (v *Volume) advanceReadAhead(blocks blockRange, isMiss bool) {
 	defer r.mutex.Unlock()
 	v.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
 	v.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
+	v.advanceListScanLocked(blocks.first, isMiss)
 }
 
 // fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
@@ -104,14 +109,22 @@ func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockR
 		first := current.requestedEnd
 		transfer := convert(v.findTransfer(convert(blockRange{first, first + 1}).first))
 		end := min(first+current.window/2, transfer.end, volumeEnd)
-		if end <= first || end > current.readEnd+current.window || !v.manager.readAheadSlots.TryAcquire(1) {
+		if end <= first || end > current.readEnd+current.window || !v.startReadAheadLocked(convert(blockRange{first, end}), v.manager.readAheadSlots) {
 			return
 		}
 		current.requestedEnd = end
-		request := &readAheadRequest{blocks: convert(blockRange{first, end}), done: make(chan struct{})}
-		v.readAhead.requests = append(v.readAhead.requests, request)
-		go v.runReadAhead(request)
 	}
+}
+
+// startReadAheadLocked requests blocks of one stripe, unless slots has none free.
+func (v *Volume) startReadAheadLocked(blocks blockRange, slots *semaphore.Weighted) (isStarted bool) {
+	if !slots.TryAcquire(1) {
+		return false
+	}
+	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
+	v.readAhead.requests = append(v.readAhead.requests, request)
+	go v.runReadAhead(request, slots)
+	return true
 }
 
 func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
@@ -125,12 +138,12 @@ func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
 	return v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {})
 }
 
-func (v *Volume) runReadAhead(request *readAheadRequest) {
+func (v *Volume) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
 	// A read that needs one of these blocks fetches it again and reports the error.
 	if err := v.prefetchBlocks(request.blocks); err != nil {
 		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", request.blocks.first, "error", err)
 	}
-	v.manager.readAheadSlots.Release(1)
+	slots.Release(1)
 	r := &v.readAhead
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -141,17 +154,21 @@ func (v *Volume) runReadAhead(request *readAheadRequest) {
 // waitForBlock waits for the request in flight that includes block, and reports whether there was one.
 func (r *readAhead) waitForBlock(block uint64) bool {
 	r.mutex.Lock()
-	index := slices.IndexFunc(r.requests, func(request *readAheadRequest) bool {
-		return request.blocks.first <= block && block < request.blocks.end
-	})
-	if index < 0 {
-		r.mutex.Unlock()
-		return false
-	}
-	done := r.requests[index].done
+	request := r.findRequestLocked(block)
 	r.mutex.Unlock()
-	<-done
-	return true
+	if request != nil {
+		<-request.done
+	}
+	return request != nil
+}
+
+func (r *readAhead) findRequestLocked(block uint64) *readAheadRequest {
+	for _, request := range r.requests {
+		if request.blocks.first <= block && block < request.blocks.end {
+			return request
+		}
+	}
+	return nil
 }
 
 // waitForRequests waits for all requests. The volume must be closed, so that no more start.

@@ -1,0 +1,124 @@
+package volume
+
+import (
+	"slices"
+)
+
+const (
+	// pageListCount is the number of page lists that a volume keeps: the levels of one B-tree, and a lookup in another.
+	pageListCount = 4
+	// maxListWindow caps the pages that a scan of a list keeps requested. Each takes a request of its own.
+	maxListWindow = 32
+	// maxPageReadCount caps those requests in a process.
+	maxPageReadCount = 256
+)
+
+// pageList holds pages that a scan reads in the list's order or its reverse, wherever they are in the volume.
+type pageList struct {
+	pageSize    uint64
+	pageIndexes []uint32
+	// position is that of the last read in pageIndexes, and direction is 1 or -1 from the second read on.
+	position, direction int
+	// readCount is the length of the scan, and requestedCount the number of pages after position that it has requested.
+	readCount, requestedCount int
+}
+
+// AddPageList enables read-ahead for scattered pages of pageSize bytes, such as the children of a B-tree
+// node. appendIndexes appends their offsets in units of pageSize. A wrong list only wastes requests.
+func (v *Volume) AddPageList(pageSize int, appendIndexes func([]uint32) []uint32) {
+	r := &v.readAhead
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	list := r.moveListToFront(pageListCount - 1)
+	*list = pageList{pageSize: uint64(pageSize), pageIndexes: appendIndexes(list.pageIndexes[:0])}
+}
+
+func (r *readAhead) moveListToFront(index int) *pageList {
+	list := r.pageLists[index]
+	copy(r.pageLists[1:], r.pageLists[:index])
+	r.pageLists[0] = list
+	return &r.pageLists[0]
+}
+
+func (l *pageList) getBlocks(position int) blockRange {
+	offset := uint64(l.pageIndexes[position]) * l.pageSize
+	return blockRange{offset / blockSize, (offset + l.pageSize + blockSize - 1) / blockSize}
+}
+
+func (l *pageList) hasPosition(position int) bool {
+	return 0 <= position && position < len(l.pageIndexes)
+}
+
+// continueScan advances the scan if it reaches block within maxScanGap pages.
+func (l *pageList) continueScan(block uint64) bool {
+	for distance := 1; distance <= maxScanGap && l.readCount > 0; distance++ {
+		for _, direction := range [...]int{1, -1} {
+			position := l.position + direction*distance
+			if direction != -l.direction && l.hasPosition(position) && l.getBlocks(position).first == block {
+				l.position, l.direction = position, direction
+				l.readCount, l.requestedCount = l.readCount+1, max(l.requestedCount-distance, 0)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// startScan restarts the scan at block, if the list has it.
+func (l *pageList) startScan(block uint64) bool {
+	if len(l.pageIndexes) == 0 {
+		return false
+	}
+	// A block can hold several small pages.
+	first := uint32(block * blockSize / l.pageSize)
+	count := uint32(max(blockSize/l.pageSize, 1))
+	position := slices.IndexFunc(l.pageIndexes, func(index uint32) bool { return index-first < count })
+	if position >= 0 {
+		l.position, l.direction, l.readCount, l.requestedCount = position, 0, 1, 0
+	}
+	return position >= 0
+}
+
+// advanceListScanLocked records a read of block and, if it is part of the scan of a list, requests the pages that follow.
+// Only a miss searches whole lists, which would slow a sequential scan down.
+func (v *Volume) advanceListScanLocked(block uint64, isMiss bool) {
+	r := &v.readAhead
+	for index := range r.pageLists {
+		if list := &r.pageLists[index]; list.continueScan(block) {
+			if isMiss {
+				// The cache may have evicted the whole window, and a scan that waits for each page would lose the next one too.
+				list.requestedCount = 0
+			}
+			v.fillListWindowLocked(r.moveListToFront(index))
+			return
+		}
+	}
+	for index := range r.pageLists {
+		if isMiss && r.pageLists[index].startScan(block) {
+			r.moveListToFront(index)
+			return
+		}
+	}
+}
+
+func (v *Volume) fillListWindowLocked(list *pageList) {
+	if list.readCount < minScanReadCount || v.isClosed.Load() {
+		return
+	}
+	// The windows of all volumes must fit in the cache together.
+	cacheShare := v.cache.GetProbationBlockCount() / int(max(v.manager.openCount.Load(), 1)) / list.getBlocks(list.position).getCount()
+	for window := min(windowGrowth*list.readCount, maxListWindow, cacheShare); list.requestedCount < window; list.requestedCount++ {
+		position := list.position + list.direction*(list.requestedCount+1)
+		if !list.hasPosition(position) {
+			return
+		}
+		blocks := list.getBlocks(position)
+		if v.cache.Contains(v.getKey(blocks.first)) || v.readAhead.findRequestLocked(blocks.first) != nil {
+			continue
+		}
+		blocks.end = min(blocks.end, v.findTransfer(blocks.first).end)
+		if !v.startReadAheadLocked(blocks, v.manager.pageReadSlots) {
+			return
+		}
+	}
+}
