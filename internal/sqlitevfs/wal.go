@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
 // https://www.sqlite.org/fileformat2.html#wal_file_format
@@ -56,6 +57,8 @@ type walHandle struct {
 	heldSlots  slotSet
 	hasWritten bool   // Since it took the write lock.
 	page       []byte // Scratch space for commits.
+	// stream, unless it is nil, has the pages of all uncommitted frames, and frames has none of them.
+	stream *volume.Transaction
 	// isUnconfirmed lasts from a commit in locking_mode=EXCLUSIVE to its SQLITE_FCNTL_COMMIT_PHASETWO.
 	isUnconfirmed bool
 
@@ -82,7 +85,7 @@ func (h *walHandle) close() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.index.unlockSlots(h.heldSlots)
-	h.endPublishingLocked()
+	h.endWritingLocked()
 	h.handleCount--
 	if h.handleCount == 0 {
 		h.resetLocked()
@@ -98,7 +101,10 @@ func (h *walHandle) isPageOffset(offset int64) bool {
 	return isPage
 }
 
-func (h *walHandle) endPublishingLocked() {
+// endWritingLocked precedes the release of the lock that excludes other writers.
+func (h *walHandle) endWritingLocked() {
+	h.hasWritten = false
+	h.discardStream()
 	if h.publisher == h {
 		h.publisher, h.blocksOpens = nil, false
 		h.published.Broadcast()
@@ -182,6 +188,12 @@ func (h *walHandle) rewriteFrame(page []byte, offset int64) error {
 }
 
 func (h *walHandle) storeFrame(page []byte, offset int64, appendedPageIndex *uint32) error {
+	if appendedPageIndex != nil && h.streamFrame(page, offset, *appendedPageIndex) {
+		return nil
+	}
+	if err := h.endStream(); err != nil {
+		return err
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	frameIndex, isPage := h.findFrameLocked(offset)
@@ -191,9 +203,6 @@ func (h *walHandle) storeFrame(page []byte, offset int64, appendedPageIndex *uin
 	}
 	h.hasWritten = true
 	if appendedPageIndex != nil {
-		if frameIndex == h.committedCount {
-			h.tryFoldLocked()
-		}
 		h.framePages = append(h.framePages[:frameIndex], *appendedPageIndex)
 	}
 	return h.frames.write(page, h.getFrameOffset(frameIndex))
@@ -201,6 +210,11 @@ func (h *walHandle) storeFrame(page []byte, offset int64, appendedPageIndex *uin
 
 // read handles a read of the WAL file.
 func (h *walHandle) read(data []byte, offset int64) error {
+	if h.isStreamedPage(offset) {
+		if err := h.endStream(); err != nil {
+			return err
+		}
+	}
 	baseOffset, isFolded, err := h.readFrame(data, offset)
 	h.isFrameFolded = isFolded
 	if !isFolded || h.isBackfilling {

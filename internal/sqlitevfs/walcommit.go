@@ -18,10 +18,15 @@ func (h *walHandle) commit(size int64) error {
 		return err
 	}
 	isShared, volumeSize := h.beginPublishing(size)
-	transaction := h.database.volume.Begin()
-	if err := h.copyFrames(transaction, size, volumeSize, isShared); err != nil {
-		transaction.Rollback()
+	transaction, err := h.collectFrames(size, isShared)
+	if err != nil {
 		return err
+	}
+	if transaction.GetSize() != volumeSize {
+		if err := transaction.Truncate(volumeSize); err != nil {
+			transaction.Rollback()
+			return err
+		}
 	}
 	if err := h.database.commitLocked(transaction); err != nil {
 		return err
@@ -31,6 +36,10 @@ func (h *walHandle) commit(size int64) error {
 	h.committedCount = len(h.framePages)
 	h.latestSize, h.retainedSize = size, volumeSize
 	h.isUnconfirmed = h.heldSlots&writeSlot == 0
+	if h.stream != nil { // These frames have no contents but the volume's.
+		h.stream = nil
+		h.foldLocked()
+	}
 	return nil
 }
 
@@ -60,8 +69,28 @@ func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64
 	return false, size
 }
 
-func (h *walHandle) copyFrames(transaction *volume.Transaction, size, volumeSize int64, isShared bool) error {
+// collectFrames returns a transaction with the pages of the uncommitted frames.
+func (h *walHandle) collectFrames(size int64, isShared bool) (*volume.Transaction, error) {
+	if h.stream != nil && !isShared {
+		return h.stream, nil
+	}
+	if err := h.endStream(); err != nil {
+		return nil, err
+	}
+	transaction := h.database.volume.Begin()
+	if err := h.copyFrames(transaction, size, isShared); err != nil {
+		transaction.Rollback()
+		return nil, err
+	}
+	return transaction, nil
+}
+
+func (h *walHandle) getScratchPage() []byte {
 	h.page = slices.Grow(h.page[:0], int(h.pageSize))[:h.pageSize]
+	return h.page
+}
+
+func (h *walHandle) copyFrames(transaction *volume.Transaction, size int64, isShared bool) error {
 	for frameIndex := h.committedCount; frameIndex < len(h.framePages); frameIndex++ {
 		pageIndex := h.framePages[frameIndex]
 		offset := int64(pageIndex) * h.pageSize
@@ -73,7 +102,7 @@ func (h *walHandle) copyFrames(transaction *volume.Transaction, size, volumeSize
 				return err
 			}
 		}
-		page, err := h.frames.viewBytes(h.page, h.getFrameOffset(frameIndex))
+		page, err := h.frames.viewBytes(h.getScratchPage(), h.getFrameOffset(frameIndex))
 		if err != nil {
 			return err
 		}
@@ -81,23 +110,21 @@ func (h *walHandle) copyFrames(transaction *volume.Transaction, size, volumeSize
 			return err
 		}
 	}
-	if transaction.GetSize() == volumeSize {
-		return nil
-	}
-	return transaction.Truncate(volumeSize)
+	return nil
 }
 
 func (h *walHandle) savePreImage(pageIndex uint32) error {
 	if _, exists := h.preImageSlots[pageIndex]; exists {
 		return nil
 	}
-	if err := readPadded(h.database.volume, h.page, int64(pageIndex)*h.pageSize); err != nil && !isShortRead(err) {
+	page := h.getScratchPage()
+	if err := readPadded(h.database.volume, page, int64(pageIndex)*h.pageSize); err != nil && !isShortRead(err) {
 		return err
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	slot := uint32(len(h.preImageSlots))
-	if err := h.preImages.write(h.page, int64(slot)*h.pageSize); err != nil {
+	if err := h.preImages.write(page, int64(slot)*h.pageSize); err != nil {
 		return err
 	}
 	if h.preImageSlots == nil {

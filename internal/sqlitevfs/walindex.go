@@ -100,8 +100,7 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.heldSlots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
-		h.hasWritten = false
-		h.endPublishingLocked()
+		h.endWritingLocked()
 	}
 	if !isExclusive {
 		slots &^= h.heldSlots
@@ -119,11 +118,10 @@ func (h *walHandle) unlockIndex(slots slotSet) (err error) {
 	slots &= h.heldSlots
 	// A connection whose snapshot is stale also takes and releases this lock, but writes nothing.
 	if slots&writeSlot != 0 && h.hasWritten {
-		h.hasWritten = false
 		if h.publisher == h {
 			err = h.checkPublishedLocked()
 		}
-		h.endPublishingLocked()
+		h.endWritingLocked()
 		h.tryFoldLocked()
 	}
 	h.index.unlockSlots(slots)

@@ -15,6 +15,17 @@ type blockStream struct {
 	blockCount int
 }
 
+// StreamBlock is WriteAt for one whole block that can continue the stream, and so needs
+// neither a copy nor a read. It reports false, and writes nothing, for any other write.
+func (t *Transaction) StreamBlock(content []byte, offset int64) (isWritten bool) {
+	if len(content) != blockSize || offset%blockSize != 0 || t.checkExtent(offset, blockSize) != nil ||
+		!t.streamSegment(segment{block: uint64(offset / blockSize), data: content}) {
+		return false
+	}
+	t.size = max(t.size, offset+blockSize)
+	return true
+}
+
 // streamSegment encodes part, unless the stream has to end first.
 func (t *Transaction) streamSegment(part segment) (isEncoded bool) {
 	stream := &t.stream
