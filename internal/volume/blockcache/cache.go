@@ -56,7 +56,8 @@ type Cache struct {
 func New(size, maxSize int64) (*Cache, error) {
 	size = max(size, blockSize)
 	blockCount := int(max(size, maxSize) / blockSize)
-	partitionCount := min(max(int(size/blockSize)/minPartitionSize, 1), maxPartitionCount)
+	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
+	partitionCount := 1 << partitionBits
 	memory, err := createMapping(blockCount * blockSize)
 	if err != nil && maxSize > size {
 		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.
@@ -67,10 +68,11 @@ func New(size, maxSize int64) (*Cache, error) {
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
-			memory:  memory.bytes[index*blockSize:],
-			stride:  partitionCount * blockSize,
-			buckets: make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
-			entries: make([]entry, 1, 1+blockCount/partitionCount),
+			memory:    memory.bytes[index*blockSize:],
+			stride:    partitionCount * blockSize,
+			hashShift: partitionBits,
+			buckets:   make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
+			entries:   make([]entry, 1, 1+blockCount/partitionCount),
 		}
 	}
 	cache.Grow(size)
@@ -120,14 +122,15 @@ func (c *Cache) Close() error {
 	return c.memory.unmapMemory()
 }
 
-// computeHash returns 32 bits. The high ones select the partition, and the low ones the bucket.
+// computeHash is consecutive within each run of 1,024 blocks. Its low bits select the partition and the
+// next ones the bucket, so the buckets of a run share one or two of the processor's cache lines in each partition.
 func (k Key) computeHash() uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	return (k.Block + k.Namespace<<20) * oddMultiplier >> 32
+	const runLength, oddMultiplier = 1024, 0x9e3779b97f4a7c15
+	return (k.Block/runLength+k.Namespace<<20)*oddMultiplier>>32 + k.Block%runLength
 }
 
 func (c *Cache) lockPartition(key Key) *partition {
-	p := &c.partitions[key.computeHash()*uint64(len(c.partitions))>>32]
+	p := &c.partitions[key.computeHash()&uint64(len(c.partitions)-1)]
 	p.mutex.Lock()
 	return p
 }

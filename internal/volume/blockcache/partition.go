@@ -11,6 +11,8 @@ type partition struct {
 	mutex            spin.Mutex
 	memory           []byte
 	stride, capacity int
+	// hashShift is the number of bits of a hash that select the partition.
+	hashShift int
 	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
 	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-commit-path.md.
 	buckets []int32
@@ -40,7 +42,7 @@ func (p *partition) getContent(slot int32) []byte {
 
 // findLink returns the link that holds the slot of key, or else the noSlot that ends its chain.
 func (p *partition) findLink(key Key) *int32 {
-	link := &p.buckets[key.computeHash()&uint64(len(p.buckets)-1)]
+	link := &p.buckets[key.computeHash()>>p.hashShift&uint64(len(p.buckets)-1)]
 	for *link != noSlot && p.entries[*link].key != key {
 		link = &p.entries[*link].nextInBucket
 	}
