@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/cgo"
 	"strings"
 	"syscall"
 	"time"
@@ -68,6 +67,8 @@ type openFile struct {
 }
 
 // logError splits a long message at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
+var openFiles handleTable[openFile]
+
 func logError(vfs *C.picket_vfs, code C.int, err error) {
 	const maxPartSize = 200
 	for text := err.Error(); text != ""; {
@@ -89,7 +90,7 @@ func (f *openFile) reportError(code C.int, err error) {
 
 // callFile runs operation and translates its error or panic to a result code.
 func callFile(handle C.uintptr_t, defaultCode C.int, operation func(*openFile) error) (code C.int) {
-	f := cgo.Handle(handle).Value().(*openFile)
+	f := openFiles.getValue(uintptr(handle))
 	defer panics.Recover(func(err error) {
 		code = defaultCode
 		f.reportError(code, fmt.Errorf("%w: %w", quorum.ErrFailed, err))
@@ -138,13 +139,13 @@ func picketOpen(vfs *C.picket_vfs, name, configPath, lockTimeout *C.char, create
 		logError(vfs, code, err)
 		return code
 	}
-	*handle = C.uintptr_t(cgo.NewHandle(&openFile{file: file{database: database}, vfs: vfs}))
+	*handle = C.uintptr_t(openFiles.addValue(&openFile{file: file{database: database}, vfs: vfs}))
 	return C.ABI_OK
 }
 
 //export picketClose
 func picketClose(handle C.uintptr_t) C.int {
-	defer cgo.Handle(handle).Delete()
+	defer openFiles.removeValue(uintptr(handle))
 	return callFile(handle, C.ABI_IOERR, (*openFile).close)
 }
 

@@ -21,7 +21,7 @@ typedef struct {
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
-    uintptr_t handle;     // A cgo.Handle of the Go *file.
+    uintptr_t handle;     // Of the Go file, in openFiles.
     sqlite3 **connection; // From SQLITE_FCNTL_PDB.
     bool has_wal;
     bool has_writes;   // Since the last SQLITE_FCNTL_SYNC.
