@@ -1,9 +1,11 @@
 package sqlite_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -60,4 +62,46 @@ func TestWALReadOfTruncatedPage(t *testing.T) {
 		"BEGIN", insertItems("item", 50, 1000), "CREATE INDEX by_value ON item(value)", "COMMIT")
 	writer.close()
 	expectStored(cluster, "orders", countItems, "50")
+}
+
+// An ascending update that exceeds the page cache leaves its first frames only as deltas in the volume's transaction.
+func TestWALFramesOfSoleConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	const (
+		update      = "UPDATE item SET value = substr(value, 1, length(value) - 1) || 'A'"
+		updateTail  = "UPDATE item SET value = substr(value, 1, length(value) - 1) || 'B' WHERE id > 150"
+		updateFirst = "UPDATE item SET value = substr(value, 1, length(value) - 1) || 'C' WHERE id = 1"
+		updateHead  = update + " WHERE id < 100"
+	)
+	scripts := map[string][]string{
+		"commit":    {"BEGIN", update, "COMMIT"},
+		"read":      {"BEGIN", update, sumItems, "COMMIT"},
+		"rewrite":   {"BEGIN", update, update + " || 'A'", "COMMIT"},
+		"rollback":  {"BEGIN", update, "ROLLBACK", updateFirst},
+		"savepoint": {"BEGIN", updateHead, "SAVEPOINT tail", updateTail, "ROLLBACK TO tail", "COMMIT"},
+		"shrink":    {"DELETE FROM item WHERE id > 20", "VACUUM"},
+	}
+	for name, script := range scripts {
+		for _, lockingMode := range []string{"NORMAL", "EXCLUSIVE"} {
+			parameters := "?_journal_mode=WAL&_cache_size=5&_locking_mode=" + lockingMode
+			writer := openConnection(t, cluster, name+lockingMode+parameters)
+			local := takeConnection(t, openLocalPool(t, t.TempDir()+"/local"+parameters))
+			statements := slices.Concat([]string{createItems, insertItems("item", 300, 300)}, script, []string{sumItems})
+			expected := local.executeStatements(statements...)
+			require.Equal(t, expected, writer.executeStatements(statements...), "%s in locking mode %s", name, lockingMode)
+			writer.close()
+			expectStored(cluster, name+lockingMode, sumItems, expected)
+		}
+	}
+
+	const database = "joined?_journal_mode=WAL&_cache_size=5"
+	writer := openConnection(t, cluster, database)
+	previous := writer.executeStatements(createItems, insertItems("item", 300, 300), sumItems)
+	writer.executeStatements("BEGIN", update)
+	reader := openConnection(t, cluster, database)
+	reader.executeStatements("BEGIN", countItems)
+	writer.executeStatements("COMMIT")
+	reader.expectOutput(sumItems, previous)
+	writer.expectOutput("SELECT count(*) FROM item WHERE value GLOB '*A'", "300")
 }
