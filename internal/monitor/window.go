@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	// Updates above maxSmallUpdateSize count toward windowSize, both in bytes.
+	// Updates above maxSmallUpdateSize count toward the window, which has at least minWindowSize. Both are in bytes.
 	maxSmallUpdateSize = 64 << 10
-	windowSize         = 32 << 20
+	minWindowSize      = 32 << 20
+	// A full window grows with each update that is confirmed within timelyConfirmationDelay, which allows
+	// for the receiver's heartbeat interval. It shrinks with each later one.
+	timelyConfirmationDelay = 650 * time.Millisecond
 	// transferTimeout is the time after which an unconfirmed update counts as lost.
 	transferTimeout = 5 * time.Second
 	// contentionPeriod is the time after a refusal for which other nodes count as waiting.
@@ -34,6 +37,8 @@ type transfer struct {
 type updateWindow struct {
 	transfers map[placement.NodeID]transfer
 	size      int
+	// extraCapacity is added to minWindowSize.
+	extraCapacity int
 	// The times are those of the latest refusal of any node, and of one that awaits its first map.
 	refusalTime, firstMapRefusalTime time.Time
 }
@@ -44,15 +49,22 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 	if hasPrevious && previous.bootID == report.BootID && previous.baseVersion == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
 		return false
 	}
+	if now.Sub(w.refusalTime) >= transferTimeout {
+		w.extraCapacity = 0
+	} else if hasPrevious && now.Sub(previous.startTime) < timelyConfirmationDelay {
+		w.extraCapacity += previous.size / 2
+	} else if hasPrevious {
+		w.extraCapacity = max(w.extraCapacity-previous.size, 0)
+	}
 	w.removeTransfer(report.Node)
-	if w.size >= windowSize {
+	if w.isFull() {
 		for node, t := range w.transfers {
 			if now.Sub(t.startTime) >= transferTimeout {
 				w.removeTransfer(node)
 			}
 		}
 	}
-	if w.size >= windowSize {
+	if w.isFull() {
 		if w.refusalTime = now; !report.IsInitialized {
 			w.firstMapRefusalTime = now
 		}
@@ -65,6 +77,8 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 	// A node that has just freed its share leaves it to one that waits.
 	return !hasPrevious || now.Sub(w.refusalTime) >= contentionPeriod
 }
+
+func (w *updateWindow) isFull() bool { return w.size >= minWindowSize+w.extraCapacity }
 
 func (w *updateWindow) addTransfer(report *wire.NodeReport, size int, now time.Time) {
 	if size > maxSmallUpdateSize {

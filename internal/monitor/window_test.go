@@ -16,7 +16,7 @@ func TestUpdateWindowLimitsUnconfirmedUpdates(t *testing.T) {
 		report := &wire.NodeReport{Node: node, MapVersion: mapVersion, IsInitialized: mapVersion > 0}
 		isAdmitted := window.admitRequest(report, now)
 		if isAdmitted {
-			window.addTransfer(report, windowSize/2, now)
+			window.addTransfer(report, minWindowSize/2, now)
 		}
 		return isAdmitted
 	}
@@ -24,6 +24,7 @@ func TestUpdateWindowLimitsUnconfirmedUpdates(t *testing.T) {
 	require.False(t, requestUpdate(1, 1), "an update in flight is not repeated")
 	require.True(t, requestUpdate(2, 1))
 	require.False(t, requestUpdate(3, 1), "the window is full")
+	now = now.Add(timelyConfirmationDelay)
 	require.False(t, requestUpdate(1, 2), "a confirmation frees the share for a node that waits")
 	require.True(t, requestUpdate(3, 1))
 
@@ -35,4 +36,22 @@ func TestUpdateWindowLimitsUnconfirmedUpdates(t *testing.T) {
 	now = now.Add(transferTimeout)
 	require.True(t, requestUpdate(5, 1), "lost updates free their shares")
 	require.True(t, requestUpdate(3, 1), "a lost update is repeated")
+}
+
+func TestUpdateWindowFollowsConfirmationDelay(t *testing.T) {
+	const nodeCount, updateSize = 100, minWindowSize / 8
+	window, now, mapVersion := updateWindow{transfers: map[placement.NodeID]transfer{}}, time.Now(), uint64(0)
+	countAdmittedAfter := func(delay time.Duration) int {
+		now, mapVersion = now.Add(delay), mapVersion+1
+		for node := range placement.NodeID(nodeCount) {
+			if report := (&wire.NodeReport{Node: node, MapVersion: mapVersion, IsInitialized: true}); window.admitRequest(report, now) {
+				window.addTransfer(report, updateSize, now)
+			}
+		}
+		return len(window.transfers)
+	}
+	require.Equal(t, 8, countAdmittedAfter(0))
+	require.Equal(t, 12, countAdmittedAfter(timelyConfirmationDelay/2))
+	countAdmittedAfter(timelyConfirmationDelay)
+	require.Zero(t, window.extraCapacity)
 }
