@@ -19,10 +19,10 @@ import (
 
 // The timers are randomized by up to half their value, so that volumes do not checkpoint in step.
 const (
-	// idleInterval is the time without a commit after which a backlog is written.
+	// idleInterval is the time without a commit after which a backlog of Limits.IdleCheckpointSize is written.
 	idleInterval = 2 * time.Second
-	// maxIntervalCount is the mean age, in idle intervals, at which a slowly growing backlog is written.
-	maxIntervalCount = 15
+	// maxIntervalCount is the mean age, in idle intervals, at which any backlog is written.
+	maxIntervalCount = 30
 	minRetryDelay    = 20 * time.Millisecond
 	maxRetryDelay    = 2 * time.Second
 	// backPressureTimeout is how long a commit waits while checkpoints fail.
@@ -184,12 +184,13 @@ func (c *checkpointer) waitUntilDue() bool {
 	for intervalCount := 0; !c.volume.isClosed.Load(); {
 		c.volume.mutex.Lock()
 		isRequested, isEmpty, lsn := c.isRequested, c.volume.overlay.isEmpty(), c.volume.overlay.head.LSN
+		isSmall := c.volume.overlay.memorySize < min(c.volume.manager.limits.IdleCheckpointSize, c.getThreshold())
 		c.volume.mutex.Unlock()
 		if isRequested {
 			return true
 		}
 		if timer == nil && !isEmpty {
-			if lsn == timerLSN || intervalCount == intervalLimit {
+			if lsn == timerLSN && !isSmall || intervalCount == intervalLimit {
 				return true
 			}
 			timer, timerLSN = c.startTimer(idleInterval), lsn

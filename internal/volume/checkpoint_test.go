@@ -47,6 +47,16 @@ func TestSlowlyGrowingBacklogIsCheckpointed(t *testing.T) {
 	})
 }
 
+func TestPauseDoesNotCheckpointSmallBacklog(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		commitBytes(t, v, []byte{1}, 0)
+		time.Sleep(maxIntervalCount * idleInterval / 4)
+		checkCalls(t, cluster, map[string]int{"Append": 1})
+		time.Sleep(3 * maxIntervalCount * idleInterval)
+		checkCalls(t, cluster, map[string]int{"StartBatch": 1, "WritePart": 1, "SetCheckpoint": 1})
+	})
+}
+
 func TestAgeOfCheckpointedBacklogVariesWidely(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
 		const meanAge, checkpointCount = maxIntervalCount * idleInterval, 60

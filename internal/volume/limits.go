@@ -31,6 +31,9 @@ type Limits struct {
 	// CheckpointSize is the mean backlog at which a volume starts a checkpoint,
 	// unless its share of TotalBacklogSize is smaller.
 	CheckpointSize int64
+	// IdleCheckpointSize is the backlog from which a pause starts a checkpoint. A checkpoint costs
+	// as many messages as three commits, so a smaller backlog waits for its maximum age.
+	IdleCheckpointSize int64
 	// ChunkedBacklogBlockCount is the backlog of chunked commits above which the next one waits.
 	ChunkedBacklogBlockCount uint64
 
@@ -59,6 +62,7 @@ func ComputeLimits(budget int64) Limits {
 		TotalBacklogSize:         totalBacklogSize,
 		BacklogSize:              min(8<<20, totalBacklogSize),
 		CheckpointSize:           min(2<<20, totalBacklogSize/4),
+		IdleCheckpointSize:       min(64<<10, budget>>12),
 		ChunkedBacklogBlockCount: 64 << 20 / blockSize,
 		ReservationBlockCount:    int(min(32, totalBufferedBlockCount)),
 		TotalBufferedBlockCount:  totalBufferedBlockCount,
