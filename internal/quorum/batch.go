@@ -16,7 +16,7 @@ import (
 const (
 	// shardMajority is the number of replicas that a fence or a batch needs.
 	shardMajority = placement.ReplicaCount/2 + 1
-	// lateReplicaTimeout is the wait for the other replicas once a majority has a part.
+	// lateReplicaTimeout, plus twice the majority's latency, is the wait for the other replicas once a majority has a part.
 	lateReplicaTimeout = 400 * time.Millisecond
 	// knownLateTimeout replaces lateReplicaTimeout for a node that has exceeded it before.
 	knownLateTimeout = 5 * time.Millisecond
@@ -47,7 +47,8 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 	var acknowledged []placement.NodeID
 	var generation uint64
 	correctionCount := 0
-	err := b.session.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+	holders := b.session.client.view.Load().getShardGroup(b.session.name, b.shard).ListShardHolders()
+	err := b.session.retryTransfer(ctx, holders, len(deltas), func(ctx context.Context, view *clusterView) error {
 		group := view.getShardGroup(b.session.name, b.shard)
 		if group.Generation != generation {
 			// A replica that acknowledged under an earlier generation may have restarted on an empty disk since.
@@ -56,10 +57,11 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 		receivers := slices.DeleteFunc(group.ListShardHolders(), func(node placement.NodeID) bool {
 			return slices.Contains(acknowledged, node) || slices.Contains(b.leftBehind, node)
 		})
+		start := time.Now()
 		collector := b.sendPart(view, group, receivers)
 		err := collector.AwaitSuccesses(ctx, shardMajority-len(acknowledged))
 		if err == nil {
-			awaitRemainingReplicas(ctx, view, collector, receivers)
+			awaitRemainingReplicas(ctx, view, collector, receivers, time.Since(start))
 		}
 		for _, success := range collector.Successes {
 			acknowledged = append(acknowledged, success.Node)
@@ -103,7 +105,7 @@ func (b *Batch) sendPart(view *clusterView, group *placement.Group, receivers []
 
 // awaitRemainingReplicas waits for the receivers outside the majority. A node
 // that was late before gets only a short wait, until it answers in time again.
-func awaitRemainingReplicas(ctx context.Context, view *clusterView, collector *fanout.Collector, receivers []placement.NodeID) {
+func awaitRemainingReplicas(ctx context.Context, view *clusterView, collector *fanout.Collector, receivers []placement.NodeID, majorityLatency time.Duration) {
 	listPending := func() (pending []*peer) {
 		responses := slices.Concat(collector.Successes, collector.Failures)
 		for _, node := range receivers {
@@ -117,7 +119,7 @@ func awaitRemainingReplicas(ctx context.Context, view *clusterView, collector *f
 	if slices.ContainsFunc(listPending(), func(p *peer) bool { return !p.missesBatches.Load() }) {
 		timeout = lateReplicaTimeout
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(timeout+2*majorityLatency, transferResendTimeout))
 	defer cancel()
 	collector.AwaitAll(ctx)
 	for _, late := range listPending() {

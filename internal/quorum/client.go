@@ -59,6 +59,9 @@ type Client struct {
 	// hedgeCredit is the budget for hedged appends; see hedgeCost.
 	hedgeCredit atomic.Int64
 	readLatency medianLatency
+	// contenderCount is the number of opens that wait for another owner's lease.
+	contenderCount atomic.Int64
+	transfers      transferLimiter
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -69,6 +72,8 @@ type Client struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	sessions []*Session
+	// connectionTimes has the time at which openConnections last used each connection.
+	connectionTimes map[connectionKey]time.Time
 	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 }
@@ -106,10 +111,11 @@ func generateSeed() uint64 {
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	client := &Client{
-		options:        options,
-		random:         rand.New(rand.NewPCG(options.Seed, 0)),
-		firstMapLock:   semaphore.NewWeighted(1),
-		renewalRequest: make(chan struct{}, 1),
+		options:         options,
+		random:          rand.New(rand.NewPCG(options.Seed, 0)),
+		firstMapLock:    semaphore.NewWeighted(1),
+		renewalRequest:  make(chan struct{}, 1),
+		connectionTimes: map[connectionKey]time.Time{},
 	}
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())

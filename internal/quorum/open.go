@@ -13,9 +13,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// pollsPerLease is the number of probes in one lease duration while another owner holds the lease.
-const pollsPerLease = 40
-
 // OpenOptions configure Client.Open.
 type OpenOptions struct {
 	// Creates makes Open create a database that does not exist.
@@ -43,24 +40,24 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 }
 
 func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
-	leaseDuration := c.view.Load().LeaseDuration
-	deadline := time.Now().Add(leaseDuration + operationTimeout)
+	deadline := time.Now().Add(c.view.Load().LeaseDuration + operationTimeout)
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
-	watcher := ownerWatcher{}
+	watcher := newOwnerWatcher()
 	var recoveryDeadline time.Time
 	hasSeenCorruption := false
-	for delay := firstRetryDelay; ; delay = min(2*delay, leaseDuration/pollsPerLease) {
+	for {
 		session := c.newSession(name)
 		session.awaitsAllGrants = hasSeenCorruption
+		watcher.holders = nil
 		grants, err := session.takeLease(ctx, options.Creates, watcher)
 		switch {
 		case err == nil:
 			if recoveryDeadline.IsZero() {
 				recoveryDeadline = time.Now().Add(operationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, grants, options)
+			recovery, err := session.recoverDatabase(ctx, grants, watcher.prefetchedLog, options)
 			if err == nil {
 				return session, recovery, nil
 			}
@@ -79,7 +76,13 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		case options.LockTimeout == nil && watcher.countRenewed() >= c.view.Load().getLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
-		if err := clock.Sleep(ctx, c.addJitter(delay)); err != nil {
+		// Once one member has seen a renewal, the others are about to.
+		if len(watcher.holders) == 0 || options.LockTimeout == nil && watcher.countRenewed() > 0 {
+			err = clock.Sleep(ctx, watcher.takePause(c))
+		} else {
+			err = watcher.awaitChange(ctx, session, deadline)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -95,7 +98,7 @@ func (c *Client) newSession(name string) *Session {
 }
 
 // takeLease returns the grants of a majority, or ErrLocked if another owner or contender has the lease.
-func (s *Session) takeLease(ctx context.Context, creates bool, watcher ownerWatcher) (grants []fanout.Response, err error) {
+func (s *Session) takeLease(ctx context.Context, creates bool, watcher *ownerWatcher) (grants []fanout.Response, err error) {
 	err = s.client.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
 		majority := view.Groups[s.groupIndex].CountMajority()
 		probes := s.probeLock(view)

@@ -18,6 +18,8 @@ const (
 	readHedgeDelay         = 3 * time.Millisecond
 	readHedgeDelayPerBlock = 100 * time.Microsecond
 	chunkHedgeDelay        = 50 * time.Millisecond
+	// usualChunkSize, in bytes, stands for the unknown size of a chunk that is read.
+	usualChunkSize = 1 << 20
 	// readAvoidanceDuration is how long reads prefer other replicas to one that was overtaken.
 	readAvoidanceDuration = time.Second
 	// maxReadLaneBlockCount is the size above which a read takes the bulk lane.
@@ -48,11 +50,8 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
-	lane := transport.LaneRead
-	if read.BlockCount > maxReadLaneBlockCount {
-		lane = transport.LaneBulk
-	}
-	return s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+	lane, hedgeDelay := transport.LaneRead, readHedgeDelay+time.Duration(read.BlockCount)*readHedgeDelayPerBlock
+	attempt := func(ctx context.Context, view *clusterView) error {
 		group := view.getShardGroup(s.name, s.layout.GetShard(read.FirstBlock))
 		holders := group.ListShardHolders()
 		if err := s.client.checkMajorityReachable(ctx, view, holders); err != nil {
@@ -64,7 +63,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 			MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
 		}
 		return s.client.readFromAny(ctx, view, hedgedRead{
-			nodes: holders, lane: lane, isPrefetch: read.IsPrefetch, hedgeDelay: readHedgeDelay + time.Duration(read.BlockCount)*readHedgeDelayPerBlock,
+			nodes: holders, lane: lane, isPrefetch: read.IsPrefetch, hedgeDelay: hedgeDelay,
 			buildRequest: func(placement.NodeID) wire.Message { return request },
 			check: func(response *fanout.Response) error {
 				blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
@@ -83,19 +82,22 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 				return err
 			},
 		})
-	})
+	}
+	if read.BlockCount <= maxReadLaneBlockCount {
+		return s.retryWithLease(ctx, attempt)
+	}
+	holders := s.client.view.Load().getShardGroup(s.name, s.layout.GetShard(read.FirstBlock)).ListShardHolders()
+	lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, s.client.transfers.getHedgeDelay(holders))
+	return s.retryTransfer(ctx, holders, read.BlockCount*placement.BlockSize, attempt)
 }
 
 // ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
-	err = s.retryWithLease(ctx, func(ctx context.Context, view *clusterView) error {
+	err = s.retryTransfer(ctx, listMemberNodes(s.client.view.Load().Groups[s.groupIndex]), usualChunkSize, func(ctx context.Context, view *clusterView) error {
 		group := view.Groups[s.groupIndex]
-		var nodes []placement.NodeID
-		for _, member := range group.Members {
-			nodes = append(nodes, member.Node)
-		}
+		nodes := listMemberNodes(group)
 		return s.client.readFromAny(ctx, view, hedgedRead{
-			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: chunkHedgeDelay,
+			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: max(chunkHedgeDelay, s.client.transfers.getHedgeDelay(nodes)),
 			buildRequest: func(node placement.NodeID) wire.Message {
 				member, _ := group.FindMember(node)
 				return &wire.ReadChunk{Route: getMemberRoute(s.name, group, member), ID: id}

@@ -28,14 +28,18 @@ type Recovery struct {
 	IsCheckpointOnMinority bool
 }
 
-// recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's Acquire.
-func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, options OpenOptions) (*Recovery, error) {
+// recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's
+// Acquire, and prefetchedLog is the result of prepareTakeover or nil.
+func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
 	// Until the end of the log is known, a refused epoch ends the attempt.
 	s.isReacquiring.Store(true)
 	s.startRenewals()
-	recovery, err := s.readLog(ctx, grants)
-	if err != nil {
-		return nil, err
+	var err error
+	recovery := reuseLog(prefetchedLog, grants)
+	if recovery == nil {
+		if recovery, err = s.readLog(ctx, grants, s.epoch.Load()); err != nil {
+			return nil, err
+		}
 	}
 	s.setCommitted(recovery.Checkpoint.Position)
 	holders := slices.DeleteFunc(listStates(grants), func(state *wire.LockState) bool { return state.Checkpoint.LSN < recovery.Checkpoint.LSN })
@@ -65,24 +69,29 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	return recovery, nil
 }
 
-func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recovery, error) {
-	var merged wire.LockState
-	for _, state := range listStates(grants) {
+func mergeStates(states []*wire.LockState) (merged wire.LockState) {
+	for _, state := range states {
 		merged = commitlog.MergeStates(merged, *state)
 	}
+	return merged
+}
+
+// readLog combines the logs of the members that sent responses. It fails if one has a record above maxEpoch.
+func (s *Session) readLog(ctx context.Context, responses []fanout.Response, maxEpoch uint64) (*Recovery, error) {
+	merged := mergeStates(listStates(responses))
 	if merged.Last.LSN <= merged.Checkpoint.LSN {
 		return &Recovery{Checkpoint: merged.Checkpoint}, nil
 	}
 	view := s.client.view.Load()
 	group := view.Groups[s.groupIndex]
-	sources := make([]commitlog.Source, len(grants))
-	for index, grant := range grants {
-		member, _ := group.FindMember(grant.Node) // A node that has left the group refuses the zero Member.
+	sources := make([]commitlog.Source, len(responses))
+	for index, response := range responses {
+		member, _ := group.FindMember(response.Node) // A node that has left the group refuses the zero Member.
 		sources[index] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 			ctx, cancel := context.WithTimeout(ctx, logPageTimeout)
 			defer cancel()
 			request.Route = getMemberRoute(s.name, group, member)
-			return transport.Fetch[*wire.LogPage](ctx, s.client.options.Network, view.endpoints[grant.Node-1], transport.LaneBulk, &request)
+			return transport.Fetch[*wire.LogPage](ctx, s.client.options.Network, view.endpoints[response.Node-1], transport.LaneBulk, &request)
 		}
 	}
 	union, err := commitlog.ReadUnion(ctx, sources)
@@ -93,7 +102,7 @@ func (s *Session) readLog(ctx context.Context, grants []fanout.Response) (*Recov
 	if err := union.FetchPayloads(ctx, isMajorityWithout); err != nil {
 		return nil, err
 	}
-	records, err := union.VerifyChain(s.epoch.Load())
+	records, err := union.VerifyChain(maxEpoch)
 	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, err
 }
 

@@ -254,7 +254,9 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	delay := getHedgeDelay(r.latestLatency)
 	credit := &r.session.client.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
-	if r.acknowledgeCount == 0 {
+	if r.acknowledgeCount == 0 && r.lane == transport.LaneBulk {
+		delay = transferResendTimeout
+	} else if r.acknowledgeCount == 0 {
 		delay = firstAttemptTimeout
 	} else if !hasCredit {
 		delay *= unbudgetedFactor

@@ -130,17 +130,24 @@ func (s *Session) replicateRecord(record wire.Record) error {
 	s.mutex.Lock()
 	s.inFlight = record.Position
 	s.mutex.Unlock()
-	lane := transport.LaneCommit
-	if len(record.Payload) > maxCommitLanePayloadSize {
-		lane = transport.LaneBulk
-	}
 	s.appendRequest.Record = record
-	err := s.replicateWrite(write{lane, &s.appendRequest, &s.appendRequest.Guard, s.appendSignal})
+	var err error
+	if len(record.Payload) > maxCommitLanePayloadSize {
+		err = s.replicateLargeWrite(write{transport.LaneBulk, &s.appendRequest, &s.appendRequest.Guard, s.appendSignal}, len(record.Payload))
+	} else {
+		err = s.replicateWrite(write{transport.LaneCommit, &s.appendRequest, &s.appendRequest.Guard, s.appendSignal})
+	}
 	s.appendRequest.Record.Payload = nil
 	if err == nil {
 		s.setCommitted(record.Position)
 	}
 	return err
+}
+
+// replicateLargeWrite is replicateWrite within the members' transfer windows.
+func (s *Session) replicateLargeWrite(w write, size int) error {
+	nodes := listMemberNodes(s.client.view.Load().Groups[s.groupIndex])
+	return s.client.transfers.runTransfer(s.client.ctx, nodes, size, func() error { return s.replicateWrite(w) })
 }
 
 // WriteChunk stores payload on three members for the next Append to index.
@@ -151,7 +158,8 @@ func (s *Session) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	}
 	id := wire.ChunkID{LSN: s.getCommitted().LSN + 1, Checksum: wire.ComputeChunkChecksum(payload)}
 	request := &wire.WriteChunk{ID: id, Payload: payload}
-	if err := s.replicateWrite(write{transport.LaneBulk, request, &request.Guard, transport.NewSignal(s.client.options.Network)}); err != nil {
+	signal := transport.NewSignal(s.client.options.Network)
+	if err := s.replicateLargeWrite(write{transport.LaneBulk, request, &request.Guard, signal}, len(payload)); err != nil {
 		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", ErrUnavailable, id.LSN, err)
 	}
 	return id, nil

@@ -1,0 +1,88 @@
+package quorum
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
+
+const testTransferSize = 1 << 20
+
+var errTestTimeout = errors.New("no reply")
+
+func listTestNodes() []placement.NodeID { return []placement.NodeID{1, 2, 3} }
+
+func runSilentOperation() error {
+	time.Sleep(operationTimeout)
+	return errTestTimeout
+}
+
+// startTransfers runs count transfers at once. The result waits for them.
+func startTransfers(t *testing.T, limiter *transferLimiter, count int, operation func() error, expected error) (wait func()) {
+	var transfers sync.WaitGroup
+	for range count {
+		transfers.Go(func() {
+			if err := limiter.runTransfer(t.Context(), listTestNodes(), testTransferSize, operation); expected == nil {
+				assert.NoError(t, err)
+			} else {
+				assert.True(t, errors.Is(err, expected) || errors.Is(err, ErrUnavailable), "error is %v", err)
+			}
+		})
+	}
+	return transfers.Wait
+}
+
+func TestSlowTransfersWaitInTheClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := make(chan struct{}, 1)
+		startTransfers(t, &transferLimiter{}, 50, func() error {
+			start := time.Now()
+			server <- struct{}{}
+			time.Sleep(700 * time.Millisecond)
+			if <-server; time.Since(start) > 3*targetTransferLatency {
+				return errTestTimeout
+			}
+			return nil
+		}, nil)()
+	})
+}
+
+func TestWindowGrowsWhileTransfersAreFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		startTransfers(t, &transferLimiter{}, 63, func() error { time.Sleep(time.Millisecond); return nil }, nil)()
+		require.LessOrEqual(t, time.Since(start), 7*time.Millisecond, "round trips for 63 transfers")
+	})
+}
+
+func TestTransfersToSilentNodesFailTogetherAndDelayNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := &transferLimiter{}, time.Now()
+		wait := startTransfers(t, limiter, 50, runSilentOperation, errTestTimeout)
+		synctest.Wait()
+		require.NoError(t, limiter.runTransfer(t.Context(), []placement.NodeID{3, 4, 5}, testTransferSize, func() error { return nil }))
+		require.Zero(t, time.Since(start))
+		wait()
+		require.LessOrEqual(t, time.Since(start), 2*operationTimeout)
+	})
+}
+
+func TestTimedOutTransferIsRepeatedWhileOthersSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, attemptCount := &transferLimiter{}, 0
+		err := limiter.runTransfer(t.Context(), listTestNodes(), 1, func() error {
+			attemptCount++
+			err := runSilentOperation()
+			return errors.Join(err, limiter.runTransfer(t.Context(), listTestNodes(), 1, func() error { return nil }))
+		})
+		require.ErrorIs(t, err, errTestTimeout)
+		require.Equal(t, maxTransferAttemptCount, attemptCount)
+	})
+}
