@@ -49,11 +49,12 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 	if hasPrevious && previous.bootID == report.BootID && previous.baseVersion == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
 		return false
 	}
-	if now.Sub(w.refusalTime) >= transferTimeout {
+	switch {
+	case now.Sub(w.refusalTime) >= transferTimeout:
 		w.extraCapacity = 0
-	} else if hasPrevious && now.Sub(previous.startTime) < timelyConfirmationDelay {
+	case hasPrevious && now.Sub(previous.startTime) < timelyConfirmationDelay:
 		w.extraCapacity += previous.size / 2
-	} else if hasPrevious {
+	case hasPrevious:
 		w.extraCapacity = max(w.extraCapacity-previous.size, 0)
 	}
 	w.removeTransfer(report.Node)

@@ -254,11 +254,12 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	delay := getHedgeDelay(r.latestLatency)
 	credit := &r.session.client.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
-	if r.acknowledgeCount == 0 && r.lane == transport.LaneBulk {
+	switch {
+	case r.acknowledgeCount == 0 && r.lane == transport.LaneBulk:
 		delay = transferResendTimeout
-	} else if r.acknowledgeCount == 0 {
+	case r.acknowledgeCount == 0:
 		delay = firstAttemptTimeout
-	} else if !hasCredit {
+	case !hasCredit:
 		delay *= unbudgetedFactor
 	}
 	if elapsed-c.sendTime < delay {
