@@ -10,13 +10,19 @@ import (
 	"unsafe"
 )
 
-// The runtime keeps both functions available to other packages (go.dev/issue/67401).
+// The runtime keeps these functions available to other packages (go.dev/issue/67401).
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
+
+// Yield restarts the time slice of a goroutine that blocks only in system calls.
+// Unlike runtime.Gosched, it wakes no other thread.
+//
+//go:linkname Yield runtime.goyield
+func Yield()
 
 // RunSyscall is syscall.Syscall6 with four arguments.
 // The stack must not grow between the two calls into the runtime.

@@ -20,6 +20,9 @@ const (
 	lateReplicaTimeout = 400 * time.Millisecond
 	// knownLateTimeout replaces lateReplicaTimeout for a node that has exceeded it before.
 	knownLateTimeout = 5 * time.Millisecond
+	// copySpacing separates the copies of a routine checkpoint, so that a commit
+	// waits behind at most one of them; see journal/commit-latency.md.
+	copySpacing = 2 * time.Millisecond
 	// maxCorrectionCount limits the resends of a part to a minority that refused its guard.
 	maxCorrectionCount = 4
 )
@@ -89,8 +92,12 @@ func (b *Batch) sendPart(view *clusterView, group *placement.Group, receivers []
 	s := b.session
 	route, epoch := wire.Route{Name: s.name, Generation: group.Generation}, s.epoch.Load()
 	collector := fanout.NewCollector(len(receivers))
-	start := time.Now()
-	for _, node := range receivers {
+	isSpaced := b.part.Index == 0 && b.part.IsLast && len(b.part.Deltas) > maxCommitLanePayloadSize
+	for index, node := range receivers {
+		if isSpaced && index > 0 {
+			time.Sleep(copySpacing)
+		}
+		start := time.Now()
 		receiver, completion := view.getPeer(node), collector.AddRequest(node)
 		request := &wire.WriteShard{Guard: s.buildGuard(route, epoch, receiver), Shard: b.shard, Part: b.part}
 		s.client.sendRequest(view, node, transport.LaneBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {

@@ -25,7 +25,7 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 		return merged, err
 	}
 	err := c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
-		collector := c.sendToMembers(view, name, func(route wire.Route, _ *peer) wire.Message { return &wire.Probe{Route: route} })
+		collector := c.sendToMembers(view, name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message { return &wire.Probe{Route: route} })
 		collector.Check = fanout.RequireBody[*wire.LockState]
 		err := collector.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
 		for _, state := range listStates(collector.Successes) {

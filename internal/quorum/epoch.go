@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/panics"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const lateProbeTimeout = 50 * time.Millisecond
 // probeLock reads the members' states. A member that would refuse the session a
 // new epoch counts as a failure, with its state in the reply.
 func (s *Session) probeLock(view *clusterView) *fanout.Collector {
-	collector := s.client.sendToMembers(view, s.name, func(route wire.Route, _ *peer) wire.Message {
+	collector := s.client.sendToMembers(view, s.name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message {
 		return &wire.Probe{Route: route}
 	})
 	collector.Check = func(response *fanout.Response) error {
@@ -54,7 +55,7 @@ func chooseEpoch(probes *fanout.Collector) uint64 {
 
 // acquireEpoch returns the responses of a majority that has made epoch durable.
 func (s *Session) acquireEpoch(ctx context.Context, view *clusterView, epoch uint64) ([]fanout.Response, error) {
-	collector := s.client.sendToMembers(view, s.name, func(route wire.Route, _ *peer) wire.Message {
+	collector := s.client.sendToMembers(view, s.name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message {
 		return &wire.Acquire{Route: route, Epoch: epoch, Owner: s.owner}
 	})
 	collector.Check = fanout.RequireBody[*wire.LockState]

@@ -74,7 +74,7 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		if index == 0 && read.lane == transport.LaneRead && !read.isPrefetch {
+		if index == 0 && !read.isPrefetch {
 			transport.AwaitReplies(c.options.Network, view.endpoints[node-1:node], read.lane, signal, read.hedgeDelay)
 		} else {
 			signal.Wait(read.hedgeDelay)

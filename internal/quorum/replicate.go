@@ -168,10 +168,6 @@ func (r *round) sendFirstCopies() {
 // awaitFirstCopies waits for the preferred members, until a third copy would be late for a typical write.
 func (r *round) awaitFirstCopies() {
 	timeout := min(getHedgeDelay(time.Duration(r.session.typicalLatency.Load())), pollInterval)
-	if r.lane != transport.LaneCommit {
-		r.signal.Wait(timeout)
-		return
-	}
 	endpoints := make([]transport.Endpoint, 0, placement.ReplicaCount)
 	for index := range min(len(r.copies), placement.ReplicaCount) {
 		endpoints = append(endpoints, r.view.endpoints[r.copies[index].member.Node-1])

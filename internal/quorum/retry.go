@@ -84,12 +84,12 @@ func getMemberRoute(name string, group *placement.Group, member placement.Member
 
 // sendToMembers sends a request to every member of the lock group of name. All
 // requests carry one generation, so any majority of the replies is a quorum.
-func (c *Client) sendToMembers(view *clusterView, name string, buildRequest func(wire.Route, *peer) wire.Message) *fanout.Collector {
+func (c *Client) sendToMembers(view *clusterView, name string, lane transport.Lane, buildRequest func(wire.Route, *peer) wire.Message) *fanout.Collector {
 	group := view.getLockGroup(name)
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
 		request := buildRequest(getMemberRoute(name, group, member), view.getPeer(member.Node))
-		c.sendRequest(view, member.Node, transport.LaneControl, request, collector.AddRequest(member.Node))
+		c.sendRequest(view, member.Node, lane, request, collector.AddRequest(member.Node))
 	}
 	return collector
 }

@@ -175,7 +175,12 @@ func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint)
 func (s *Session) sendCheckpoint(ctx context.Context, view *clusterView, checkpoint wire.Checkpoint, releasesLease bool) error {
 	s.checkpointLSN.Store(checkpoint.LSN)
 	epoch := s.epoch.Load()
-	collector := s.client.sendToMembers(view, s.name, func(route wire.Route, peer *peer) wire.Message {
+	// On the commit lane the request shares a flush with records, instead of making them wait for its own.
+	lane := transport.LaneCommit
+	if releasesLease {
+		lane = transport.LaneControl
+	}
+	collector := s.client.sendToMembers(view, s.name, lane, func(route wire.Route, peer *peer) wire.Message {
 		return &wire.SetCheckpoint{Guard: s.buildGuard(route, epoch, peer), Checkpoint: checkpoint, ReleasesLease: releasesLease}
 	})
 	return collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())
@@ -213,7 +218,7 @@ func (s *Session) releaseGrants(ctx context.Context) {
 }
 
 func (s *Session) sendRelease(ctx context.Context, view *clusterView) error {
-	collector := s.client.sendToMembers(view, s.name, func(route wire.Route, _ *peer) wire.Message {
+	collector := s.client.sendToMembers(view, s.name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message {
 		return &wire.Release{Claim: wire.Claim{Route: route, Epoch: s.epoch.Load(), Token: s.owner.Token}}
 	})
 	return collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())

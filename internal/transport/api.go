@@ -22,7 +22,7 @@ type Lane uint8
 
 // The lanes.
 const (
-	// LaneCommit carries small records.
+	// LaneCommit carries small records, and the checkpoint LSNs that share their flushes.
 	LaneCommit Lane = iota
 	// LaneControl carries leases, maps and heartbeats.
 	LaneControl

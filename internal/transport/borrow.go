@@ -45,9 +45,10 @@ func (b *spinBackoff) allowSpin() bool {
 }
 
 // AwaitReplies is signal.Wait for a signal from NewSignal(network) that the completions of requests
-// to endpoints set. It may run other completions of those connections on the caller's goroutine.
+// to endpoints set. It may run other completions of those connections on the caller's goroutine,
+// except on LaneBulk, whose pollers decrypt large replies in parallel.
 func AwaitReplies(network Network, endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
-	if client, isClient := network.(*Client); isClient {
+	if client, isClient := network.(*Client); isClient && lane != LaneBulk {
 		defer client.replyReader.waiterCount.Add(-1)
 		if client.replyReader.waiterCount.Add(1) == 1 {
 			deadline := time.Now().Add(timeout)

@@ -1,10 +1,10 @@
 package transport
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -23,16 +23,40 @@ const (
 	maxBusyWait = 8 * time.Millisecond
 )
 
-// epoll is a level-triggered epoll instance with an eventfd that interrupts its wait.
-type epoll struct {
-	descriptor     int
-	wakeDescriptor int
+// epollFile is an epoll instance that a goroutine can wait for in the Go scheduler.
+type epollFile struct {
+	descriptor int
 	// file owns descriptor.
 	file *os.File
-	// runtimePoller is nil if waitEvents blocks its thread instead of parking its goroutine.
+	// runtimePoller is nil if the waiter blocks its thread instead of parking its goroutine.
 	runtimePoller syscall.RawConn
-	events        [maxEventCount]unix.EpollEvent
-	eventCount    int
+}
+
+func openEpollFile(blocksThread bool) (epollFile, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return epollFile{}, os.NewSyscallError("epoll_create1", err)
+	}
+	// os.NewFile registers only a non-blocking descriptor with the runtime's poller.
+	err = unix.SetNonblock(descriptor, !blocksThread)
+	f := epollFile{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll")}
+	if err == nil && !blocksThread {
+		f.runtimePoller, err = f.file.SyscallConn()
+	}
+	if err != nil {
+		return epollFile{}, errors.Join(err, f.file.Close())
+	}
+	return f, nil
+}
+
+// epoll is a level-triggered epoll instance with an eventfd that interrupts its wait.
+type epoll struct {
+	epollFile
+	wakeDescriptor int
+	// wakeFile owns wakeDescriptor, and makes interruptWait safe after closeDescriptors.
+	wakeFile   *os.File
+	events     [maxEventCount]unix.EpollEvent
+	eventCount int
 	// tryPoll is the callback for runtimePoller, allocated once.
 	tryPoll func(uintptr) bool
 	// idleWaiter is nil unless pollerOptions.parksWhenIdle is set.
@@ -44,24 +68,20 @@ type epoll struct {
 }
 
 func openEpoll(blocksThread, parksWhenIdle bool) (*epoll, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	file, err := openEpollFile(blocksThread)
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		return nil, err
 	}
-	// os.NewFile registers only a non-blocking descriptor with the runtime's poller.
-	err = unix.SetNonblock(descriptor, !blocksThread)
-	e := &epoll{descriptor: descriptor, wakeDescriptor: -1, file: os.NewFile(uintptr(descriptor), "epoll")}
+	e := &epoll{epollFile: file}
 	e.tryPoll = e.pollEvents
-	if err == nil && !blocksThread {
-		e.runtimePoller, err = e.file.SyscallConn()
-	}
-	if err == nil && blocksThread && parksWhenIdle {
-		e.idleWaiter, err = openIdleWaiter(descriptor)
+	if blocksThread && parksWhenIdle {
+		e.idleWaiter, err = openIdleWaiter(e.descriptor)
 	}
 	if err == nil {
-		e.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+		e.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
 	}
 	if err == nil {
+		e.wakeFile = os.NewFile(uintptr(e.wakeDescriptor), "eventfd")
 		// Edge triggering reports each write without a read to reset the counter.
 		err = e.changeEvents(e.wakeDescriptor, 0, unix.EPOLLIN|unix.EPOLLET)
 	}
@@ -122,7 +142,7 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 		return int(result), nil
 	}
 	if startTime.Sub(e.lastYieldTime) > yieldInterval {
-		runtime.Gosched()
+		blocking.Yield()
 		e.lastYieldTime = startTime
 	}
 	return unix.EpollWait(e.descriptor, e.events[:], -1)
@@ -139,14 +159,13 @@ func (e *epoll) pollEvents(uintptr) (hasEvents bool) {
 
 // interruptWait makes the current or the next call of waitEvents return.
 func (e *epoll) interruptWait() {
-	// The write fails only if the 64-bit counter overflows.
-	increment := uint64(1)
-	_, _ = unix.Write(e.wakeDescriptor, (*[8]byte)(unsafe.Pointer(&increment))[:])
+	// The write fails only if the poller has stopped.
+	_, _ = e.wakeFile.Write(binary.NativeEndian.AppendUint64(nil, 1))
 }
 
 func (e *epoll) closeDescriptors() {
 	// close releases a descriptor even if it reports an error.
-	_ = unix.Close(e.wakeDescriptor)
+	_ = e.wakeFile.Close()
 	_ = e.file.Close()
 	if e.idleWaiter != nil {
 		_ = e.idleWaiter.file.Close()

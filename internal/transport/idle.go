@@ -2,8 +2,6 @@ package transport
 
 import (
 	"errors"
-	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,26 +13,17 @@ const minShortWaitCount = 16
 // are rare. A return from a blocking call wakes the runtime's monitor thread, which then polls
 // every 20 us. The poller's own epoll instance cannot stay registered with the runtime, because
 // each of its events would wake a second thread, so this second instance relays them on demand.
-type idleWaiter struct {
-	descriptor    int
-	file          *os.File
-	runtimePoller syscall.RawConn
-}
+type idleWaiter struct{ epollFile }
 
 func openIdleWaiter(watchedDescriptor int) (*idleWaiter, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	w, err := openEpollFile(false)
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		return nil, err
 	}
-	err = errors.Join(unix.SetNonblock(descriptor, true), unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, watchedDescriptor, &unix.EpollEvent{}))
-	w := &idleWaiter{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll")}
-	if err == nil {
-		w.runtimePoller, err = w.file.SyscallConn()
-	}
-	if err != nil {
+	if err := unix.EpollCtl(w.descriptor, unix.EPOLL_CTL_ADD, watchedDescriptor, &unix.EpollEvent{}); err != nil {
 		return nil, errors.Join(err, w.file.Close())
 	}
-	return w, nil
+	return &idleWaiter{w}, nil
 }
 
 // awaitEvents parks the goroutine until e has events.

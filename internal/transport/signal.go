@@ -90,14 +90,18 @@ func (s *futexSignal) Wait(timeout time.Duration) bool {
 type wakeQueue struct {
 	mutex      spin.Mutex
 	batchCount int
-	signals    []*futexSignal
-	nextIndex  int
+	// batchSignalCount counts the signals since the latest batch began. The first ones are not
+	// deferred, so that their threads are awake to help when the batch ends.
+	batchSignalCount int
+	signals          []*futexSignal
+	nextIndex        int
 }
 
 func (q *wakeQueue) startBatch() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.batchCount++
+	q.batchSignalCount = 0
 }
 
 func (q *wakeQueue) finishBatch() {
@@ -111,7 +115,8 @@ func (q *wakeQueue) finishBatch() {
 
 func (q *wakeQueue) addSignal(signal *futexSignal) {
 	q.mutex.Lock()
-	isDeferred := q.batchCount > 0
+	q.batchSignalCount++
+	isDeferred := q.batchCount > 0 && q.batchSignalCount > sharedWakeCount
 	if isDeferred {
 		q.signals = append(q.signals, signal)
 	}
