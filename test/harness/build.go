@@ -114,6 +114,14 @@ func BuildPatchedProgram(t testing.TB, packagePath string, patches ...Patch) str
 	return outputPath
 }
 
+// BuildPatchedExtension returns the path of libpicket.so with patches applied.
+func BuildPatchedExtension(t testing.TB, patches ...Patch) string {
+	t.Helper()
+	outputPath := filepath.Join(t.TempDir(), "libpicket.so")
+	require.NoError(t, runGoBuild(outputPath, "-overlay", WriteOverlay(t, patches...), "-buildmode=c-shared", "./cmd/libpicket"))
+	return outputPath
+}
+
 // WriteOverlay returns the path of a file for the -overlay flag of the go command.
 // It fails the test unless each patch matches exactly one function.
 func WriteOverlay(t testing.TB, patches ...Patch) string {

@@ -64,11 +64,7 @@ func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	// SQLite 3.40 keeps the journal open at a change to journal_mode=MEMORY, so this links the driver's.
-	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
-	listCommand.Dir = harness.GetRootDirectory()
-	directory, programPath := harness.MustRunCommand(t, listCommand), filepath.Join(t.TempDir(), "program")
-	runCommand(t, harness.NewCommand(t, "cc", "-I", directory, "-o", programPath,
-		getSourcePath("test/sqlite/testdata/failure.c"), filepath.Join(directory, "sqlite3-binding.c"), "-lm"))
+	programPath := compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/failure.c"))
 	// A transaction whose journal fails is absent. One that runs out of memory after its commit frame is present.
 	for scenario, expected := range map[string]string{
 		"journal-write": "100|1", "journal-write-and-read": "100|1",
@@ -92,5 +88,15 @@ func compileC(t *testing.T, sourcePath string) string {
 	}
 	programPath := filepath.Join(t.TempDir(), "program")
 	runCommand(t, harness.NewCommand(t, "cc", "-O2", "-Wall", "-Werror", "-o", programPath, sourcePath, "-lsqlite3"))
+	return programPath
+}
+
+// compileCWithDriverSQLite links a C program with the SQLite of mattn/go-sqlite3.
+func compileCWithDriverSQLite(t *testing.T, sourcePath string) string {
+	t.Helper()
+	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
+	listCommand.Dir = harness.GetRootDirectory()
+	directory, programPath := harness.MustRunCommand(t, listCommand), filepath.Join(t.TempDir(), "program")
+	runCommand(t, harness.NewCommand(t, "cc", "-I", directory, "-o", programPath, sourcePath, filepath.Join(directory, "sqlite3-binding.c"), "-lm"))
 	return programPath
 }
