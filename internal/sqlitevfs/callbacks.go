@@ -66,9 +66,9 @@ type openFile struct {
 	vfs *C.picket_vfs
 }
 
-// logError splits a long message at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
 var openFiles handleTable[openFile]
 
+// logError splits a long message at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
 func logError(vfs *C.picket_vfs, code C.int, err error) {
 	const maxPartSize = 200
 	for text := err.Error(); text != ""; {
@@ -319,17 +319,6 @@ func picketLockIndex(handle C.uintptr_t, firstSlot, slotCount, flags C.int) C.in
 		}
 		return f.wal.lockIndex(slots, flags&C.ABI_SHM_EXCLUSIVE != 0)
 	})
-}
-
-//export picketCheckSuperJournal
-func picketCheckSuperJournal(name *C.char, exists *C.int) C.int {
-	// SQLite asks in two situations. Before a commit it searches for an unused name, derived from
-	// the main database's. Before a rollback it asks about a local main database's super-journal,
-	// and skips the rollback if that is missing.
-	const suffixSize = len("-mj123456978")
-	text := C.GoString(name)
-	*exists = convertBool(!processRegistry.hasDatabase(text[:max(0, len(text)-suffixSize)]))
-	return C.ABI_OK
 }
 
 //export picketCopyLastError

@@ -30,7 +30,7 @@ static bool has_writer(picket_file *file, bool is_self, bool has_journal) {
         }
         abi_file *database = get_schema_file(file, schema, ABI_FCNTL_FILE_POINTER);
         abi_file *journal = get_schema_file(file, schema, ABI_FCNTL_JOURNAL_POINTER);
-        if (database->pMethods == &methods && (database == &file->base) == is_self &&
+        if (picket_is_database(database) && (database == &file->base) == is_self &&
             (journal->pMethods != NULL) == has_journal) {
             return true;
         }
@@ -42,10 +42,12 @@ static bool has_writer(picket_file *file, bool is_self, bool has_journal) {
 // A WAL is always open, and nothing reveals whether its transaction has changed a page.
 bool picket_has_other_writer(picket_file *file) { return has_writer(file, false, true); }
 
-// database may be NULL, or the file of a VFS that wraps this one.
+// file may be NULL, or the file of a VFS that wraps this one.
+bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
+
 int picket_discard_writes(abi_file *database) {
     picket_file *file = (picket_file *)database;
-    if (database == NULL || database->pMethods != &methods || !file->has_writes) {
+    if (!picket_is_database(database) || !file->has_writes) {
         return ABI_OK;
     }
     file->has_writes = false;
@@ -60,7 +62,7 @@ static int check_connection(picket_file *file) {
          code == ABI_OK && (schema = file->vfs->sqlite.db_name(*file->connection, index)) != NULL;
          index++) {
         abi_file *database = get_schema_file(file, schema, ABI_FCNTL_FILE_POINTER);
-        if (database != NULL && database->pMethods == &methods) {
+        if (picket_is_database(database)) {
             code = CALL_GO(file->vfs, picketCheckFailure(((picket_file *)database)->handle));
         }
     }

@@ -59,6 +59,7 @@ int picket_ignore_control(abi_file *file, int opcode, void *argument);
 
 // database.c, wal.c, journal.c
 int picket_open_database(picket_vfs *vfs, const char *name, picket_file *file, int flags);
+bool picket_is_database(const abi_file *file);
 bool picket_has_other_writer(picket_file *file);
 int picket_discard_writes(abi_file *database);
 int picket_open_wal(picket_file *database, picket_wal *wal);

@@ -11,6 +11,9 @@ enum {
     SPILL_WRITE_SIZE = 64 << 10 // The unix VFS limits the size of one write.
 };
 
+static const unsigned char journal_magic[] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
+static const unsigned char zero_magic[sizeof journal_magic];
+
 static int close_spill(abi_file *spill) {
     int code = spill != NULL && spill->pMethods != NULL ? spill->pMethods->xClose(spill) : ABI_OK;
     free(spill);
@@ -88,6 +91,11 @@ static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) 
 
 static int write_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_journal *journal = (picket_journal *)base;
+    // Only the record that names a super-journal ends in a write of the magic alone. Without it
+    // SQLite always rolls back, instead of taking a missing super-journal for a commit.
+    if (size == sizeof journal_magic && memcmp(data, journal_magic, size) == 0) {
+        data = zero_magic;
+    }
     abi_int64 end = offset + size;
     if (journal->spill == NULL && end > journal->capacity) {
         int code = grow_journal(journal, end);

@@ -210,10 +210,6 @@ func (r *registry) listDatabases() []*Database {
 	return slices.Collect(maps.Values(r.databases))
 }
 
-func (r *registry) hasDatabase(name string) bool {
-	return slices.ContainsFunc(r.listDatabases(), func(database *Database) bool { return database.key.name == name })
-}
-
 // closeDatabases releases every lease at process exit. Other threads may still be using the databases.
 func (r *registry) closeDatabases() {
 	var group sync.WaitGroup

@@ -87,8 +87,12 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         return picket_open_database(vfs, name, (picket_file *)file, flags);
     }
     if (flags & ABI_OPEN_WAL) {
-        return picket_open_wal((picket_file *)vfs->sqlite.database_file_object(name),
-                               (picket_wal *)file);
+        abi_file *database = vfs->sqlite.database_file_object(name);
+        if (!picket_is_database(database)) {
+            picket_log(vfs, ABI_CANTOPEN, "WAL mode is declined under a VFS that wraps picket");
+            return ABI_CANTOPEN;
+        }
+        return picket_open_wal((picket_file *)database, (picket_wal *)file);
     }
     if ((flags & ABI_OPEN_SUPER_JOURNAL) && (flags & ABI_OPEN_CREATE)) {
         // SQLite is about to copy this name, a heap buffer, into the journal of each attached local
@@ -104,19 +108,14 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
 // Journals and WALs disappear with their last handle.
 static int delete_file(abi_vfs *base, const char *name, int syncs_directory) { return ABI_OK; }
 
-static bool has_suffix(const char *text, const char *suffix) {
-    size_t text_size = strlen(text), suffix_size = strlen(suffix);
-    return text_size >= suffix_size && strcmp(text + text_size - suffix_size, suffix) == 0;
-}
-
 // No journal is ever hot, since the volume holds only whole transactions, and SQLite learns of WAL
-// mode from the database header. The only other files that it asks about are super-journals.
-static int check_access(abi_vfs *base, const char *name, int flags, int *exists) {
-    *exists = false;
-    if (has_suffix(name, "-journal") || has_suffix(name, "-wal")) {
-        return ABI_OK;
-    }
-    return CALL_GO((picket_vfs *)base, picketCheckSuperJournal((char *)name, exists));
+// mode from the database header. It asks about a super-journal only to find an unused name; see
+// write_journal. The other flags concern the local path of PRAGMA temp_store_directory.
+static int check_access(abi_vfs *base, const char *name, int flags, int *result) {
+    *result = false;
+    return flags == ABI_ACCESS_EXISTS
+               ? ABI_OK
+               : get_local(base)->xAccess(get_local(base), name, flags, result);
 }
 
 static int copy_name(abi_vfs *base, const char *name, int capacity, char *output) {

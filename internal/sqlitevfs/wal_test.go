@@ -3,6 +3,8 @@ package sqlitevfs
 import (
 	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // Neither the driver's SQLite nor Debian's is built with SQLITE_ENABLE_SNAPSHOT.
@@ -27,5 +29,15 @@ func TestChecksumRewriteNeedsNoLease(t *testing.T) {
 	}
 	if err := connection.readWAL(make([]byte, pageSize), walHeaderSize+frameHeaderSize); !errors.Is(err, errClosed) {
 		t.Errorf("reading a page returned %v, expected %v", err, errClosed)
+	}
+}
+
+func TestRestartAndCheckpointExcludeEachOther(t *testing.T) {
+	for _, order := range [][2]slotSet{{checkpointSlot, restartSlots}, {restartSlots, checkpointSlot}} {
+		wal := &newDatabase(databaseKey{}).wal
+		first, second := &walHandle{sharedWAL: wal}, &walHandle{sharedWAL: wal}
+		require.NoError(t, first.lockIndex(order[0], true))
+		require.ErrorIs(t, second.lockIndex(order[1], true), errBusy)
+		require.NoError(t, first.lockIndex(order[1], true))
 	}
 }

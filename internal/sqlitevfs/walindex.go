@@ -13,6 +13,7 @@ import (
 const (
 	writeSlot        slotSet = 1 << 0
 	checkpointSlot   slotSet = 1 << 1
+	restartSlots     slotSet = 0b1111 << 4 // The read slots from 1, which a restart of the WAL locks together.
 	frameCountOffset         = 16
 
 	exclusiveHolder = -1
@@ -63,6 +64,16 @@ func (x *walIndex) unlockSlots(slots slotSet) {
 	}
 }
 
+// isExclusive reports whether each of slots has an exclusive lock.
+func (x *walIndex) isExclusive(slots slotSet) bool {
+	for slot, count := range x.holderCounts {
+		if slots.hasSlot(slot) && count != exclusiveHolder {
+			return false
+		}
+	}
+	return true
+}
+
 func (x *walIndex) isLockedByOthers(heldSlots slotSet) bool {
 	for slot, count := range x.holderCounts {
 		if count > 1 || count != 0 && !heldSlots.hasSlot(slot) {
@@ -105,11 +116,19 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	if !isExclusive {
 		slots &^= h.heldSlots
 	}
-	if !h.index.lockSlots(slots, isExclusive) {
+	if h.overlapsRestartAndCheckpointLocked(slots) || !h.index.lockSlots(slots, isExclusive) {
 		return errBusy
 	}
 	h.heldSlots |= slots
 	return nil
+}
+
+// overlapsRestartAndCheckpointLocked reports whether a lock on slots would let one connection restart the WAL
+// during another's checkpoint. SQLite 3.40 would then count new frames as backfilled, and read stale
+// pages. A writer whose restart is refused appends instead.
+func (h *walHandle) overlapsRestartAndCheckpointLocked(slots slotSet) bool {
+	isHeldByAnother := func(others slotSet) bool { return h.heldSlots&others == 0 && h.index.isExclusive(others) }
+	return slots == restartSlots && isHeldByAnother(checkpointSlot) || slots == checkpointSlot && isHeldByAnother(restartSlots)
 }
 
 func (h *walHandle) unlockIndex(slots slotSet) (err error) {

@@ -71,8 +71,8 @@ func TestWriteToLocalAndPicketDatabases(t *testing.T) {
 func TestFailedLocalCommitUndoesPicketCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	for _, mainKind := range []string{"picket", "local"} {
-		runHostScript(t, cluster, "undo_commit", mainKind)
-		expectStored(cluster, mainKind, countItems, "100")
+	for _, name := range []string{"picket", "local", filepath.Join(t.TempDir(), "main.db")} {
+		runHostScript(t, cluster, "undo_commit", name)
+		expectStored(cluster, name, countItems, "100")
 	}
 }

@@ -80,6 +80,19 @@ func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
 	}
 }
 
+func TestWALUnderWrapperVFSIsDeclined(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/wrapper.c")), harness.BuildExtension(t), "wrap"))
+}
+
+func TestWALRestartDuringCheckpointLosesNoUpdate(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/wrapper.c")), harness.BuildExtension(t), "restart"))
+	expectStored(cluster, "restart", "SELECT value FROM item", "8")
+}
+
 // compileC links a C program with the system's SQLite.
 func compileC(t *testing.T, sourcePath string) string {
 	t.Helper()

@@ -51,7 +51,7 @@ func TestFailureAtEveryCall(t *testing.T) {
 			"PRAGMA journal_mode=MEMORY",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA auto_vacuum=FULL",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=MEMORY",
-			"PRAGMA journal_mode=WAL",
+			"PRAGMA auto_vacuum=FULL; PRAGMA journal_mode=WAL; PRAGMA cache_size=25",
 			"PRAGMA auto_vacuum=FULL; PRAGMA journal_mode=WAL -- with a reader",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL",
 		} {

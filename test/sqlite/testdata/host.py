@@ -151,9 +151,12 @@ def explain_failed_open() -> None:
 
 
 def undo_commit() -> None:
-    """Shrinks the Picket database in a transaction whose later, local half fails. DATABASE names the main kind."""
+    """Shrinks the Picket database in a transaction whose later, local half fails.
+
+    The main database is local unless DATABASE is "picket". If DATABASE is a path, that is its path too.
+    """
     open_database(100).executescript("PRAGMA auto_vacuum=FULL; VACUUM")
-    connection = connect(URI if DATABASE == "picket" else "file:main.db")
+    connection = connect(URI if DATABASE == "picket" else DATABASE)
     if DATABASE != "picket":
         connection.execute("CREATE TABLE main.extra(value)")
         connection.execute("ATTACH ? AS remote", [URI])

@@ -9,10 +9,10 @@
 
 // Every row has the database's version, in two columns. The row length depends on it.
 #define INCREMENT                                                                                  \
-    "UPDATE item SET version = version + 1, text = printf('%*d', 200 + version % 3 * 400, "        \
+    "UPDATE item SET version = version + 1, text = printf('%*d', 800 + version % 3 * 1600, "       \
     "version + 1)"
-#define DAMAGE "UPDATE item SET version = id, text = zeroblob(1500)"
-#define VIOLATE "UPDATE item SET text = zeroblob(900), version = nullif(id, 20)"
+#define DAMAGE "UPDATE item SET version = id, text = zeroblob(6000)"
+#define VIOLATE "UPDATE item SET text = zeroblob(3600), version = nullif(id, 20)"
 #define VERSION_QUERY                                                                              \
     "SELECT iif(count(*) = 20 AND min(version) = max(version) AND min(version = 0 + text),"        \
     "min(version), -1) FROM item"
@@ -26,7 +26,7 @@ static const char *const scripts[][MAX_STEP_COUNT] = {
     {"BEGIN", INCREMENT, "SAVEPOINT inner", DAMAGE, "ROLLBACK TO inner", INCREMENT, "COMMIT"},
     {"BEGIN", DAMAGE, "cacheflush", "ROLLBACK", INCREMENT},
     {INCREMENT, "PRAGMA wal_checkpoint", INCREMENT},
-    {"PRAGMA page_size=512", "VACUUM", "PRAGMA page_size=1024", "VACUUM"},
+    {"PRAGMA page_size=1024", "VACUUM", "PRAGMA page_size=4096", "VACUUM"},
     {"backup"},
 };
 
@@ -80,7 +80,7 @@ static bool arm_failures(int success_count, int failure_count) {
 static sqlite3 *open_database(void) {
     sqlite3 *result;
     sqlite3_open_v2(database_name, &result, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, "picket");
-    sqlite3_exec(result, "PRAGMA page_size=1024; PRAGMA cache_size=5", NULL, NULL, NULL);
+    sqlite3_exec(result, "PRAGMA cache_size=5", NULL, NULL, NULL);
     return result;
 }
 
@@ -107,7 +107,7 @@ static void prepare_backup(void) {
     char statements[300];
     int page_size = query_integer(connection, "PRAGMA page_size");
     snprintf(statements, sizeof statements, "%s; PRAGMA page_size=%d; VACUUM", INCREMENT,
-             strstr(settings, "WAL") ? page_size : 512 + 1024 - page_size);
+             strstr(settings, "WAL") ? page_size : 1024 + 4096 - page_size);
     sqlite3_close(backup_source);
     sqlite3_open("", &backup_source);
     require(copy_database(backup_source, connection) == SQLITE_OK &&
