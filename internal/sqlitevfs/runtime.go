@@ -7,8 +7,8 @@ const (
 	processorStep = 16
 	// backgroundProcessorCount is for the pollers and checkpoints.
 	backgroundProcessorCount = 8
-	// More processors than this lower the median latency a little, but raise the p99 and the CPU time.
-	maxScaledProcessorCount = 32
+	// Each processor lengthens the pauses of a collection.
+	maxScaledProcessorCount = 256
 	// With less garbage than minGarbageSize bytes, collections are frequent enough to set the p99.
 	minGarbageSize = 64 << 20
 )
@@ -18,11 +18,11 @@ func GetHeapGoal(liveSize int64) int64 {
 	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
 }
 
-// processorScaler raises GOMAXPROCS on a small machine toward the number of threads that may call SQLite.
+// processorScaler raises GOMAXPROCS to the number of threads that may call SQLite.
 //
 // A thread that returns from Go to C keeps its processor for up to 10 ms, even if it
 // sleeps. With more such threads than processors, most commits would wait for the
-// runtime to take one back; see journal/commit-latency.md.
+// runtime to take one back; see journal/go-scheduler.md.
 type processorScaler struct {
 	// processorCount is GOMAXPROCS, or 0 if that belongs to a Go host.
 	processorCount  int

@@ -1,0 +1,1 @@
+# The Go scheduler under SQLite's threads
