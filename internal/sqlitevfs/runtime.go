@@ -7,8 +7,9 @@ const (
 	processorStep = 16
 	// backgroundProcessorCount is for the pollers and checkpoints.
 	backgroundProcessorCount = 8
-	// Each processor lengthens the pauses of a collection.
-	maxScaledProcessorCount = 256
+	// A collection runs a thread on each idle processor. Far more of them than cores stall the writers.
+	processorsPerCore                    = 8
+	minProcessorLimit, maxProcessorLimit = 32, 256
 	// With less garbage than minGarbageSize bytes, collections are frequent enough to set the p99.
 	minGarbageSize = 64 << 20
 )
@@ -26,17 +27,22 @@ func GetHeapGoal(liveSize int64) int64 {
 type processorScaler struct {
 	// processorCount is GOMAXPROCS, or 0 if that belongs to a Go host.
 	processorCount  int
+	processorLimit  int
 	connectionCount int
+}
+
+func newProcessorScaler(coreCount int) processorScaler {
+	return processorScaler{processorCount: coreCount, processorLimit: min(max(processorsPerCore*coreCount, minProcessorLimit), maxProcessorLimit)}
 }
 
 // EnableProcessorScaling lets the VFS raise GOMAXPROCS. It is for the extension,
 // whose host does not use the Go runtime, and must precede the first open.
-func EnableProcessorScaling() { processRegistry.processors.processorCount = runtime.GOMAXPROCS(0) }
+func EnableProcessorScaling() { processRegistry.processors = newProcessorScaler(runtime.GOMAXPROCS(0)) }
 
 func (s *processorScaler) addConnection() {
 	s.connectionCount++
-	requiredCount := min(s.connectionCount+backgroundProcessorCount, maxScaledProcessorCount)
-	if s.processorCount > 0 && s.processorCount < requiredCount {
+	requiredCount := min(s.connectionCount+backgroundProcessorCount, s.processorLimit)
+	if s.processorCount < requiredCount {
 		s.processorCount = (requiredCount + processorStep - 1) / processorStep * processorStep
 		runtime.GOMAXPROCS(s.processorCount)
 	}

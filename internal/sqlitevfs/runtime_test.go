@@ -14,15 +14,16 @@ func TestProcessorsFollowConnectionCount(t *testing.T) {
 	hostScaler.addConnection()
 	require.Equal(t, initialCount, runtime.GOMAXPROCS(0), "a Go host keeps its setting")
 
-	scaler := processorScaler{processorCount: initialCount}
+	scaler := newProcessorScaler(initialCount)
 	for range 100 {
 		scaler.addConnection()
 		scaler.removeConnection()
 	}
 	require.Equal(t, processorStep, runtime.GOMAXPROCS(0))
-	for count := 1; count <= 2*maxScaledProcessorCount; count++ {
+	for count := 1; count <= 2*minProcessorLimit; count++ {
 		scaler.addConnection()
-		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), min(count+backgroundProcessorCount, maxScaledProcessorCount))
+		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), min(count+backgroundProcessorCount, minProcessorLimit))
 	}
-	require.Equal(t, maxScaledProcessorCount, runtime.GOMAXPROCS(0))
+	require.Equal(t, minProcessorLimit, runtime.GOMAXPROCS(0))
+	require.Equal(t, 16*processorsPerCore, newProcessorScaler(16).processorLimit)
 }
