@@ -2,7 +2,7 @@
 
 A review by a model that did not write the code. Sources: the amalgamation of SQLite 3.54.1, Debian 12's man pages, and
 etcd 3.7.4. "Source" and "man" mean that the text was read for this review; "reasoned" means from knowledge of it only.
-The source of SQLite 3.40.1 was not read. No power was cut.
+A later review, [below](#the-review-against-both-sources), also read Debian's SQLite 3.40.1. No power was cut.
 
 ## Faults found
 
@@ -34,14 +34,14 @@ A second model reproduced and fixed four faults that this review had left open:
 | `SQLITE_FCNTL_SYNC` arrives at every `synchronous` level, and its error is returned | Source, `sqlite3PagerSync` |
 | The truncation of a shrinking commit follows the sync and precedes `COMMIT_PHASETWO` | Source, `pager_end_transaction` |
 | After a failed rollback SQLite unlocks, which discards the writes. In exclusive mode it replays its open journal, without `xAccess` | Source, `pager_unlock`, `sqlite3PagerSharedLock` |
-| A failed page write ends the whole transaction, in a cache spill and in `ROLLBACK TO` too | Reasoned |
-| `SQLITE_BUSY` comes only from locks, and a commit takes all of them before its first sync | `getResultCode`; `vdbeCommit` reasoned |
+| A failed page write ends the whole transaction, in a cache spill and in `ROLLBACK TO` too | Source, `pagerStress`, `sqlite3VdbeHalt` |
+| `SQLITE_BUSY` comes only from locks, and a commit takes all of them before its first sync | `getResultCode`; source, `vdbeCommit` |
 | A commit frame is appended last, never rewritten, and published afterwards. Only uncommitted frames are rewritten | Source, `walFrames` |
 | The WAL header is written exactly when frame numbers restart | Source, `walFrames` |
 | Leaving exclusive mode takes a shared slot before it unlocks the file, which ends `blocksOpens` | Source, `sqlite3WalExclusiveMode` |
 | The WAL is closed before its database, and stays open during the last checkpoint | Source, `sqlite3WalClose` |
 | Leaving WAL mode needs the exclusive lock, even if `xAccess` denies that a WAL exists | Source, `sqlite3PagerCloseWal`; the header write reasoned |
-| A backup between page sizes syncs once, after its own writes | Reasoned |
+| A backup between page sizes syncs once, after its own writes | Source, `sqlite3_backup_step` |
 
 ## SQLite: open
 
@@ -121,3 +121,39 @@ Checked by a model that wrote none of them, against Debian 12's man pages and th
 | The cleanup of an object with a pointer runs once it is unreachable | Source, the comment of `runtime.AddCleanup` | Holds; only tiny pointer-free objects are batched |
 | `GOMAXPROCS` can be raised at any time | Source, `runtime.GOMAXPROCS` | It stops the world, and ends the runtime's tracking of the cgroup's CPU limit |
 | SQLite writes a commit's pages whole and in ascending order | `streamSegment` read | Only speed depends on it: any other write ends the stream |
+
+## The review against both sources
+
+A model that wrote none of `sqlitevfs` read the commit, rollback, savepoint, journal mode, WAL and checkpoint functions of `pager.c` and `wal.c`,
+`sqlite3_backup_step`, `sqlite3RunVacuum`, `vdbeCommit` and `sqlite3VdbeHalt` in 3.54.1, and listed every file control that the core sends. It compared
+the main ones with Debian's 3.40.1-2+deb12u2. Neither source has `wal2` or `BEGIN CONCURRENT`.
+
+| Assumption | What happens instead | Test, seen to fail first | Fix |
+|---|---|---|---|
+| A checkpoint's index header belongs to the current WAL | 3.54.1 compares the salts in `walCheckpoint`; 3.40.1 does not. A commit that restarts the WAL just after the header is read leaves a backfill count from the old WAL, and readers skip new frames. Of 8 increments, 7 remained. The race is SQLite's, and lasts a few instructions; the test widens it with `xUnfetch` | `TestWALRestartDuringCheckpointLosesNoUpdate` | The locks of a restart and of another connection's checkpoint refuse each other. SQLite then appends, or reports a busy checkpoint |
+| `xAccess` can tell a rollback's question about a super-journal from the search for a name | It guessed from the open databases' names. If one had the local main database's path, `pager_playback` skipped the rollback of a failed commit | `TestFailedLocalCommitUndoesPicketCommit` | The journal blanks the magic that follows the name, so SQLite never asks |
+| `sqlite3_database_file_object` returns Picket's file | Under a wrapping VFS it is the wrapper's, and opening the WAL aborted the host | `TestWALUnderWrapperVFSIsDeclined` | `SQLITE_CANTOPEN` with a message |
+| `sqlite3_log` passes a whole message | 3.40.1 cuts it at 209 bytes, usually before the cause | `TestNewClientOnOldNodesNamesTheUpgrade`; the cut was seen in the shell | A long message is logged in parts |
+
+| Confirmed | Checked in |
+|---|---|
+| `SQLITE_FULL` rolls back only the statement if it has a statement journal. After a failed spill that rollback fails too, since the pager is in its error state, and so ends the transaction. The same holds after `sqlite3_db_cacheflush` | `sqlite3VdbeHalt`, `pagerStress`, `sqlite3PagerFlush` |
+| No commit is repeated without a rollback, except after `SQLITE_BUSY` from a lock | `sqlite3VdbeHalt`, `sqlite3_backup_step` |
+| An interrupt rolls back a writing statement's transaction, and an interrupted checkpoint still sends `CKPT_DONE` | `sqlite3VdbeHalt`, `walCheckpoint` |
+| With `SAFE_APPEND` a journal's length gives its record count, and the checksum stops at an earlier transaction's records | `pager_playback` |
+| After `ROLLBACK TO` in WAL mode, the commit's last frame is always appended | `sqlite3WalSavepointUndo`, `walFrames` |
+| A connection that reads page 1 before it opens the WAL reads it again afterwards | `walIndexReadHdr`; `lockBtree` reasoned |
+| `VACUUM INTO` only reads the source, and commits its target with one sync | `sqlite3RunVacuum` |
+| A checkpoint calls `xUnfetch` only from version 3 of the methods, and `PRAGMA mmap_size` returns no row | `sqlite3WalCheckpoint`; run in the shell |
+| One monitor alone acknowledges an entry only after its flush | etcd 3.7.4, `raftNode.start`; raft 3.7.0, `appendEntry` |
+
+Reading cannot cover the combinations of error paths, so `TestFailureAtEveryCall` runs them. It fails the Nth call into the volume, as an I/O error or a full
+disk, or SQLite's Nth allocation, once or from then on. Its 7 scripts have spills, savepoints, `sqlite3_db_cacheflush`, checkpoints, and page size changes by
+`VACUUM` and by a backup, in 8 modes and both versions. With `-sweep-stride 1` it made 184,243 trials with pages of 512 and 1,024 bytes, and 137,837 with 4,096 and 1,024 after
+the WAL stream was added. It found no fault. A build without the discards and pre-images fails 10 of its 48 cases. It does not fail the journal's spill file, nor attach a database.
+
+etcd logs "missing term information" as an error if a new member looks for its storage version before its first term is stored (`UnsafeDetectSchemaVersion`), and
+tries again after 4 s. That failed `TestDataOfEveryReleaseOpens` on two cores. The monitor now logs it as information.
+
+The kernel's table above was compared again with `disk`, `durable`, and the log's manifest and flush, from knowledge of the man pages only. One gap is left:
+`durable.WriteFile` does not sync the parent of a directory that it creates, which concerns the output of `cluster init`.

@@ -36,3 +36,37 @@ Debian 12 from debootstrap, under QEMU's software emulation with 4 cores, and wi
 
 Two failures came from the manual. The default data directory is beside the configuration, in `/etc`, which the units make read-only. And `picket` cannot
 create a directory on a disk that root has mounted. The manual now covers both. Separate machines under systemd remain untested.
+
+## A client on older nodes
+
+The pre-release nodes close a connection that asks for the read lane. A new client opened its database, retried the first read for 10 s, and reported
+"disk I/O error"; the cause in `sqlite3_log` was cut off before it said "EOF".
+
+| Option | Result |
+|---|---|
+| Raise the ALPN version | Rejected: without a fallback, new and old nodes could not talk during a rolling upgrade |
+| A new status or an explicit refusal from the server | Rejected: the servers that need it are already installed |
+| The client explains the three existing refusals: the ALPN alert, a close instead of the lane's echo, and an undecodable request | Chosen |
+
+A close is also what a stopping server does, so that message names both causes, and the client still retries for 10 s.
+
+## A leaked key
+
+A certificate was valid for five years, and the authority could not be replaced either, since its hash is the cluster ID in every data directory.
+The only remedy was a new cluster.
+
+| Option | Result |
+|---|---|
+| Rotate the authority | Rejected: it changes every file on every machine twice, and needs another cluster ID |
+| A CRL, or a list of serial numbers | Rejected: `renew` keeps no record of the certificates that it replaces, and the leaked one may be among them |
+| A list in the cluster map | Rejected: it would need no restart, but changes a format, and open connections would need to be found and closed |
+| A line in `authority.crt` that covers an identity's certificates up to an expiry | Chosen: every server already gets that file, and the restart ends open connections |
+
+The cost is that all names with one role and prefix need new keys. A release without this feature ignores the line, which the procedure's last step shows.
+
+## The manual, once more
+
+With three nodes in three racks and three monitors, each with only its own four files, these procedures worked as written: `init`, `add-node`, a revocation, a new disk, a
+new monitor, `restore-map`, a drain and an export. Two things misled. After a failed `.open` the `sqlite3` shell continues in memory, so the README's command
+prints its result and exits with 0 without a cluster, after one line of error. And the manual did not say that an app server's certificates go in a subdirectory.
+A new node joined 88 empty groups in 5 s, so 4,096 groups take minutes even without data.

@@ -27,6 +27,9 @@ the rollback. Without a fix the test above ends in "database disk image is malfo
 | Refuse to write both | Rejected: copying between a local and a Picket database is an ordinary use |
 | Empty the name in `xOpen` | Chosen. It writes to a `const char *` that is a heap buffer in `vdbeCommit`. Each database stays atomic |
 
+**With a local main database** the super-journal is real, and its name goes into Picket's journal. That journal blanks the
+record's magic, so a rollback never asks whether the super-journal exists.
+
 **`journal_mode=OFF`** is turned into a query by changing the PRAGMA's value in place, so SQLite itself answers with
 the mode in force. An unqualified PRAGMA on a local main database never reaches the VFS of an attached one, so writes
 also check `SQLITE_FCNTL_JOURNAL_POINTER`. Page 1 is exempt, because SQLite goes from MEMORY to WAL through OFF.
