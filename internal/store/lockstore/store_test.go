@@ -81,7 +81,7 @@ func TestDropGroupRemovesOnlyItsDatabases(t *testing.T) {
 }
 
 // cycleLogs writes and trims many segments of both logs, which forces compaction of any older entries.
-func cycleLogs(t *testing.T, store *Store) {
+func cycleLogs(t *testing.T, store *Store, afterCheckpoint func()) {
 	t.Helper()
 	database, commit := store.CreateDatabase("busy", 1), createCommitter(t, store)
 	_, _, last := database.GetState()
@@ -90,6 +90,7 @@ func cycleLogs(t *testing.T, store *Store) {
 		require.NoError(t, database.PutChunk(wire.ChunkID{LSN: lsn}, record.Payload))
 		commit(database.PutRecord(1, record))
 		commit(database.SetCheckpoint(createCheckpoint(lsn)))
+		afterCheckpoint()
 	}
 }
 
@@ -126,7 +127,7 @@ func TestOwnerlessDatabasePinsNoSpaceAndStaysReadable(t *testing.T) {
 				}
 			}
 		})
-		cycleLogs(t, store)
+		cycleLogs(t, store, func() {})
 		close(finished)
 		reader.Wait()
 		waitUntilIdle()
@@ -195,7 +196,7 @@ func TestCorruptRecordIsNeitherServedNorDeniedAndCanBeRepaired(t *testing.T) {
 		store := openStore(t, fileSystem)
 		_, record, _, _ := createIdleDatabase(t, store)
 		corruptPayload(t, fileSystem, record.Payload)
-		cycleLogs(t, store)
+		cycleLogs(t, store, func() {})
 		waitUntilIdle()
 
 		store = openStore(t, fileSystem.Crash())
@@ -254,7 +255,8 @@ func TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint(t *testing.T) {
 		sequence, checkpointErr := database.SetCheckpoint(createCheckpoint(lsn))
 		require.NoError(t, errors.Join(lockErr, barrierErr, checkpointErr, store.WaitDurable(sequence)))
 		waitUntilIdle()
-		cycleLogs(t, store)
+		// The disk is too small for a writer that outruns compaction, which clients handle by retrying.
+		cycleLogs(t, store, synctest.Wait)
 	})
 }
 
