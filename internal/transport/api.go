@@ -132,7 +132,7 @@ type Responder interface {
 	QueueReply(reply *wire.Reply)
 	// FlushReplies sends all queued replies of the request's connection in one
 	// write. The transport calls it after Handler.FinishBatch for the replies that
-	// were queued during Handler.HandleRequest.
+	// were queued until then. On LaneCommit it may also defer an earlier call to that time.
 	FlushReplies()
 }
 
@@ -148,7 +148,7 @@ type Handler interface {
 	// during the call; every other request belongs to the handler.
 	HandleRequest(peer *Peer, request wire.Message, responder Responder)
 	// FinishBatch is called when no further request of the lane is ready to be
-	// handled. On LaneCommit it may block for one disk flush, and on LaneRead for the batch's reads,
+	// handled. On LaneCommit it may block until a disk flush ends, and on LaneRead for the batch's reads,
 	// which saves a thread handoff.
 	FinishBatch(lane Lane)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxEventCount = 128
+	maxEventCount = 512
 	// The runtime takes the processor from a goroutine that has not yielded for
 	// 10 ms, and its monitor thread then polls every 20 us for a while.
 	yieldInterval = 5 * time.Millisecond

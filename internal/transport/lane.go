@@ -20,7 +20,7 @@ type laneLimits struct {
 func getLaneLimits(lane Lane) laneLimits {
 	switch lane {
 	case LaneCommit, LaneRead:
-		// On a server, the connections of one poller share each wait for the disk.
+		// On a server, the connections of one poller share each wait for the disk. NewServer and NewClient adjust LaneCommit.
 		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
 	case LaneControl, LaneRenewal:
 		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}

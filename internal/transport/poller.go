@@ -11,16 +11,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/panics"
 )
 
-const (
-	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
-	maxTransferSize = 256 << 10
-	scratchSize     = 64 << 10
-)
-
 type pollerOptions struct {
 	// startBatch and finishBatch, if set, are called before and after the
 	// frames of all readable streams are handled.
 	startBatch, finishBatch func()
+	// helperCount is the number of further goroutines that may read a large batch.
+	// If it is not 0, further goroutines also send the replies of a large batch.
+	helperCount int
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
 	// parksWhenIdle limits blocksThread to the times at which events are frequent; see idleWaiter.
@@ -35,13 +32,9 @@ type pollerOptions struct {
 // their senders could not.
 type poller struct {
 	pollerOptions
+	batchState
 	epoll *epoll
 	done  chan struct{}
-
-	// Only the goroutine accesses these.
-	ciphertext []byte
-	scratch    []byte
-	batch      []*stream
 
 	mutex   sync.Mutex
 	streams map[int32]*stream
@@ -59,8 +52,6 @@ func startPoller(options pollerOptions) (*poller, error) {
 		pollerOptions: options,
 		epoll:         instance,
 		done:          make(chan struct{}),
-		ciphertext:    make([]byte, maxTransferSize),
-		scratch:       make([]byte, scratchSize),
 		streams:       map[int32]*stream{},
 	}
 	go p.runLoop()
@@ -80,11 +71,11 @@ func (p *poller) runLoop() {
 			if int(event.Fd) != p.epoll.wakeDescriptor {
 				p.handleEvent(event)
 			} else if isStopped := p.handleInterrupt(); isStopped {
-				p.completeBatch()
+				p.serveBatch()
 				return
 			}
 		}
-		p.completeBatch()
+		p.serveBatch()
 	}
 }
 
@@ -111,7 +102,7 @@ func (p *poller) handleEvent(event unix.EpollEvent) {
 		p.serveStream(s, s.continueWriting)
 	}
 	if event.Events&^unix.EPOLLOUT != 0 {
-		p.readStream(s)
+		p.batch = append(p.batch, s)
 	}
 }
 
@@ -120,23 +111,8 @@ func (p *poller) handleInterrupt() (isStopped bool) {
 	scheduled, isStopped := p.scheduled, p.isStopped
 	p.scheduled = nil
 	p.mutex.Unlock()
-	for _, s := range scheduled {
-		p.serveStream(s, s.flushFrames)
-		p.readStream(s)
-	}
+	p.batch = append(p.batch, scheduled...)
 	return isStopped
-}
-
-func (p *poller) readStream(s *stream) {
-	if !s.readMutex.TryLock() {
-		return
-	}
-	defer s.readMutex.Unlock()
-	if len(p.batch) == 0 && p.startBatch != nil {
-		p.startBatch()
-	}
-	p.serveStream(s, func() { s.readFrames(p.ciphertext, p.scratch) })
-	p.batch = append(p.batch, s)
 }
 
 func (p *poller) serveStream(s *stream, operation func()) {
@@ -144,16 +120,6 @@ func (p *poller) serveStream(s *stream, operation func()) {
 		defer panics.Recover(s.closeStream)
 	}
 	operation()
-}
-
-func (p *poller) completeBatch() {
-	if len(p.batch) > 0 && p.finishBatch != nil {
-		p.finishBatch()
-	}
-	for _, s := range p.batch {
-		p.serveStream(s, s.flushFrames)
-	}
-	p.batch = slices.Delete(p.batch, 0, len(p.batch))
 }
 
 func (p *poller) addStream(descriptor int, s *stream) {
@@ -174,7 +140,7 @@ func (p *poller) countStreams() int {
 	return len(p.streams)
 }
 
-// scheduleStream makes the poller write and read s once.
+// scheduleStream makes the poller read and write s once.
 func (p *poller) scheduleStream(s *stream) {
 	p.mutex.Lock()
 	p.scheduled = append(p.scheduled, s)

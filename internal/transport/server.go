@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,9 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 		s.lanes[lane] = newLaneGroup(lane)
 		s.lanes[lane].finishBatch = func() { handler.FinishBatch(lane) }
 	}
+	// A second poller would find a flush running, and so would wake for every request.
+	commits := s.lanes[LaneCommit]
+	commits.helperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerLane)-1, 1
 	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
 	renewals := s.lanes[LaneRenewal]
 	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1

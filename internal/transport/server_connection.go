@@ -95,4 +95,8 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 }
 
 // FlushReplies implements Responder.
-func (c *serverCall) FlushReplies() { c.connection.flushFrames() }
+func (c *serverCall) FlushReplies() {
+	if !c.connection.awaitsBatchEnd.Load() {
+		c.connection.flushFrames()
+	}
+}

@@ -42,6 +42,8 @@ type stream struct {
 	queuedSize atomic.Int64
 	// progressCount increases when the peer sends data or drains a full socket buffer.
 	progressCount atomic.Uint64
+	// awaitsBatchEnd is set while the poller is certain to call flushFrames, and prefers to choose the thread.
+	awaitsBatchEnd atomic.Bool
 	// readMutex guards reader. The poller holds it, or a caller that has borrowed the input.
 	readMutex sync.Mutex
 	reader    frameReader

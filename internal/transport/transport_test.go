@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,20 +66,19 @@ func TestRepliesMayArriveOutOfOrder(t *testing.T) {
 
 // batchHandler reports the size of each batch, and blocks in FinishBatch like a disk flush.
 type batchHandler struct {
-	requestCount int
+	requestCount atomic.Int64
 	batchSizes   chan int
 	flushDone    chan struct{}
 }
 
 func (h *batchHandler) HandleRequest(_ *transport.Peer, _ wire.Message, responder transport.Responder) {
-	h.requestCount++
+	h.requestCount.Add(1)
 	responder.QueueReply(&wire.Reply{})
 }
 
 func (h *batchHandler) FinishBatch(transport.Lane) {
-	if h.requestCount > 0 {
-		h.batchSizes <- h.requestCount
-		h.requestCount = 0
+	if requestCount := h.requestCount.Swap(0); requestCount > 0 {
+		h.batchSizes <- int(requestCount)
 		<-h.flushDone
 	}
 }
@@ -88,8 +88,11 @@ func TestRequestsOfAllCommitConnectionsShareOneBatch(t *testing.T) {
 	handler := &batchHandler{batchSizes: make(chan int, 100), flushDone: make(chan struct{})}
 	_, endpoint := f.startServer(handler)
 	defer close(handler.flushDone)
-	peers := []*rawPeer{f.dialRawPeer(endpoint), f.dialRawPeer(endpoint), f.dialRawPeer(endpoint)}
-	for index, peer := range peers {
+	// So many connections make helpers read and reply.
+	peers := make([]*rawPeer, 100)
+	for index := range peers {
+		peer := f.dialRawPeer(endpoint)
+		peers[index] = peer
 		peer.sendRequest(1, createChunk(10, 0))
 		receiveValue(t, handler.batchSizes)
 		if index < len(peers)-1 {
@@ -104,6 +107,12 @@ func TestRequestsOfAllCommitConnectionsShareOneBatch(t *testing.T) {
 	handler.flushDone <- struct{}{}
 	if actual, expected := receiveValue(t, handler.batchSizes), 2*len(peers); actual != expected {
 		t.Errorf("batch of %d requests, expected %d", actual, expected)
+	}
+	handler.flushDone <- struct{}{}
+	for _, peer := range peers {
+		for requestID := range uint64(3) {
+			peer.requireReply(requestID+1, wire.StatusOK)
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func (l *Log) WaitDurable(sequence Sequence) error {
 	result := make(channelWaiter, 1)
 	l.AddWaiter(sequence, result)
 	if len(result) == 0 {
-		l.Flush()
+		l.writePending()
 	}
 	return <-result
 }
@@ -101,14 +101,23 @@ func (l *Log) StartFlush() {
 	}
 }
 
-// Flush writes the appended entries and notifies their waiters on the caller's
-// goroutine. If a flush is running it returns at once, and the entries are
-// flushed in the background after that one.
+// Flush returns when the waiters of the appended entries have been notified. It writes on the caller's
+// goroutine unless a flush is running. A caller that went on appending meanwhile would keep all later
+// flushes in the background, at the cost of a wake-up for each entry.
 func (l *Log) Flush() {
+	if isDeferred := l.writePending(); isDeferred {
+		// The waiters receive the error.
+		_ = l.WaitDurable(l.GetEnd())
+	}
+}
+
+// writePending writes the appended entries and notifies their waiters. If a flush is
+// running it returns at once, and the entries are flushed in the background after that one.
+func (l *Log) writePending() (isDeferred bool) {
 	l.mutex.Lock()
-	if l.flushing != nil || len(l.pending.data) == 0 || l.err != nil {
+	if isEmpty := len(l.pending.data) == 0; isEmpty || l.flushing != nil || l.err != nil {
 		l.mutex.Unlock()
-		return
+		return !isEmpty
 	}
 	current := l.beginFlushLocked()
 	l.mutex.Unlock()
@@ -139,6 +148,7 @@ func (l *Log) Flush() {
 	l.freeBatches = append(l.freeBatches, current)
 	l.mutex.Unlock()
 	l.goroutines.Done()
+	return false
 }
 
 // beginFlushLocked pads the pending batch, replaces it with an empty one and returns it.
@@ -174,7 +184,7 @@ func (l *Log) runFlusher() {
 	for {
 		select {
 		case <-l.flushSignal:
-			l.Flush()
+			l.writePending()
 		case <-l.stopped:
 			return
 		}

@@ -71,6 +71,21 @@ func TestAppendsDuringAFlushShareTheNextOne(t *testing.T) {
 	})
 }
 
+func TestFlushWaitsBehindABackgroundFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memdisk.New(memdisk.Options{})
+		log := openTable(t, fileSystem, Options{})
+		fileSystem.SetLatency(time.Millisecond)
+		for key, flush := range []func(){log.StartFlush, log.Flush} {
+			_, err := log.appendVersion(uint32(key), 100, log.Append)
+			require.NoError(t, err)
+			flush()
+			synctest.Wait()
+		}
+		require.EqualValues(t, 2, log.GetStatistics().FlushCount)
+	})
+}
+
 func TestAppendAndFlushDoNotAllocate(t *testing.T) {
 	directory, err := disk.OpenDirectory(t.TempDir())
 	require.NoError(t, err)

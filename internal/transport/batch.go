@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
+	maxTransferSize = 256 << 10
+	scratchSize     = 64 << 10
+	// streamsPerHelper is the part of a batch that is worth the wake-up of another thread; see journal/transport.md.
+	streamsPerHelper = 16
+)
+
+type readBuffers struct {
+	ciphertext [maxTransferSize]byte
+	scratch    [scratchSize]byte
+}
+
+// batchState is the part of a poller that only its goroutine and that goroutine's helpers access.
+type batchState struct {
+	batch []*stream
+	// nextIndex is that of the first stream in batch that no goroutine has begun to read.
+	nextIndex atomic.Int32
+	// buffers has an element for the poller and for each helper.
+	buffers []*readBuffers
+	helpers sync.WaitGroup
+}
+
+// serveBatch reads the streams in p.batch, and then sends their replies.
+func (p *poller) serveBatch() {
+	if len(p.batch) == 0 {
+		return
+	}
+	if p.startBatch != nil {
+		p.startBatch()
+	}
+	p.readBatch()
+	if p.finishBatch != nil {
+		p.finishBatch()
+	}
+	remaining := p.batch
+	for ; p.helperCount > 0 && len(remaining) >= streamsPerHelper; remaining = remaining[streamsPerHelper:] {
+		go p.flushStreams(slices.Clone(remaining[:streamsPerHelper]))
+	}
+	p.flushStreams(remaining)
+	p.batch = slices.Delete(p.batch, 0, len(p.batch))
+}
+
+// readBatch shares a large batch with helpers.
+func (p *poller) readBatch() {
+	helperCount := min(len(p.batch)/streamsPerHelper, p.helperCount)
+	for len(p.buffers) <= helperCount {
+		p.buffers = append(p.buffers, new(readBuffers))
+	}
+	p.nextIndex.Store(0)
+	for _, buffers := range p.buffers[1 : 1+helperCount] {
+		p.helpers.Go(func() { p.readStreams(buffers) })
+	}
+	p.readStreams(p.buffers[0])
+	p.helpers.Wait()
+}
+
+func (p *poller) readStreams(buffers *readBuffers) {
+	for index := p.nextIndex.Add(1) - 1; int(index) < len(p.batch); index = p.nextIndex.Add(1) - 1 {
+		// The lock is held if the stream is borrowed, or is in the batch twice.
+		if s := p.batch[index]; s.readMutex.TryLock() {
+			s.awaitsBatchEnd.Store(p.helperCount > 0)
+			p.serveStream(s, func() { s.readFrames(buffers.ciphertext[:], buffers.scratch[:]) })
+			s.readMutex.Unlock()
+		}
+	}
+}
+
+func (p *poller) flushStreams(streams []*stream) {
+	for _, s := range streams {
+		s.awaitsBatchEnd.Store(false)
+		p.serveStream(s, s.flushFrames)
+	}
+}
