@@ -157,9 +157,35 @@ and one for waking, SQLite and sending. Checkpoint flushes on the shared disk ov
 
 The lone writer's 250 µs on a busy machine is about 50 µs on an idle one. The 64-writer loop did not move.
 
+## A third pass: the tail
+
+The same trace, on 32 idle cores at 25,600 commits/s, 4 s after a warm-up of 4 s. Of six rounds, each variant has the two or three with under 0.1 core of stolen time.
+`Append` alone had a p99 of 2.0-2.2 ms and the whole commit 2.9-3.2, so a third of the tail came before the record was built. Of the appends above 2.3 ms,
+half overlapped a checkpoint's flush, although only 9% of all appends did.
+
+| Variant | p99, ms | Appends above 2.3 ms that overlap a checkpoint | Waking the writer, µs | Storage CPU |
+|---|---|---|---|---|
+| Unchanged | 2.88, 2.97, 3.23 | 0.64-0.95% | 147-175 | 66-68 |
+| Zeroing the shard log's files in advance, and waking the first writer of a batch at once | 2.90, 2.93 | 0.41-0.77% | 138-151 | 66-67 |
+| A random pause of up to 7 ms before a node flushes a checkpoint, and waking the first two at once | 2.61, 2.70 | 0.36-0.38% | 121-131 | 65-66 |
+| Checkpoints of 256 KiB | 2.37, 2.82, 2.82 | 0.21-0.94% | 147-165 | 73-77 |
+
+I kept the early wake-ups and the spacing. The three copies of a checkpoint had reached the shared disk together, and took 1.1 ms where one takes 0.4. The spacing went into the client,
+as 2 ms between the copies of a single part above 64 KiB, where it delays neither a fence nor a bulk load. On separate disks it only spreads the client's burst.
+
+The smaller checkpoints cost 2 ms of storage CPU each. One reason was the request that advances the checkpoint LSN. It came on the control lane, got a flush of its own, and the next
+batch of records waited behind that. It now takes the commit lane. I did not measure that change alone.
+
+**The yields on the spinning mutex were not a queue.** I built the lock-free list of requests that the second pass had left, with one sender taking the locks for all. Yields in 2 s of a closed loop
+only fell from 14,600 to 7,400, and most were of that one sender, which had no rival. The holder was in `epoll_ctl`, handing a busy connection to the poller. With an eventfd after the
+unlock instead, they fell to 3,000-3,600, and the p99 of the three sends from 320-375 to 250 µs. The list then saved another 1,000 and no visible time, so I dropped it.
+
+**Asynchronous I/O does not shorten a flush.** A trace of the block layer shows two sleeps of the node's thread in each: one for the write and one for the cache flush. `io_submit` has one. A C program
+that alternates both every 100 ms, with three writers, gave a median of 258-283 µs for `pwrite` and 271-303 for `io_submit`. The thread's CPU time falls from 70 to 50 µs, but a kernel worker
+does that work instead. The trace also shows that this file system, ext4 without a journal, writes the inode with 18% of the flushes, once per clock tick. An application cannot turn that off.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
   allow for two torn batches.
-- Lock-free queues for a connection's frames and pending calls, where the yields are.
 - A minimum interval between flushes. It would cut the storage CPU of a lightly loaded node, at the cost of the mean latency.

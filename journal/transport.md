@@ -43,14 +43,33 @@ cannot add to the next batch as they can with the real log. With one writer, blo
 servers from 709 (640-714) to 461 (459-467) us.
 
 A goroutine in a system call keeps its processor for up to 10 ms, so blocking pollers are limited to a
-quarter of GOMAXPROCS, and there are none below four processors. A second poller starts at 64 connections.
-That threshold is a guess and was not measured.
+quarter of GOMAXPROCS, and there are none below four processors.
+
+### Above 64 connections
+
+A second poller used to start at 64 connections. That was a guess, and every benchmark stayed below it, although a node of the target fleet has 300.
+It was wrong. A poller that finds another's flush running does not wait, so it wakes for every record, and all flushes move to a background goroutine.
+
+Now a node has one poller, which also waits behind a background flush. For each 16 connections in a batch, another goroutine helps to read, and one sends their
+replies while the poller begins the next batch. `picket bench --rows 500` with one database per process, on 20 cores of a busy machine, two runs each:
+
+| Node | 192 processes at 100/s: storage CPU | p50, ms | 128 in a closed loop: commits/s | Storage CPU |
+|---|---|---|---|---|
+| A poller for each 64 connections | 257, 259 | 4.2, 4.0 | 23,700, 28,700 | 176, 176 |
+| One poller | 151, 135 | 7.6, 7.8 | 25,700, 29,000 | 134, 118 |
+| One poller, and a helper for each 16 (kept) | 170, 157 | 5.4, 2.6 | 30,500, 30,200 | 144, 135 |
+| The same for each 8 replies | 195, 171 | 4.0, 2.9 | | |
+
+A reply on loopback costs 25 µs, mostly the interrupt that wakes the client, so one thread alone falls behind. At 80/s the storage CPU was 270-284 before and 163-172 after.
 
 ## Yielding every 5 ms (kept)
 
 A poller that only makes system calls never passes through the scheduler. The runtime preempts it after
-10 ms, takes its processor, and `sysmon` restarts its 20 us polling. With `runtime.Gosched` every 5 ms,
+10 ms, takes its processor, and `sysmon` restarts its 20 us polling. With a yield every 5 ms,
 `sysmon` fell from 5.5% and 10.4% to 1.0% and 1.5% of all samples (64 writers, load average 67).
+
+That yield was `runtime.Gosched`, which wakes a second thread that finds nothing to do: 6.8% of a node's samples at 4,200 commits/s. The runtime's
+`goyield` queues the goroutine on its own processor and wakes nobody.
 
 Yielding does not help when one wait exceeds 10 ms. After a wait above 8 ms the poller therefore releases
 its processor before the next. One writer at 50/s on tmpfs (load average 59, process start-up included):
@@ -94,6 +113,9 @@ kernel lowered a single writer's median from 451 (448-456) to 410 (408-424) us, 
 The price is CPU at low rates. The first version (one parked poller, channels) against this one, at load
 average 60-74: 335 against 493 us with 4 writers at 400/s, and 248 against 503 us with 16 processes of 4
 writers. Starting with one poller and splitting it only when it saturates should get both; it is not built.
+
+With 24 nodes on tmpfs and 133 writers at 250/s, the client took 221 and 226 µs with eight pollers, 216 and 228 with three, and 214 and 206 with one, whose median
+was 0.71-0.79 ms against 0.47-0.67. That is too little to give up the ceiling for.
 
 ## Against the reference
 

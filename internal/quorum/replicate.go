@@ -132,23 +132,29 @@ func (r *round) runRound(deadline time.Time) error {
 	r.awaitFirstCopies()
 	for {
 		elapsed := time.Since(r.start)
-		r.mutex.Lock()
-		if r.hasQuorumLocked(elapsed) {
-			r.mutex.Unlock()
-			return nil
-		}
-		if err := r.checkProgressLocked(elapsed, deadline); err != nil {
-			r.mutex.Unlock()
+		additions, isOver, err := r.examineCopies(elapsed, deadline)
+		if isOver {
 			return err
 		}
-		additions := r.chooseAdditionsLocked(elapsed)
-		r.mutex.Unlock()
 		if elapsed > firstAttemptTimeout {
 			r.session.client.requestMapFromAnyNode()
 		}
 		r.sendCopies(additions)
 		r.signal.Wait(min(max(elapsed/2, hedgeMargin), pollInterval))
 	}
+}
+
+// examineCopies returns the round's result, or else the copies to send.
+func (r *round) examineCopies(elapsed time.Duration, deadline time.Time) (additions []*memberCopy, isOver bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.hasQuorumLocked(elapsed) {
+		return nil, true, nil
+	}
+	if err := r.checkProgressLocked(elapsed, deadline); err != nil {
+		return nil, true, err
+	}
+	return r.chooseAdditionsLocked(elapsed), false, nil
 }
 
 // sendFirstCopies sends to the three preferred members, and to each avoided member that is due a probe.
