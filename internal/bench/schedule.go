@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pumice-fleetworks/picket/internal/blocking"
 )
 
@@ -67,6 +69,8 @@ func (s schedule) getStartSeconds(sequence int) float64 {
 func sleepUntil(ctx context.Context, deadline time.Time) {
 	const cancellationInterval = 100 * time.Millisecond
 	for remaining := time.Until(deadline); remaining > 0 && ctx.Err() == nil; remaining = time.Until(deadline) {
+		// By default the kernel may also wake the thread 50 us late. The call fails only for an unknown option.
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, 1, 0)
 		blocking.Sleep(min(remaining, cancellationInterval))
 	}
 }
