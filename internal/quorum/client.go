@@ -117,6 +117,7 @@ func NewClient(options Options) *Client {
 		renewalRequest:  make(chan struct{}, 1),
 		connectionTimes: map[connectionKey]time.Time{},
 	}
+	client.transfers.isReachable = client.isMajorityAnswering
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)
@@ -155,7 +156,12 @@ func (c *Client) generateRandom() uint64 {
 	return c.random.Uint64()
 }
 
+// drawDuration returns a random duration in [0, limit], or 0 if limit is negative.
+func (c *Client) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.generateRandom() % uint64(max(limit, 0)+1))
+}
+
 // addJitter returns a random duration in [duration/2, duration].
 func (c *Client) addJitter(duration time.Duration) time.Duration {
-	return duration/2 + time.Duration(c.generateRandom()%uint64(duration/2+1))
+	return duration/2 + c.drawDuration(duration/2)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -19,26 +20,27 @@ type connectionKey struct {
 }
 
 // prepareTakeover does the work of a takeover that needs no epoch: it reads the log from the
-// members that sent probes, and opens the connections. It returns nil if the log is unreadable.
-func (s *Session) prepareTakeover(ctx context.Context, probes []fanout.Response) *Recovery {
+// members that sent probes, and opens the connections by expiry. It returns nil if the log is unreadable.
+func (s *Session) prepareTakeover(ctx context.Context, probes []fanout.Response, expiry time.Time) *Recovery {
 	log, err := s.readLog(ctx, probes, math.MaxUint64)
 	if err != nil {
 		return nil
 	}
 	view := s.client.view.Load()
 	for _, member := range view.Groups[s.groupIndex].Members {
-		s.client.openConnections(view, member.Node, transport.LaneCommit, transport.LaneRenewal)
+		s.client.openConnections(view, member.Node, expiry, transport.LaneCommit, transport.LaneRenewal)
 	}
 	for shard := range s.countUsedShards(log) {
 		for _, node := range view.getShardGroup(s.name, placement.ShardIndex(shard)).ListShardHolders() {
-			s.client.openConnections(view, node, transport.LaneControl, transport.LaneRead)
+			s.client.openConnections(view, node, expiry, transport.LaneControl, transport.LaneRead)
 		}
 	}
 	return log
 }
 
-// openConnections sends a request without effect on each lane, at most once per lease duration.
-func (c *Client) openConnections(view *clusterView, node placement.NodeID, lanes ...transport.Lane) {
+// openConnections sends a request without effect on each lane, at most once per lease duration. Each goes
+// at a random time before deadline, because a burst of handshakes delays the node's other clients.
+func (c *Client) openConnections(view *clusterView, node placement.NodeID, deadline time.Time, lanes ...transport.Lane) {
 	for _, lane := range lanes {
 		key := connectionKey{node, lane}
 		c.mutex.Lock()
@@ -48,7 +50,12 @@ func (c *Client) openConnections(view *clusterView, node placement.NodeID, lanes
 		}
 		c.mutex.Unlock()
 		if isDue {
-			c.sendRequest(view, node, lane, &wire.GetMap{Since: view.Version}, transport.CompletionFunc(func(*wire.Reply, error) {}))
+			delay := c.drawDuration(time.Until(deadline))
+			c.startBackground(func() {
+				if clock.Sleep(c.ctx, delay) == nil {
+					c.sendRequest(view, node, lane, &wire.GetMap{Since: c.getMapVersion()}, transport.CompletionFunc(func(*wire.Reply, error) {}))
+				}
+			})
 		}
 	}
 }

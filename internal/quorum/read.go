@@ -149,9 +149,13 @@ func (c *Client) checkMajorityReachable(ctx context.Context, view *clusterView, 
 	if reachableCount >= shardMajority {
 		return nil
 	}
+	return c.pingNodes(view, nodes).AwaitSuccesses(ctx, shardMajority)
+}
+
+func (c *Client) pingNodes(view *clusterView, nodes []placement.NodeID) *fanout.Collector {
 	collector := fanout.NewCollector(len(nodes))
 	for _, node := range nodes {
 		c.sendRequest(view, node, transport.LaneControl, &wire.GetMap{Since: view.Version}, collector.AddRequest(node))
 	}
-	return collector.AwaitSuccesses(ctx, shardMajority)
+	return collector
 }

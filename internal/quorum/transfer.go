@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,8 +17,11 @@ const (
 	targetTransferLatency = time.Second
 	// transferResendTimeout is the wait for replies before further copies are sent, which add to the load that has delayed them.
 	transferResendTimeout = operationTimeout / 2
-	// maxTransferAttemptCount bounds the attempts of a transfer that times out while others to its nodes succeed.
+	// A transfer outlasts a timeout if its nodes answer on the control lane within pingTimeout, and so are overloaded
+	// rather than lost. It ends after maxTransferAttemptCount attempts, or when none has succeeded for maxStallDuration.
+	pingTimeout             = 2 * time.Second
 	maxTransferAttemptCount = 3
+	maxStallDuration        = 2 * operationTimeout
 )
 
 // transferWindow limits the bytes of transfers in flight to one node.
@@ -30,6 +34,7 @@ type transferWindow struct {
 
 // transfer is an operation on the bulk lane: a chunk, a large record or read, or a part of a batch.
 type transfer struct {
+	nodes    []placement.NodeID
 	windows  []*transferWindow
 	size     int
 	admitted chan struct{}
@@ -38,6 +43,9 @@ type transfer struct {
 // transferLimiter makes transfers wait in the client while their nodes are overloaded. In a node's
 // queue they would outlast their timeout and their lease deadline, and have to be sent again.
 type transferLimiter struct {
+	// isReachable reports whether a majority of the nodes answers now.
+	isReachable func(context.Context, []placement.NodeID) bool
+
 	mutex   sync.Mutex
 	windows map[placement.NodeID]*transferWindow
 	// queue holds the transfers that wait for admission, oldest first.
@@ -77,25 +85,25 @@ func (l *transferLimiter) getWindowLocked(node placement.NodeID) *transferWindow
 }
 
 // runTransfer calls operation, which moves size bytes to or from nodes, once a majority of their windows have capacity.
-// It gives up when no transfer to a majority of nodes has succeeded for operationTimeout.
+// After a timeout it continues only while a majority of nodes is reachable.
 func (l *transferLimiter) runTransfer(ctx context.Context, nodes []placement.NodeID, size int, operation func() error) error {
-	for attemptCount := 1; ; attemptCount++ {
+	for attemptCount, firstTime := 1, time.Now(); ; attemptCount++ {
 		t := l.enqueueTransfer(nodes, size)
-		if err := l.awaitAdmission(ctx, t); err != nil {
+		if err := l.awaitAdmission(ctx, t, firstTime); err != nil {
 			return fmt.Errorf("%w: %d bytes wait for earlier transfers to nodes %v: %w", ErrUnavailable, size, nodes, err)
 		}
 		start := time.Now()
 		err := operation()
 		latency := time.Since(start)
 		l.finishTransfer(t, latency, err == nil)
-		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount || l.getRemainingTime(t) <= 0 {
+		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount || !l.canContinueTransfer(ctx, t, firstTime) {
 			return err
 		}
 	}
 }
 
 func (l *transferLimiter) enqueueTransfer(nodes []placement.NodeID, size int) *transfer {
-	t := &transfer{size: size, admitted: make(chan struct{})}
+	t := &transfer{nodes: nodes, size: size, admitted: make(chan struct{})}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, node := range nodes {
@@ -125,13 +133,16 @@ func (t *transfer) admitLocked() bool {
 	return true
 }
 
-func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer) error {
-	for timeout := operationTimeout; timeout > 0 && ctx.Err() == nil; timeout = l.getRemainingTime(t) {
+func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer, firstTime time.Time) error {
+	for ctx.Err() == nil {
 		select {
 		case <-t.admitted:
 			return nil
-		case <-time.After(timeout):
+		case <-time.After(operationTimeout):
 		case <-ctx.Done():
+		}
+		if !l.canContinueTransfer(ctx, t, firstTime) {
+			break
 		}
 	}
 	l.mutex.Lock()
@@ -144,17 +155,28 @@ func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer) error
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return fmt.Errorf("none has succeeded for %v", operationTimeout)
+	return errors.New("no majority of them makes progress")
 }
 
-// getRemainingTime returns the time until a majority of the transfer's nodes have made no progress for operationTimeout.
-func (l *transferLimiter) getRemainingTime(t *transfer) time.Duration {
+// canContinueTransfer reports whether t, which was requested at firstTime, may go on after a timeout.
+func (l *transferLimiter) canContinueTransfer(ctx context.Context, t *transfer, firstTime time.Time) bool {
+	return min(time.Since(firstTime), time.Since(l.getProgressTime(t))) < maxStallDuration && l.isReachable(ctx, t.nodes)
+}
+
+func (c *Client) isMajorityAnswering(ctx context.Context, nodes []placement.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return c.pingNodes(c.view.Load(), nodes).AwaitSuccesses(ctx, len(nodes)/2+1) == nil
+}
+
+// getProgressTime returns the time since which a majority of the transfer's nodes have completed a transfer.
+func (l *transferLimiter) getProgressTime(t *transfer) time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	latestFirst := slices.SortedFunc(slices.Values(t.windows), func(left, right *transferWindow) int {
 		return right.progressTime.Compare(left.progressTime)
 	})
-	return time.Until(latestFirst[len(latestFirst)/2].progressTime.Add(operationTimeout))
+	return latestFirst[len(latestFirst)/2].progressTime
 }
 
 func (l *transferLimiter) finishTransfer(t *transfer, latency time.Duration, hasSucceeded bool) {

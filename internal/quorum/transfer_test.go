@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -18,6 +19,10 @@ const testTransferSize = 1 << 20
 var errTestTimeout = errors.New("no reply")
 
 func listTestNodes() []placement.NodeID { return []placement.NodeID{1, 2, 3} }
+
+func newTestLimiter(isReachable bool) *transferLimiter {
+	return &transferLimiter{isReachable: func(context.Context, []placement.NodeID) bool { return isReachable }}
+}
 
 func runSilentOperation() error {
 	time.Sleep(operationTimeout)
@@ -42,7 +47,7 @@ func startTransfers(t *testing.T, limiter *transferLimiter, count int, operation
 func TestSlowTransfersWaitInTheClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := make(chan struct{}, 1)
-		startTransfers(t, &transferLimiter{}, 50, func() error {
+		startTransfers(t, newTestLimiter(true), 50, func() error {
 			start := time.Now()
 			server <- struct{}{}
 			time.Sleep(700 * time.Millisecond)
@@ -57,14 +62,14 @@ func TestSlowTransfersWaitInTheClient(t *testing.T) {
 func TestWindowGrowsWhileTransfersAreFast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		startTransfers(t, &transferLimiter{}, 63, func() error { time.Sleep(time.Millisecond); return nil }, nil)()
+		startTransfers(t, newTestLimiter(true), 63, func() error { time.Sleep(time.Millisecond); return nil }, nil)()
 		require.LessOrEqual(t, time.Since(start), 7*time.Millisecond, "round trips for 63 transfers")
 	})
 }
 
 func TestTransfersToSilentNodesFailTogetherAndDelayNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start := &transferLimiter{}, time.Now()
+		limiter, start := newTestLimiter(false), time.Now()
 		wait := startTransfers(t, limiter, 50, runSilentOperation, errTestTimeout)
 		synctest.Wait()
 		require.NoError(t, limiter.runTransfer(t.Context(), []placement.NodeID{3, 4, 5}, testTransferSize, func() error { return nil }))
@@ -74,15 +79,16 @@ func TestTransfersToSilentNodesFailTogetherAndDelayNoOthers(t *testing.T) {
 	})
 }
 
-func TestTimedOutTransferIsRepeatedWhileOthersSucceed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter, attemptCount := &transferLimiter{}, 0
-		err := limiter.runTransfer(t.Context(), listTestNodes(), 1, func() error {
-			attemptCount++
-			err := runSilentOperation()
-			return errors.Join(err, limiter.runTransfer(t.Context(), listTestNodes(), 1, func() error { return nil }))
+func TestTimedOutTransferIsRepeatedWhileNodesAnswer(t *testing.T) {
+	for isReachable, expectedCount := range map[bool]int{false: 1, true: int(maxStallDuration / operationTimeout)} {
+		synctest.Test(t, func(t *testing.T) {
+			attemptCount := 0
+			err := newTestLimiter(isReachable).runTransfer(t.Context(), listTestNodes(), 1, func() error {
+				attemptCount++
+				return runSilentOperation()
+			})
+			require.ErrorIs(t, err, errTestTimeout)
+			require.Equal(t, expectedCount, attemptCount)
 		})
-		require.ErrorIs(t, err, errTestTimeout)
-		require.Equal(t, maxTransferAttemptCount, attemptCount)
-	})
+	}
 }

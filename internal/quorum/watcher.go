@@ -119,13 +119,14 @@ func (w *ownerWatcher) awaitChange(ctx context.Context, s *Session, deadline tim
 		if !s.isLeaseUnchanged(leaseCtx, &w.holders[index%len(w.holders)]) {
 			break
 		}
-		if !isPrepared && time.Until(w.expiry) < c.view.Load().LeaseDuration/2 {
-			isPrepared, w.prefetchedLog = true, s.prepareTakeover(leaseCtx, w.responses)
+		// An owner that has missed two renewals is probably dead.
+		if leaseDuration := c.view.Load().LeaseDuration; !isPrepared && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
+			isPrepared, w.prefetchedLog = true, s.prepareTakeover(leaseCtx, w.responses, w.expiry)
 		}
 	}
 	if leaseCtx.Err() != nil {
 		// A dead process's leases expire at the same instant, and a burst of takeovers would delay other databases' commits.
-		_ = clock.Sleep(waitCtx, time.Duration(c.generateRandom()%uint64(c.getContenderSpacing()+1)))
+		_ = clock.Sleep(waitCtx, c.drawDuration(c.getContenderSpacing()))
 	}
 	return ctx.Err()
 }
