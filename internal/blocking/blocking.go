@@ -34,7 +34,6 @@ func RunSyscall(systemCall, first, second, third, fourth uintptr) (uintptr, sysc
 	entersyscallblock()
 	result, _, errno := syscall.RawSyscall6(systemCall, first, second, third, fourth, 0, 0)
 	exitsyscall()
-	restartTimeSlice()
 	return result, errno
 }
 
