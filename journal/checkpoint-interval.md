@@ -46,7 +46,7 @@ Takeover costs about 10 ms per MB, which is nothing beside a 10 s lease. Memory 
 - A checkpoint starts at 2 MiB, or at three quarters of the volume's share if that is less. The threshold is multiplied
   by a random factor in [0.5, 1.5), so that databases with equal loads do not checkpoint in step. The effect of that
   factor on p99 was not measured.
-- An idle backlog is written after 1-6 s, and a slowly growing one after about 16 to 44 s ([fleet-scale.md](fleet-scale.md)). An empty one has no timer.
+- An idle backlog of 64 KiB is written after 1-6 s, and any other after about 30 to 90 s ([fleet-scale.md](fleet-scale.md)). An empty one has no timer.
 - Commits wait at 8 MiB, or when the total is full and their volume is above its threshold.
 
 The first plan was a fixed timeout for that wait. It would fail healthy commits behind the checkpoint of a 50 GB

@@ -83,13 +83,69 @@ Placing one server's databases on a few nodes would restore the batching, but ma
 
 At saturation a commit makes 3.2 to 3.5 appends instead of 3, through hedges and probes that find no faster node.
 
-## A takeover on saturated storage (missed)
+### Coalescing the client's sends (measured, not adopted here)
 
-With two nodes on each one-core machine, the last of 4,020 databases committed after 18.1 s at 9,200 commits/s, and after 25.5 s at 39,700, where the median commit already took 100 ms.
-The earlier and the current build took 10.5 and 10.3 s on 30 less loaded machines, so the changes on this page are not the cause.
+With 22 records per read, a commit still took 2.7 packets, so nearly all of them are the client's single sends, not replies or ACKs. To confirm that, a build cleared
+`TCP_NODELAY` on the client's commit lane. Three saturated one-core nodes, 960 databases, closed loop, one run of 10 s each. 72 processes give a connection the share of the load that it has with 30 machines.
 
-The others' p99 rises before any lease has expired, from about 60 to 200 ms in the first of those runs, where a storage node had also stopped. A contender probes five members every 125 to 250 ms, which is at least 80,000 requests/s for the rack,
-beside 28,000 appends/s. Not tried: probing less often while the lease has long to run, and combining one process's probes as its renewals are.
+| Processes | Commits/s | With Nagle's algorithm | Packets per commit | With Nagle's algorithm |
+|---|---|---|---|---|
+| 12 | 22,300 | 35,200 | 3.0 | 0.4 |
+| 72 | 15,400 | 22,000 | 3.6 | 1.2 |
+
+Coalescing gains 43% to 58% at saturation, but the small cluster gains more: the loss goes from 31% to 38%. It costs up to a round trip, so it would have to start only when a connection has a queue.
+No transport change can meet this target where packets are the cost, because it can only combine what one process sends to one node. Only a placement that gives each process few nodes can.
+Without any batching the minimum is 6 packets, and 9 once a connection is so quiet that each reply gets its own ACK.
+
+## A takeover on saturated storage
+
+With two nodes on each one-core machine, the last of 4,020 databases committed after 18.1 s at 9,200 commits/s, and after 25.5 s at 39,700. The others' p99 rose before any lease had expired.
+A contender probed five members every 125 to 250 ms, at least 80,000 requests/s for the rack. At the expiry came the handshakes, the log reads and the takeovers, all at once.
+
+| Change | Its own effect |
+|---|---|
+| A contender polls one member, and a process's contenders share 64 polls/s | At most 20 probes per takeover in the simulation, the two full rounds included; the old schedule sends about 300. One contender still sees a release within 250 ms, and 133 within 2 s |
+| The log is read during the wait, and reused if the grants confirm its last checksum | Two to four round trips, and all backlog bytes, leave the time after the expiry |
+| Connections are opened during the wait | At first they all came within 2 s, and took the others' p99 from about 250 to 1,500 ms. Spread at random until the expiry, the worst second had 375 ms, at a 14% lower rate |
+| Takeovers start at random within the poll interval | Adds up to 2 s. Its gain was not measured separately |
+
+All together, with the checkpoint change below, on 32 nodes on 8 one-core machines at 5,700 commits/s, 1,064 databases, one run each:
+
+| Client | Last first commit | Others' p99 before, and in the next 15 s |
+|---|---|---|
+| Before | 18.9 s | 4,077, 3,691 ms: checkpoints had overloaded the nodes before the failure |
+| After | 12.4 s | 195, 518 ms |
+
+What remains is the takeover itself: 19 requests and then SQLite's cold reads, about ten commits' worth, on machines that have no idle time.
+
+- Not built: a probe that the node answers only when the lease changes. It needs no polls, but waiters and timers on the node, and 1,024 held probes would block a connection's control lane.
+- Not built: skipping the last round of probes. A contender could then take a minority's grants from a live owner.
+- On loopback, with 20 nodes on two cores, the old client took 9.3 s and the new one 11.7 s. Packets are cheap there, so it shows only the cost of the random start.
+
+## A checkpoint after every commit (fixed)
+
+A backlog was written after a pause of 1 to 3 s. Most databases of a skewed fleet pause that long between any two commits, and a checkpoint takes eight requests where a commit takes three.
+That saturated 120 nodes at 9,200 commits/s. A pause now starts a checkpoint only from 64 KiB, and the mean age limit went from 30 to 60 s. Dropping the rule altogether would let
+idle databases keep up to 2 MiB each, since the shares of the memory budget are only checked by commits.
+
+## Loading all databases at once (fixed)
+
+Three commits and 67 closes had timed out. To reproduce it, five local nodes were stopped for 120 ms of every 125, while 30 processes loaded 8 MB each and 270 small databases.
+
+| Client | Verified, of 300 |
+|---|---|
+| Before | 179 |
+| A window per node, from 4 MiB; shard parts are sent again after 5 s, not 1 s | 221 |
+| The window starts at 512 KiB; a chunk without any acknowledgement is hedged after 5 s, not 1 s | 251 |
+| Chunk reads and large reads use the window, and hedge after twice its latency | 300, in 59 s |
+
+A longer timeout could not have worked: a write carries its lease deadline, so a node refuses it after 8 to 10 s in the queue. The queue has to be in the client. The rest was amplification. A part
+went out up to four times, a chunk to five members, and a chunk read up to 20 times.
+
+On 32 nodes 4 of 10,640 closes still failed, because one node took over 10 s and no other transfer could show progress. A transfer now also continues while a majority answers on the control lane, up to 20 s without
+any success. The first version had separate limits for waiting and for attempts, and a mutation test caught a read that took 70 s.
+
+The window costs a healthy cluster nothing measurable: an import of 240 MB took 0.75-0.92 s with it and 0.76-0.84 s without, and eight writers of 300-page commits reached 5,620-5,800/s against 5,350-5,510/s, on tmpfs.
 
 ## Starting 1,000 nodes at once
 
@@ -105,7 +161,8 @@ The first start took 3 minutes and 650 map versions. The runs below have ten nod
 
 - Wrong guess: that the nodes' passes over the map were the cause. A reply with the 715 KB map took longer than the heartbeat's 1 s timeout, so the node discarded it and asked
   again. The leader's limit of 256 MiB/s was above what its network delivered. A window that heartbeats confirm needs no such constant. Light nodes on loopback, which confirm
-  only every 500 ms and have no peers to ask, now need 14.7 s instead of 4.3 s after all restart.
+  only every 500 ms and have no peers to ask, then needed 14.1 to 14.7 s instead of 4.3 s after all restart. The window now grows with each confirmation within 650 ms, and shrinks with
+  later ones: 6.7 to 7.2 s, with no failed heartbeat. That version has not run on 1,000 real nodes.
 - The dial limit was at the wrong layer. Calls time out while they wait for a slot, which closes the connection before its handshake ends. A limit on the callers starts each timeout with its request.
 
 ## First opens with 1,000 nodes (fixed)

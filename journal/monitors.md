@@ -36,7 +36,7 @@ One run with the fix, at a load average of 120, was stopped after 70 s without a
 run, beside a race-detector test suite, took 0.7, 2.0 and 6.7 s, with 780 failed heartbeats per full restart.
 
 Real nodes on a slower network showed that a fixed rate is not enough, and the leader now also limits the updates in flight
-([fleet-scale.md](fleet-scale.md)). With that limit the benchmark takes 1.0, 2.8 and 14.7 s, on 11 shared cores.
+([fleet-scale.md](fleet-scale.md)). With that limit the benchmark takes 1.0, 2.8 and 14.7 s, on 11 shared cores. A window that grows has since halved the last figure.
 
 ## Failure detection
 
