@@ -108,11 +108,24 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 		r.throttle.finishPage(reserved, 0, 0)
 		return err
 	}
-	r.pulledBytes.Add(uint64(len(page.Deltas)))
+	// The encoding omits zeros, which cost the processor and the disk as much as other bytes.
+	size := countBlocks(page) * placement.BlockSize
+	r.pulledBytes.Add(uint64(size))
 	start := time.Now()
 	err = storePage(page)
-	r.throttle.finishPage(reserved, len(page.Deltas), time.Since(start))
+	r.throttle.finishPage(reserved, size, time.Since(start))
 	return err
+}
+
+// countBlocks stops at an invalid delta, which the store reports.
+func countBlocks(page *wire.ChangePage) (count int) {
+	for rest := page.Deltas; len(rest) > 0; count++ {
+		var err error
+		if _, rest, err = delta.ParseBlock(rest); err != nil {
+			break
+		}
+	}
+	return count
 }
 
 // patchShard tries every source for every damaged range.

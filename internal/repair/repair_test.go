@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/repair"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -93,6 +94,24 @@ func TestThrottledCopyCatchesUpWhileCheckpointsContinue(t *testing.T) {
 		}
 		c.commitTo(blockCount, 5, 4)
 		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+	})
+}
+
+func TestRateLimitCountsBlocksOfZeros(t *testing.T) {
+	runWithCluster(t, repair.Options{RepairRate: 1 << 20}, func(t *testing.T, c *testCluster) {
+		const blockCount = 2560
+		part, zeros := &wire.ShardPart{Target: 1, BlockCount: blockCount, IsLast: true}, make([]byte, placement.BlockSize)
+		for index := range uint64(blockCount) {
+			part.Deltas = delta.AppendWholeBlock(part.Deltas, index, delta.ComputeChecksum(delta.GetSeed(testKey.Name), index, zeros), zeros)
+		}
+		for id := range placement.NodeID(3) {
+			c.requireSuccess(c.WriteParts(c.nodes[id+1].store, part))
+		}
+		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
+		time.Sleep(5 * time.Second)
+		if state, _ := c.nodes[4].store.GetState(testKey); state.Begun == 0 || state.Version > 0 {
+			t.Errorf("after 5 s at 1 MiB/s the copy of 10 MiB has state %+v, expected an unfinished transfer", state)
+		}
 	})
 }
 
