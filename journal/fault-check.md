@@ -173,7 +173,7 @@ truncates the reference's WAL (`5d51430`). It skips no statement and masks no re
 
 Left as they are, by reading only:
 
-- A restarted node asks the sources of six groups at a time. Groups whose sources are silent hold a slot for 3 s each, and delay the others' merges.
+- A restarted node asks the sources of six groups at a time. Groups whose sources are silent hold a slot for 3 s each, and delay the others' merges. [Fixed since](merge.md#silent-sources).
 - The last close of a removed shard file frees its blocks under the shard's mutex.
 - A panic under a `spin.Mutex` without a deferred unlock now makes its waiters spin instead of sleep.
 

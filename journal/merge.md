@@ -36,3 +36,29 @@ message. It marks its empty disk as a source, the monitors record that, and it t
 **Ownerless logs are reconciled once a minute.** An owner's next checkpoint repairs a log that is short of a copy. A crashed
 owner's log has nobody to do that, and in a five-node cluster a lost member has no successor to merge it.
 A group in which the node knows of no such log is visited every fifth time ([fleet-scale.md](fleet-scale.md)).
+
+## Silent sources
+
+A restarted node asks the sources of six groups at a time, to pace its handshakes. A group kept its slot for the 3 s timeout in two cases. One was
+a lack of sources. The other showed only in the test, and needs just one silent member: another source does not have the new map yet, and the node waits for the silent one.
+
+| Option | Outcome |
+|---|---|
+| Release a slot after 250 ms | Not built. It ends the pacing exactly when handshakes are slow, which [stalled the start of 1,000 nodes](fleet-scale.md#starting-1000-nodes-at-once) |
+| Do not ask members that the map shows as down | Not built. They may be cut off from the monitors only |
+| Groups with too few members up have six slots of their own, and a "not ready" ends the wait for members that are down | Chosen |
+
+`TestRegressionSilentSourcesDelayNoOtherGroup` has 128 groups and two silent nodes of eight. Every group that has its sources merges within 2 s, and the test fails without either half.
+A node that the monitors hear, or have not yet marked as down, can still hold the slots.
+
+## A restart while every monitor is down
+
+The promise is that commits, opens and takeovers continue with every monitor down. A restarted node does not vote until a monitor has raised its groups' generations.
+That does not break the promise, and stays:
+
+- The monitors' absence stops nothing that was running. The restart is a second fault, and costs what a stopped node costs: a group continues without two members, and a shard without one replica.
+- Voting without a new generation loses commits. The node cannot know that its disk is current, and an owner could add its earlier acknowledgement to a quorum.
+- Nodes that raise generations themselves would need a consensus on the map, which is the monitors' job. The table above has the other alternative, boot IDs.
+
+The price is that such restarts add up until a monitor majority returns, so a rolling restart must not run then. `TestPromiseRestartWithoutMonitorsCountsAsStop` takes over with
+two restarted members, gets an error with three, and recovers unattended when the monitors start.

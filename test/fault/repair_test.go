@@ -7,16 +7,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/bench"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-var repairMegabytes = flag.Int("repair-megabytes", 3200, "size of the databases in BenchmarkRepair, before replication")
+var (
+	repairMegabytes  = flag.Int("repair-megabytes", 3200, "size of the databases in BenchmarkRepair, before replication")
+	repairCommitRate = flag.Int("repair-commit-rate", 3200, "commits per second in BenchmarkRepair")
+	repairDuration   = flag.Duration("repair-duration", 8*time.Second, "length of each measurement in BenchmarkRepair; the repair must take longer")
+)
 
-// BenchmarkRepair wipes one of five nodes, and reports the speed of its repair and
-// the commit latency at 3,200 commits/s before and during it.
+// BenchmarkRepair wipes one of five nodes, and reports the speed of its repair and the commit
+// latency before and during it. On a shared host it also reports the time that the hypervisor took.
 func BenchmarkRepair(b *testing.B) {
 	const coldDatabaseCount = 16
 	cluster := harness.StartCluster(b)
@@ -26,27 +31,37 @@ func BenchmarkRepair(b *testing.B) {
 			(SELECT 1 UNION ALL SELECT id + 1 FROM series WHERE id < %d) SELECT randomblob(1000000) FROM series`, *repairMegabytes/coldDatabaseCount))
 		writer.MustClose()
 	}
-	measureP99 := func(flags ...string) float64 {
+	measureLatency := func(duration time.Duration, reuseFlag string) string {
+		const hotDatabaseCount = 16
+		initialSteal := readStealSeconds(b)
 		var report bench.Report
-		require.NoError(b, json.Unmarshal(cluster.MustRunPicket(append([]string{
-			"bench", "--json", "--prefix", "hot", "--databases", "16", "--rate", "200", "--warmup", "1s", "--duration", "8s",
-		}, flags...)...), &report))
-		return report.P99Milliseconds
+		require.NoError(b, json.Unmarshal(cluster.MustRunPicket(
+			"bench", "--json", "--prefix", "hot", "--databases", fmt.Sprint(hotDatabaseCount), reuseFlag,
+			"--rate", fmt.Sprint(*repairCommitRate/hotDatabaseCount), "--warmup", "1s", "--duration", duration.String(),
+		), &report))
+		return fmt.Sprintf("p50 %.2f ms, p99 %.2f ms, %.1f s stolen", report.P50Milliseconds, report.P99Milliseconds, readStealSeconds(b)-initialSteal)
 	}
-	measureP99("--keep")
+	measureLatency(time.Second, "--keep")
 	node := cluster.GetNode(0)
 	for b.Loop() {
 		waitUntilHealthy(b, cluster)
-		healthyP99 := measureP99("--reuse")
+		healthyLatency := measureLatency(*repairDuration, "--reuse")
 		node.Kill()
 		node.Wipe()
 		cluster.Start()
 		start := time.Now()
-		repairP99, benchTime := measureP99("--reuse"), time.Since(start)
+		repairLatency, benchTime := measureLatency(*repairDuration, "--reuse"), time.Since(start)
 		bytesDuringBench := node.FetchCounter("repair_pulled_bytes")
 		waitUntilHealthy(b, cluster)
-		repairTime, totalBytes := time.Since(start), node.FetchCounter("repair_pulled_bytes")
-		b.Logf("p99 %.2f ms healthy, %.2f ms during repair; repair %.0f MB/s under load, %d MB in %.1f s in all",
-			healthyP99, repairP99, float64(bytesDuringBench)/1e6/benchTime.Seconds(), totalBytes/1e6, repairTime.Seconds())
+		b.Logf("healthy: %s; repair: %s, %.0f MB/s, %d of %d MB; complete after %.0f s", healthyLatency, repairLatency,
+			float64(bytesDuringBench)/1e6/benchTime.Seconds(), bytesDuringBench/1e6, node.FetchCounter("repair_pulled_bytes")/1e6, time.Since(start).Seconds())
 	}
+}
+
+func readStealSeconds(b *testing.B) float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	require.NoError(b, err)
+	statistics, err := fileSystem.Stat()
+	require.NoError(b, err)
+	return statistics.CPUTotal.Steal
 }
