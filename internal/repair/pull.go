@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
@@ -78,7 +79,7 @@ func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, sour
 		return transfer.ApplyPage(page)
 	}
 	for !isComplete {
-		if err := r.pullPage(ctx, source, transfer.GetRequest(), storePage); err != nil {
+		if err := r.pullPage(ctx, source, transfer.GetRequest(), r.throttle.getPartBlockCount(), storePage); err != nil {
 			return err
 		}
 	}
@@ -96,9 +97,11 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 	return err
 }
 
-// pullPage reads a page and passes it to storePage. The throttle waits before the
-// read, which keeps the page fresh, as the last pass of a catch-up needs.
-func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges, storePage func(*wire.ChangePage) error) error {
+// pullPage reads a page and passes it to storePage, in parts of at most partBlockCount blocks. The
+// throttle waits before the read, which keeps the page fresh, as the last pass of a catch-up needs.
+func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges,
+	partBlockCount int, storePage func(*wire.ChangePage) error,
+) error {
 	reserved, err := r.throttle.reservePage(ctx)
 	if err != nil {
 		return err
@@ -108,24 +111,37 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 		r.throttle.finishPage(reserved, 0, 0)
 		return err
 	}
-	// The encoding omits zeros, which cost the processor and the disk as much as other bytes.
-	size := countBlocks(page) * placement.BlockSize
-	r.pulledBytes.Add(uint64(size))
-	start := time.Now()
-	err = storePage(page)
-	r.throttle.finishPage(reserved, size, time.Since(start))
-	return err
-}
-
-// countBlocks stops at an invalid delta, which the store reports.
-func countBlocks(page *wire.ChangePage) (count int) {
-	for rest := page.Deltas; len(rest) > 0; count++ {
-		var err error
-		if _, rest, err = delta.ParseBlock(rest); err != nil {
-			break
+	for {
+		part, blockCount := cutPage(page, partBlockCount)
+		// The encoding omits zeros, which cost the processor and the disk as much as other bytes.
+		size, start := blockCount*placement.BlockSize, time.Now()
+		r.pulledBytes.Add(uint64(size))
+		err := storePage(&part)
+		r.throttle.finishPage(reserved, size, time.Since(start))
+		if err != nil || len(page.Deltas) == 0 {
+			return err
+		}
+		if reserved, err = r.throttle.reservePage(ctx); err != nil {
+			return err
 		}
 	}
-	return count
+}
+
+// cutPage removes up to maxBlockCount blocks from page, and returns the page that the source would
+// have sent with that limit. An invalid delta stays in the result, for the store to report.
+func cutPage(page *wire.ChangePage, maxBlockCount int) (part wire.ChangePage, blockCount int) {
+	part = *page
+	for ; len(page.Deltas) > 0; blockCount++ {
+		block, rest, err := delta.ParseBlock(page.Deltas)
+		if err == nil && blockCount == maxBlockCount {
+			part.Deltas, part.NextBlock, part.IsLastPage = part.Deltas[:len(part.Deltas)-len(page.Deltas)], block.Index, false
+			break
+		}
+		if page.Deltas = rest; err != nil {
+			page.Deltas = nil
+		}
+	}
+	return part, blockCount
 }
 
 // patchShard tries every source for every damaged range.
@@ -151,7 +167,7 @@ func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLos
 	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
 	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
 	for _, source := range t.sources {
-		if err = r.pullPage(ctx, source.node, request, storePage); err == nil {
+		if err = r.pullPage(ctx, source.node, request, math.MaxInt, storePage); err == nil {
 			r.patchCount.Add(1)
 			return false, nil
 		}

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/delta"
+	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/repair"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -112,6 +112,25 @@ func TestRateLimitCountsBlocksOfZeros(t *testing.T) {
 		if state, _ := c.nodes[4].store.GetState(testKey); state.Begun == 0 || state.Version > 0 {
 			t.Errorf("after 5 s at 1 MiB/s the copy of 10 MiB has state %+v, expected an unfinished transfer", state)
 		}
+	})
+}
+
+func TestNodeThatServesCommitsStoresPagesInParts(t *testing.T) {
+	runWithCluster(t, repair.Options{RepairRate: 1 << 20}, func(t *testing.T, c *testCluster) {
+		const blockCount, partSize = 600, 256 << 10
+		c.commitTo(blockCount, 0, 1, 2, 3)
+		c.nodes[4].isServingCommits.Store(true)
+		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
+		for storedSize := uint64(0); storedSize < blockCount*placement.BlockSize; time.Sleep(time.Millisecond) {
+			if state, _ := c.nodes[4].store.GetState(testKey); state.Version > 0 && c.getCounter(4, "repair_pulled_bytes") < blockCount*placement.BlockSize {
+				t.Fatalf("the replica has version %d after %d bytes", state.Version, storedSize)
+			}
+			previousSize := storedSize
+			if storedSize = c.getCounter(4, "repair_pulled_bytes"); storedSize > previousSize+partSize {
+				t.Fatalf("the node stored %d bytes at once, expected at most %d", storedSize-previousSize, partSize)
+			}
+		}
+		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
 	})
 }
 

@@ -2,23 +2,26 @@ package repair
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 const (
 	// These bound the share of the time in which a node that serves commits stores pages, for its processor
 	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/shard-repair.md.
-	dutyCyclePerCore = 1.0 / 32
+	dutyCyclePerCore = 1.0 / 16
 	maxDutyCycle     = 1.0 / 2
-	// fullPageSize is the size from which a page's whole store time counts. Smaller pages share their flushes.
-	fullPageSize = 1 << 20
-	// maxPageInterval keeps repair at 4 MiB/s or more if the disk can do that.
-	maxPageInterval = 250 * time.Millisecond
+	// partSize bounds one write and flush beside commits, whose flushes queue behind it. It is the
+	// least that bypasses the shard log. Smaller pages share their flushes, so their store time counts in part.
+	partSize = 256 << 10
+	// maxPartInterval keeps repair at 4 MiB/s or more if the disk can do that.
+	maxPartInterval = time.Second / 16
 	// timerSlack is the delay of a wake-up that later pages make up for.
 	timerSlack = 2 * time.Millisecond
 )
@@ -42,6 +45,14 @@ func newThrottle(options *Options) *throttle {
 		bytesPerSecond: options.RepairRate, dutyCycle: min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle),
 		isServingCommits: options.IsServingCommits, startLock: semaphore.NewWeighted(1),
 	}
+}
+
+// getPartBlockCount returns the number of blocks to store at a time. Each part takes its own reservation.
+func (t *throttle) getPartBlockCount() int {
+	if t.isServingCommits() {
+		return partSize / placement.BlockSize
+	}
+	return math.MaxInt
 }
 
 // reservePage waits until a page may start, and returns the interval that it has reserved for it.
@@ -70,8 +81,8 @@ func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err
 func (t *throttle) finishPage(reserved time.Duration, size int, storeTime time.Duration) {
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 	if t.isServingCommits() {
-		busyTime := float64(storeTime) * min(float64(size)/fullPageSize, 1)
-		interval = max(interval, min(time.Duration(busyTime/t.dutyCycle), maxPageInterval))
+		busyTime := float64(storeTime) * min(float64(size)/partSize, 1)
+		interval = max(interval, min(time.Duration(busyTime/t.dutyCycle), maxPartInterval))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
