@@ -7,15 +7,15 @@ const (
 	// filterProbeCount gives 1.4% false positives for a run of 190 blocks, a usual part of a busy database.
 	filterProbeCount = 3
 	// runsPerFilterPage is the width of a row.
-	runsPerFilterPage = 32
+	runsPerFilterPage = 16
 	// minFilteredRunCount keeps a page within the runFixedSize of its runs. Fewer runs are searched one by one.
-	minFilteredRunCount = 20
+	minFilteredRunCount = 10
 )
 
 // runFilter holds a Bloom filter of the slots of each of a shard's runs. The filters are transposed,
 // so a point read tests runsPerFilterPage runs with filterProbeCount loads; see journal/shard-storage.md.
 type runFilter struct {
-	pages    []*[1 << filterRowBits]uint32
+	pages    []*[1 << filterRowBits]uint16
 	runCount int
 }
 
@@ -33,9 +33,9 @@ func computeFilterRows(index slot) (rows [filterProbeCount]uint64) {
 func (f *runFilter) addRuns(runs []*run) {
 	for ; len(runs) >= minFilteredRunCount && f.runCount < len(runs); f.runCount++ {
 		if f.runCount%runsPerFilterPage == 0 {
-			f.pages = append(f.pages, new([1 << filterRowBits]uint32))
+			f.pages = append(f.pages, new([1 << filterRowBits]uint16))
 		}
-		page, column := f.pages[len(f.pages)-1], uint32(1)<<(f.runCount%runsPerFilterPage)
+		page, column := f.pages[len(f.pages)-1], uint16(1)<<(f.runCount%runsPerFilterPage)
 		for _, element := range runs[f.runCount].index {
 			for _, row := range computeFilterRows(element.slot) {
 				page[row] |= column
@@ -50,17 +50,17 @@ func (f *runFilter) selectRuns(runs []*run, blocks span) []*run {
 		return runs
 	}
 	// The first loop has no branch on a loaded value, so its cache misses overlap.
-	matches := make([]uint32, len(f.pages))
+	matches := make([]uint16, len(f.pages))
 	for index := blocks.first; index < blocks.end; index++ {
 		rows := computeFilterRows(index)
 		for pageIndex, page := range f.pages {
 			matches[pageIndex] |= page[rows[0]] & page[rows[1]] & page[rows[2]]
 		}
 	}
-	selected := make([]*run, 0, minFilteredRunCount)
+	selected := make([]*run, 0, runsPerFilterPage)
 	for pageIndex, columns := range matches {
 		for ; columns != 0; columns &= columns - 1 {
-			selected = append(selected, runs[pageIndex*runsPerFilterPage+bits.TrailingZeros32(columns)])
+			selected = append(selected, runs[pageIndex*runsPerFilterPage+bits.TrailingZeros16(columns)])
 		}
 	}
 	return selected
