@@ -9,12 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// The first byte of an interior page of a SQLite B-tree.
-const (
-	interiorIndexPageType = 2
-	interiorTablePageType = 5
-)
-
 // pointReadBatch holds the point reads of the current batch of requests. A miss of the page cache
 // starts its disk read at once, so the misses of a batch overlap although one thread waits for
 // them all. A goroutine for each would wake two more threads; see journal/shard-storage.md.
@@ -55,10 +49,6 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 
 func (c *call) queuePointReply(blocks *wire.BlockRange) {
 	c.queueReply(blocks, nil)
-	// A client that lacks an interior page lacks its child too, and SQLite allocates the two close together.
-	if pageType := blocks.Data[0]; pageType == interiorIndexPageType || pageType == interiorTablePageType {
-		transport.ExpectNextRequest(c.responder)
-	}
 	c.node.shards.RecyclePointRead(blocks)
 }
 

@@ -44,14 +44,6 @@ func (b *spinBackoff) allowSpin() bool {
 	return false
 }
 
-func (b *spinBackoff) recordSpin(isSuccess bool) {
-	if isSuccess {
-		b.nextSkipCount /= 2
-	} else {
-		*b = spinBackoff{b.nextSkipCount, min(2*b.nextSkipCount+1, maxSkippedSpinCount)}
-	}
-}
-
 // AwaitReplies is signal.Wait for a signal from NewSignal(network) that the completions of requests
 // to endpoints set. It may run other completions of those connections on the caller's goroutine,
 // except on LaneBulk, whose pollers decrypt large replies in parallel.
@@ -88,7 +80,11 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 		for spinEnd := time.Now().Add(spinDuration); r.shouldKeepReading(signal, spinEnd); {
 			r.readStreams(0)
 		}
-		backoff.recordSpin(signal.isSet())
+		if signal.isSet() {
+			backoff.nextSkipCount /= 2
+		} else {
+			*backoff = spinBackoff{backoff.nextSkipCount, min(2*backoff.nextSkipCount+1, maxSkippedSpinCount)}
+		}
 	}
 	for r.shouldKeepReading(signal, deadline) {
 		r.readStreams(time.Until(deadline))

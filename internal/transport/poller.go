@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,9 +35,6 @@ type poller struct {
 	batchState
 	epoll *epoll
 	done  chan struct{}
-
-	expectsRequest atomic.Bool
-	backoff        spinBackoff
 
 	mutex   sync.Mutex
 	streams map[int32]*stream
@@ -84,9 +80,6 @@ func (p *poller) runLoop() {
 }
 
 func (p *poller) awaitEvents() ([]unix.EpollEvent, error) {
-	if p.spinForRequest() {
-		return p.epoll.events[:p.epoll.eventCount], nil
-	}
 	if p.batchDelay == 0 {
 		return p.epoll.waitEvents()
 	}
