@@ -69,3 +69,41 @@ Three alternating runs of 1.5 to 2 s, at load average 13. The later build also h
 
 A wide commit takes 0.48 of local SQLite's time, and 0.51 in WAL mode, where SQLite's frame checksums are a tenth of the samples.
 In one run each through the driver, the client CPU was 128 and 133 µs, and the wide p50 1.33 and 1.51 ms.
+
+## A second pass
+
+At `b2f6288` the client took 164 µs for a small commit in a closed loop, and a wide commit in WAL mode 0.56 of local SQLite's time.
+
+The 56% of samples below SQLite's callbacks had suggested too many callbacks. Most of it is `Append`. Shares of the client's CPU time with 64 databases:
+
+| `Append`, mostly in the kernel | Pollers | Go scheduler | SQLite and libc | VFS and volume | Checkpoints | All transitions from C to Go |
+|---|---|---|---|---|---|---|
+| 42% | 11% | 11% | 18% | 13% | 1% | 2.3% |
+
+A small commit makes 12.4 callbacks in rollback mode: 5 for locks, 4.3 writes, 1.1 reads, the size and the commit. In WAL mode it makes 12.0: 6 for locks, 3.3 frames, the confirmation,
+and 1.7 for reads and SQLite's checkpoint. Each takes one process-wide lock, in the runtime's receive from `main_init_done`, and 1% of commits sleep on it. Moving the locks to C
+would save about half of the 2.3%, so they stay in Go. [go-scheduler.md](go-scheduler.md) covers the scheduler.
+
+Separate processes no longer gave usable comparisons on the busy host. So one process loaded all builds of the extension, each under its own VFS name, and one
+thread alternated between them every eight commits. The figures are the change in that thread's median CPU time for a wide commit in WAL mode, in three runs:
+
+| Change | Gain |
+|---|---|
+| A sole connection's frames go straight to the volume's transaction (`6c456bf`) | 4%, 5%, 7% |
+| Neighbouring blocks have neighbouring buckets in the block cache (`a395066`) | 3%, 7%, 4% |
+| A table instead of `cgo.Handle` (`d3f7a6d`) | 1%, 5%, 3% |
+| All three, in four runs on idle cores: p50 1.43-1.68 to 1.32-1.54 ms | 7-12% |
+
+A small commit gained 3-5% in rollback mode and 2-10% in WAL mode. A wide commit still takes 0.2 ms longer in WAL mode than in rollback mode, about the share of SQLite's frame checksums.
+
+**The frames.** A frame's page is compared when it is written, as in rollback mode, and the commit folds it at once. If SQLite reads or rewrites such a frame,
+or a second connection opens, the pages are rebuilt from the cache and the deltas.
+
+**The buckets.** The lookup was 9% of the samples, and 58% of that was the load of the bucket. The buckets of a 22 MB database had 5,500 cache lines, and now have about a tenth of that.
+
+| Rejected | Result |
+|---|---|
+| No comparison of the whole block before the search for ranges | From 1% better to 1% worse |
+| Update the cache in reverse order, to start with the blocks still in L2 | 0-3% worse |
+| `PREFETCHT1` of the cached block, while the checksum is computed | From 2% better to 2% worse |
+| The same one frame ahead, predicted from the transaction's reads, while SQLite computes its checksum | 1-6% worse |

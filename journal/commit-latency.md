@@ -97,7 +97,7 @@ raise `GOMAXPROCS` to its number of connections plus 8. I had rejected `GOMAXPRO
 On 20 cores the median went from 1.8 to 1.1-1.2 ms. The first version doubled the count, which gave 276 processors for 133 connections, and collections that stopped the
 world for 3-10 ms. With steps of 16 (`7dc804e`) I ran 18 more alternating pairs on 32 cores. In the four with almost no stolen time, scaling lowered the median from 1.55 to 1.38 ms, but raised
 the p99 from 3.4 to 4.5 ms, and the client's CPU time by 7%; 133 writers were slower with it in five of six pairs. The p99 is the target, so **the count now stops at 32**, which changes only smaller
-machines. On 4 cores at 6,400 commits/s, three noisy runs had a p99 of 2.0, 4.8 and 46 ms unscaled, and 1.8, 4.6 and 5.0 ms with 32 processors. The runtime also preempts each busy processor every 10 ms, because
+machines ([go-scheduler.md](go-scheduler.md) raises that limit again). On 4 cores at 6,400 commits/s, three noisy runs had a p99 of 2.0, 4.8 and 46 ms unscaled, and 1.8, 4.6 and 5.0 ms with 32 processors. The runtime also preempts each busy processor every 10 ms, because
 callbacks never pass through its scheduler. That hits about 4% of commits, and I found no way to avoid it short of patching the runtime.
 
 **The spinning mutex still formed convoys**, and more processors made that worse: scaling alone *lowered* the closed loop from 39,000 to 33,500-35,200. Once a waiter
