@@ -87,6 +87,17 @@ The burst still peaked at 880 MB with three seconds of commits after it. Pools k
 
 **The extension still adds 1.4 times its budget**, and 1.7 times in one run in WAL mode. The driver leaves the collector to its host, and `picket bench` peaks at 890 MB.
 
+### The excess is not a multiple
+
+Wrong guess: the extension adds 1.4 times its budget. That was one point. With 133 databases and budgets of 64, 128, 256 and 512 MiB, the peak exceeds local files
+and the budget by 136, 145, 134 and 141 MiB, and in WAL mode by 217, 178, 195 and 186. [sqlite.md](../docs/sqlite.md#memory) has it by the number of databases.
+
+At 256 MiB, after the load, the Go runtime held about 195 MiB. 40 were backlogs, which the budget covers. About 50 were the buffers of messages and checkpoint parts, 15 other live data, 65
+garbage and free spans, and 23 stacks and the runtime's own tables. During the load the copies of large records for three replicas added 45.
+
+I did not subtract the excess from a configured budget. It would take more than half of the cache at 256 MiB, and all of it at 128, in every existing
+configuration. It could also not hold for the driver, whose host owns the collector. The docs give a rule for sizing instead.
+
 ## A load that fits in the cache
 
 A chunked commit used to leave its spilled blocks uncached, so the next transactions fetched them one by one. It now
@@ -152,6 +163,38 @@ the start, where the target needs 0.37. One wake-up remains for each round trip,
 Wrong guess: spinning is free when the reply comes in time. With 12 processes that each read one block per commit, single runs took 550-600 µs of client CPU per commit with the
 spins of reads and commits, and 410 without, at no lower throughput. A read now spins only if the previous one ended less than 250 µs ago. In this benchmark's closed loop that
 includes a statement's first read; an isolated statement waits for its first reply in the kernel.
+
+### What is left is the nodes' wake-ups
+
+A trace of system calls and wake-ups gives these medians in µs. Tracing lengthens the read from 360 to 535.
+
+| Round trip | From the send until the node receives | On the node | The reply | Until the client's next send |
+|---|---|---|---|---|
+| Blocks 0-3 | 73 | 48 | 19 | 42 |
+| The interior page | 91 | 53 | 23 | 29 |
+| The leaf | 56 | 36 | 15 | 50 |
+
+The node makes eight system calls for a request: `epoll_pwait`, a receive, `fstat`, reads of the header, the table entry and the block from the page cache, a clock reading
+and a send. Neither side hands off to another thread. The first column is mostly the hypervisor waking a halted CPU, whose caches are then cold.
+
+Client and nodes switched between options every 20 ms. Three runs over four databases, p50 in µs:
+
+| Option | p50 | Verdict |
+|---|---|---|
+| None | 357, 337, 340 | |
+| The node recycles its buffer | 355, 329, 334 | Kept |
+| No check of the open file's link count and header | 339, 321, 332 | A bound only: a stale copy of the file would give wrong answers |
+| Fetch blocks 0-1 | 349, 321, 325 | Rejected before |
+| Every shard prefers the same nodes | 348, 318, 318 | Rejected before |
+| The node spins for 100 µs after it serves an interior page | 314, 300, 306 | Built with a back-off in `96f416e`, removed in `7e34f12` |
+| It spins for 100 µs after every read | 283, 263, 268 | Rejected: the further gain needs statements without a pause, and so few nodes that they meet the same one |
+| It spins for 400 µs, and so hardly sleeps | 211, 199, 204 | Rejected: one reader would keep a core busy on each node |
+
+The spin after an interior page is the only one that helps an isolated statement, since the leaf is usually in the same stripe. In nine alternating runs on separate clusters it
+gave 0.328 ms against 0.338, for 223 µs of storage CPU against 180. It also needs a round trip below 100 µs, and a node that knows SQLite's pages.
+
+So only nodes that do not sleep meet the target on this VM. In five alternating runs of 0.6 s, `b2f6288` took 0.36 (0.33-0.38) ms and 231 (204-272) µs of storage CPU. With the
+recycled buffer, and the changes to the transport since then, it takes 0.33 (0.32-0.39) ms and 189 (166-217) µs.
 
 ## A default that grows with the open databases
 

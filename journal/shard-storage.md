@@ -51,6 +51,17 @@ with 8 bytes of index each and no hash table.
 Wrong guess: a binary search in each run is cheap enough. With about 250 runs per shard a point read took 108 µs at p50. A
 2,048-bit filter per run brought it to 32 µs.
 
+That still loaded one filter per run, and searched 9% of the runs in vain, so a busy shard's reads slowed down until its fold. The filters now have three hash functions and are
+transposed: one load tests 16 runs. A read also skips the table entry of a block that has a delta. `-bench PointRead` on tmpfs, median of three alternating runs, in µs:
+
+| Unfolded parts | 0 | 15 | 64 | 256 | 511 |
+|---|---|---|---|---|---|
+| One filter per run | 10.1 | 11.7 | 15.4 | 29.6 | 43.0 |
+| Transposed, 32 runs to a row, from the 20th run on | 9.6 | 12.4 | 11.0 | 15.6 | 26.9 |
+| 16 runs to a row, from the tenth on, and a recycled buffer (kept) | 8.6 | 9.6 | 11.1 | 15.6 | 23.9 |
+
+A shard with fewer runs has no filter, because a page of it would be larger than they are. The first threshold left 2% of a node's samples in searches.
+
 Each operation used to open the file and check its header, which is what detects a file that is deleted or replaced while the
 node runs. That was 60% of the CPU time of a read. Wrong guess: a descriptor cache would have to give up that check. Point reads now
 keep the file open, and check its link count and its header each time. Any failure repeats the read by path, and only that
@@ -143,6 +154,32 @@ Storage CPU stays far above 65 µs. A commit with its own disk read and its own 
 
 Tried without a visible gain: `sync_file_range` instead of a fold's intermediate flushes, with bursts of 3 requests. At 3,000 commits/s on the 32-core VM, p99 was 2.0 ms with it, 2.3 ms
 without, and 3.1 ms in a run that never folded; two other runs were lost to the host's noise.
+
+### Where the time goes, and what ages
+
+A profile of the nodes under twelve databases of 100 MB on the real disk, with 1.2 GB of memory, at 4,200 commits/s before any fold:
+
+| Part | Share of storage CPU |
+|---|---|
+| Writing and flushing the commit log | 23% |
+| Replies to commits; 8% is the interrupt that wakes the client | 20% |
+| Point reads: 8% starting and awaiting the disk, 6% the reply, 7% the rest | 21% |
+| Waiting for, receiving, decrypting and decoding requests | 14% |
+| The Go scheduler and its monitor thread | 9% |
+| Checking and appending records | 3% |
+| Trimming log files, checkpoint parts and the scrubber | 2%, 1.4% and 0.8% |
+
+A commit is four requests, and each pays for its own wake-ups, so the store's own code is about a tenth. A miss repeats the checks of the file, which costs 1.3%. I left that:
+a lone read could wait at once, but the node could then not count its hits.
+
+For ageing I ran four such databases on tmpfs, on a host whose speed varied fivefold, so only counts and shares are reliable. With a budget of 16 MiB, folds were 4% of the
+samples after 1.2 million commits. From the first phase of `bench/sustained.sh` to the last, reads per commit rose from 1.01 to 1.06, and the unfolded deltas stayed at 73-77 MiB.
+
+With the default budget I alternated a cluster of 1.8 million commits with a new one, in five runs of 4 s. **The old one is slower**: 2,360 (1,330-2,860) against 2,680 (1,020-3,740) commits/s,
+and 704 (626-1,104) against 531 (430-801) µs. Two causes are visible:
+
+- Its commits make 1.56 reads instead of 0.97. The workload adds 0.8 rows per commit, and their index had grown to about the size of the cache, which each run also starts empty.
+- Finding and applying a block's unfolded deltas is 11% of its samples. The folds at 512 runs bound that.
 
 ## Restart and memory
 
