@@ -43,14 +43,23 @@ func TestFoldPaceFollowsMemoryPressure(t *testing.T) {
 					}
 					return nil
 				})
+				foldCount := r.getCounter("shard_folds")
 				require.NoError(t, history.WriteParts(r.Store, parts...))
 				start := time.Now()
-				require.NoError(t, r.FoldAll())
+				// Above the budget the store folds by itself. FoldAll would race with that fold, and if it
+				// lost, add a second one for the retained deltas, at the pace below the budget.
+				if test.budgetShare < 1 {
+					require.NoError(t, r.FoldAll())
+				}
+				for r.getCounter("shard_folds") == foldCount {
+					time.Sleep(time.Millisecond / 10)
+				}
 				share := float64(flushCount.Load()) * float64(time.Millisecond) / float64(time.Since(start))
 				if flushCount.Load() < 10 || share < test.minShare || share > test.maxShare {
 					t.Errorf("%d flushes took a share of %.3f, expected at least 10 and a share in [%g, %g]",
 						flushCount.Load(), share, test.minShare, test.maxShare)
 				}
+				require.NoError(t, r.FoldAll())
 				require.NoError(t, history.VerifyCurrent(r.Store))
 			})
 		})
