@@ -89,7 +89,7 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 			c.readLatency.addSample(time.Since(startTime))
 		}
 		for _, node := range read.nodes[:slices.Index(read.nodes, collector.Successes[0].Node)] {
-			view.getPeer(node).readAvoidanceEnd.Store(int64(now + readAvoidanceDuration))
+			view.getPeer(node).readAvoidanceEnd.Store(int64(c.options.Clock() + readAvoidanceDuration))
 		}
 		return nil
 	}

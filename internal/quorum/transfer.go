@@ -64,10 +64,11 @@ func (s *Session) retryTransfer(ctx context.Context, nodes []placement.NodeID, s
 }
 
 // getHedgeDelay returns the time after which a transfer is late, judged by the fastest of nodes.
+// Its maximum lets a read pass two silent nodes within transferResendTimeout.
 func (l *transferLimiter) getHedgeDelay(nodes []placement.NodeID) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	latency := transferResendTimeout / 2
+	latency := transferResendTimeout / 5
 	for _, node := range nodes {
 		latency = min(latency, l.getWindowLocked(node).latency)
 	}

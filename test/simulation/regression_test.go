@@ -303,3 +303,23 @@ func TestRegressionAdoptedCheckpointReachesMajority(t *testing.T) {
 		s.verifyOn("ABC", owner)
 	})
 }
+
+// The hedge delay of a bulk read follows the latest transfer. After a slow one it reached the
+// attempt's timeout, so every attempt asked only the silent replica.
+func TestRegressionBulkReadAvoidsSilentReplicaAfterSlowTransfer(t *testing.T) {
+	const stripeBlockCount, readSize = 128, 32 * blockSize
+	runScenarioWith(t, func(changed *settings) { changed.Layout.StripeBlockCount = stripeBlockCount }, func(s *scenario) {
+		creator := s.openOn(memberLetters)
+		s.requireSuccess("fill the stripe", creator.fillBlocks(0, stripeBlockCount, 'x'))
+		s.requireSuccess("close", creator.closeSession())
+		owner := s.openOn(memberLetters)
+		time.AfterFunc(3*time.Second, s.blockMessages(selectTypes("", &wire.ReadBlocks{})))
+		s.requireSuccess("read across an outage", owner.verifyRange(3*readSize, readSize, owner.content))
+
+		s.addFilter(simnet.Drop, selector{client: owner.client.name, members: "A"})
+		s.requireSuccess("read without A", owner.verifyRange(readSize, readSize, owner.content))
+		start := time.Now()
+		s.requireSuccess("next read without A", owner.verifyRange(3*readSize, readSize, owner.content))
+		s.requireAtMost("milliseconds of the next read", time.Since(start).Milliseconds(), 100)
+	})
+}
