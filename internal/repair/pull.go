@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
@@ -79,7 +78,7 @@ func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, sour
 		return transfer.ApplyPage(page)
 	}
 	for !isComplete {
-		if err := r.pullPage(ctx, source, transfer.GetRequest(), r.throttle.getPartBlockCount(), storePage); err != nil {
+		if err := r.pullPage(ctx, source, transfer.GetRequest(), r.options.IsServingCommits(), storePage); err != nil {
 			return err
 		}
 	}
@@ -97,10 +96,10 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 	return err
 }
 
-// pullPage reads a page and passes it to storePage, in parts of at most partBlockCount blocks. The
-// throttle waits before the read, which keeps the page fresh, as the last pass of a catch-up needs.
+// pullPage reads a page and passes it to storePage, in parts if storesParts. The throttle waits
+// before the read, which keeps the page fresh, as the last pass of a catch-up needs.
 func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges,
-	partBlockCount int, storePage func(*wire.ChangePage) error,
+	storesParts bool, storePage func(*wire.ChangePage) error,
 ) error {
 	reserved, err := r.throttle.reservePage(ctx)
 	if err != nil {
@@ -112,36 +111,36 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 		return err
 	}
 	for {
-		part, blockCount := cutPage(page, partBlockCount)
-		// The encoding omits zeros, which cost the processor and the disk as much as other bytes.
-		size, start := blockCount*placement.BlockSize, time.Now()
+		part, size, rest := cutPart(*page, storesParts)
 		r.pulledBytes.Add(uint64(size))
+		start := time.Now()
 		err := storePage(&part)
 		r.throttle.finishPage(reserved, size, time.Since(start))
-		if err != nil || len(page.Deltas) == 0 {
+		if err != nil || len(rest) == 0 {
 			return err
 		}
+		page.Deltas = rest
 		if reserved, err = r.throttle.reservePage(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// cutPage removes up to maxBlockCount blocks from page, and returns the page that the source would
-// have sent with that limit. An invalid delta stays in the result, for the store to report.
-func cutPage(page *wire.ChangePage, maxBlockCount int) (part wire.ChangePage, blockCount int) {
-	part = *page
-	for ; len(page.Deltas) > 0; blockCount++ {
-		block, rest, err := delta.ParseBlock(page.Deltas)
-		if err == nil && blockCount == maxBlockCount {
-			part.Deltas, part.NextBlock, part.IsLastPage = part.Deltas[:len(part.Deltas)-len(page.Deltas)], block.Index, false
-			break
+// cutPart returns page, or if isDivisible the page that the source would have sent with a limit of partSize,
+// and the deltas that follow it. size counts whole blocks: the zeros that the encoding omits cost as much to store.
+func cutPart(page wire.ChangePage, isDivisible bool) (part wire.ChangePage, size int, rest []byte) {
+	for rest = page.Deltas; len(rest) > 0; size += placement.BlockSize {
+		block, following, err := delta.ParseBlock(rest)
+		if err != nil {
+			break // The store reports it.
 		}
-		if page.Deltas = rest; err != nil {
-			page.Deltas = nil
+		if isDivisible && size == partSize {
+			page.Deltas, page.NextBlock, page.IsLastPage = page.Deltas[:len(page.Deltas)-len(rest)], block.Index, false
+			return page, size, rest
 		}
+		rest = following
 	}
-	return part, blockCount
+	return page, size, nil
 }
 
 // patchShard tries every source for every damaged range.
@@ -167,7 +166,7 @@ func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLos
 	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
 	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
 	for _, source := range t.sources {
-		if err = r.pullPage(ctx, source.node, request, math.MaxInt, storePage); err == nil {
+		if err = r.pullPage(ctx, source.node, request, false, storePage); err == nil {
 			r.patchCount.Add(1)
 			return false, nil
 		}

@@ -2,14 +2,12 @@ package repair
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 const (
@@ -45,14 +43,6 @@ func newThrottle(options *Options) *throttle {
 		bytesPerSecond: options.RepairRate, dutyCycle: min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle),
 		isServingCommits: options.IsServingCommits, startLock: semaphore.NewWeighted(1),
 	}
-}
-
-// getPartBlockCount returns the number of blocks to store at a time. Each part takes its own reservation.
-func (t *throttle) getPartBlockCount() int {
-	if t.isServingCommits() {
-		return partSize / placement.BlockSize
-	}
-	return math.MaxInt
 }
 
 // reservePage waits until a page may start, and returns the interval that it has reserved for it.
