@@ -14,9 +14,12 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-// listClusterFlags returns the flags of a cluster whose stripes are so small that a database of 1 MB has 16.
+// smallStripeSize gives a database of 1 MB 16 stripes.
+const smallStripeSize = "64KiB"
+
+// listClusterFlags returns the flags of a cluster with smallStripeSize, which flags may override.
 func listClusterFlags(nodeCount int, flags ...string) []string {
-	return append([]string{"--nodes", strconv.Itoa(nodeCount), "--groups", "16", "--stripe-size", "64KiB"}, flags...)
+	return append([]string{"--nodes", strconv.Itoa(nodeCount), "--groups", "16", "--stripe-size", smallStripeSize}, flags...)
 }
 
 // startDiskTestCluster starts servers without the race detector, which makes filling and replaying a disk take minutes.

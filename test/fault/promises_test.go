@@ -22,6 +22,7 @@ var (
 	lease           = flag.Duration("lease", time.Second, "the cluster's lease duration")
 	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
 	nodeCount       = flag.Int("nodes", 5, "number of storage nodes: 3, or 5 or more")
+	stripeSize      = flag.String("stripe-size", smallStripeSize, "the cluster's stripe size; only above 64KiB do reads of blocks take the bulk lane")
 	outputDirectory = flag.String("output-directory", "", "keep the history and the logs in this directory")
 )
 
@@ -34,7 +35,8 @@ const (
 const maxPrintedViolationCount = 10
 
 func TestPromisesUnderFaults(t *testing.T) {
-	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
+	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount,
+		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
 	}
