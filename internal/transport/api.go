@@ -26,7 +26,7 @@ const (
 	LaneCommit Lane = iota
 	// LaneControl carries leases, maps and heartbeats.
 	LaneControl
-	// LaneBulk carries large records, chunks, checkpoints, read-ahead and repair.
+	// LaneBulk carries large records and reads, chunks, checkpoints, merges and repair.
 	LaneBulk
 	// LaneRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
 	LaneRenewal

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
-	maxTransferSize = 256 << 10
-	scratchSize     = 64 << 10
+	// scratchSize is the size in bytes of the largest payload that is read without an allocation.
+	scratchSize = 64 << 10
 	// streamsPerHelper is the part of a batch that is worth the wake-up of another thread; see journal/transport.md.
 	streamsPerHelper = 16
 )
@@ -42,7 +41,7 @@ func (p *poller) serveBatch() {
 		p.finishBatch()
 	}
 	remaining := p.batch
-	for ; p.helperCount > 0 && len(remaining) >= streamsPerHelper; remaining = remaining[streamsPerHelper:] {
+	for ; p.maxHelperCount > 0 && len(remaining) >= streamsPerHelper; remaining = remaining[streamsPerHelper:] {
 		go p.flushStreams(slices.Clone(remaining[:streamsPerHelper]))
 	}
 	p.flushStreams(remaining)
@@ -51,7 +50,7 @@ func (p *poller) serveBatch() {
 
 // readBatch shares a large batch with helpers.
 func (p *poller) readBatch() {
-	helperCount := min(len(p.batch)/streamsPerHelper, p.helperCount)
+	helperCount := min(len(p.batch)/streamsPerHelper, p.maxHelperCount)
 	for len(p.buffers) <= helperCount {
 		p.buffers = append(p.buffers, new(readBuffers))
 	}
@@ -67,7 +66,7 @@ func (p *poller) readStreams(buffers *readBuffers) {
 	for index := p.nextIndex.Add(1) - 1; int(index) < len(p.batch); index = p.nextIndex.Add(1) - 1 {
 		// The lock is held if the stream is borrowed, or is in the batch twice.
 		if s := p.batch[index]; s.readMutex.TryLock() {
-			s.awaitsBatchEnd.Store(p.helperCount > 0)
+			s.awaitsBatchEnd.Store(p.maxHelperCount > 0)
 			p.serveStream(s, func() { s.readFrames(buffers.ciphertext[:], buffers.scratch[:]) })
 			s.readMutex.Unlock()
 		}

@@ -33,7 +33,7 @@ type clientConnection struct {
 	client        *Client
 	key           connectionKey
 	lastRequestID atomic.Uint64
-	// Only the poller accesses reply.
+	// stream.readMutex guards reply.
 	reply wire.Reply
 
 	callsMutex spin.Mutex

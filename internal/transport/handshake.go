@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const handshakeTimeout = 5 * time.Second
+
+// ErrUntrusted reports that either side of a connection rejected the other's
+// certificate. A retry with the same credentials fails in the same way.
+var ErrUntrusted = errors.New("certificate is not trusted (from another cluster, expired, revoked, or issued for another name)")
 
 // link is an authenticated connection.
 //
@@ -92,4 +97,21 @@ func (l link) readLane() (Lane, error) {
 		return 0, fmt.Errorf("peer sent lane %d, expected less than %d", value[0], LaneCount)
 	}
 	return Lane(value[0]), nil
+}
+
+// markUntrusted wraps ErrUntrusted around an error that rejects a certificate.
+func markUntrusted(err error) error {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isUntrusted || strings.Contains(getAlertText(err), "certificate") {
+		return fmt.Errorf("%w: %w", ErrUntrusted, err)
+	}
+	return err
+}
+
+// getAlertText returns the text of the received TLS alert that err wraps, or "". crypto/tls does not export its type.
+func getAlertText(err error) string {
+	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
+		return alert.Err.Error()
+	}
+	return ""
 }

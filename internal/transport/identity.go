@@ -1,21 +1,13 @@
 package transport
 
 import (
-	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"strconv"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
-
-// ErrUntrusted reports that either side of a connection rejected the other's
-// certificate. A retry with the same credentials fails in the same way.
-var ErrUntrusted = errors.New("certificate is not trusted (from another cluster, expired, revoked, or issued for another name)")
 
 // A certificate states its Peer in one subject alternative name:
 // picket://ROLE, picket://node?id=ID or picket://client?prefix=PREFIX.
@@ -82,21 +74,4 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 		return Peer{}, fmt.Errorf("certificate URI %s: %w", uri, err)
 	}
 	return peer, nil
-}
-
-// markUntrusted wraps ErrUntrusted around an error that rejects a certificate.
-func markUntrusted(err error) error {
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if isUntrusted || strings.Contains(getAlertText(err), "certificate") {
-		return fmt.Errorf("%w: %w", ErrUntrusted, err)
-	}
-	return err
-}
-
-// getAlertText returns the text of the received TLS alert that err wraps, or "". crypto/tls does not export its type.
-func getAlertText(err error) string {
-	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
-		return alert.Err.Error()
-	}
-	return ""
 }

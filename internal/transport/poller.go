@@ -15,9 +15,9 @@ type pollerOptions struct {
 	// startBatch and finishBatch, if set, are called before and after the
 	// frames of all readable streams are handled.
 	startBatch, finishBatch func()
-	// helperCount is the number of further goroutines that may read a large batch.
+	// maxHelperCount is the number of further goroutines that may read a large batch.
 	// If it is not 0, further goroutines also send the replies of a large batch.
-	helperCount int
+	maxHelperCount int
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
 	// parksWhenIdle limits blocksThread to the times at which events are frequent; see idleWaiter.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -48,13 +49,10 @@ type Server struct {
 
 // NewServer returns a server that authenticates with tlsConfig. logger may be nil.
 func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
-	if logger == nil {
-		logger = slog.New(slog.DiscardHandler)
-	}
 	s := &Server{
 		tlsConfig:      restrictTLSConfig(tlsConfig),
 		handler:        handler,
-		logger:         logger,
+		logger:         cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		logLimiter:     rate.NewLimiter(1, 10),
 		handshakeSlots: make(chan struct{}, maxHandshakeCount),
 	}
@@ -65,7 +63,7 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	}
 	// A second poller would find a flush running, and so would wake for every request.
 	commits := s.lanes[LaneCommit]
-	commits.helperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerLane)-1, 1
+	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerLane)-1, 1
 	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
 	renewals := s.lanes[LaneRenewal]
 	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1

@@ -39,7 +39,7 @@ type socket struct {
 	descriptorMutex sync.RWMutex
 	descriptor      int
 
-	// input is ciphertext that crypto/tls has not read. Only the poller accesses it.
+	// input is ciphertext that crypto/tls has not read. stream.readMutex guards it.
 	input []byte
 
 	// outputMutex is needed because crypto/tls also writes alerts from within its Read.

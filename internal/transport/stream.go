@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// maxTransferSize bounds the bytes of one system call, so that streams take turns.
+	maxTransferSize = 256 << 10
 	// A sender delegates a queue above maxInlineSize to the poller, so that the
 	// copies of a large message for several servers are encrypted in parallel.
 	maxInlineSize = 64 << 10
@@ -22,9 +24,9 @@ const (
 
 // streamOwner is the client's or the server's state of a connection.
 type streamOwner interface {
-	// handleFrame is called by the poller. An error closes the stream.
+	// handleFrame is called with readMutex held. An error closes the stream.
 	handleFrame(frame) error
-	// handleReadError is called by the poller before err closes the stream.
+	// handleReadError is called with readMutex held, before err closes the stream.
 	handleReadError(err error)
 	// isSaturated reports whether reading must pause. It must not take a lock.
 	// Whoever makes it false must then call flushFrames.
@@ -44,7 +46,7 @@ type stream struct {
 	progressCount atomic.Uint64
 	// awaitsBatchEnd is set while the poller is certain to call flushFrames, and prefers to choose the thread.
 	awaitsBatchEnd atomic.Bool
-	// readMutex guards reader. The poller holds it, or a caller that has borrowed the input.
+	// readMutex guards reader. The poller or one of its helpers holds it, or a caller that has borrowed the input.
 	readMutex sync.Mutex
 	reader    frameReader
 
