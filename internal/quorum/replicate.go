@@ -80,9 +80,9 @@ type round struct {
 
 	mutex spin.Mutex
 	// copies lists the members in order of preference.
-	copies           []memberCopy
-	copyStorage      [placement.MaxMemberCount]memberCopy
-	acknowledgeCount int
+	copies               []memberCopy
+	copyStorage          [placement.MaxMemberCount]memberCopy
+	acknowledgementCount int
 	// latestLatency is that of the latest acknowledgement that counted toward the quorum.
 	latestLatency time.Duration
 	isFinished    bool
@@ -132,8 +132,8 @@ func (r *round) runRound(deadline time.Time) error {
 	r.awaitFirstCopies()
 	for {
 		elapsed := time.Since(r.start)
-		additions, isOver, err := r.examineCopies(elapsed, deadline)
-		if isOver {
+		additions, hasResult, err := r.examineCopies(elapsed, deadline)
+		if hasResult {
 			return err
 		}
 		if elapsed > firstAttemptTimeout {
@@ -145,7 +145,7 @@ func (r *round) runRound(deadline time.Time) error {
 }
 
 // examineCopies returns the round's result, or else the copies to send.
-func (r *round) examineCopies(elapsed time.Duration, deadline time.Time) (additions []*memberCopy, isOver bool, err error) {
+func (r *round) examineCopies(elapsed time.Duration, deadline time.Time) (additions []*memberCopy, hasResult bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.hasQuorumLocked(elapsed) {
@@ -191,10 +191,10 @@ func (r *round) sendCopies(receivers []*memberCopy) {
 
 // hasQuorumLocked reports whether the write is durable. Only a group without a standby settles for two copies.
 func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
-	if r.acknowledgeCount >= placement.ReplicaCount {
+	if r.acknowledgementCount >= placement.ReplicaCount {
 		return true
 	}
-	if len(r.copies) > placement.ReplicaCount || r.acknowledgeCount < r.group.CountMajority() {
+	if len(r.copies) > placement.ReplicaCount || r.acknowledgementCount < r.group.CountMajority() {
 		return false
 	}
 	index := slices.IndexFunc(r.copies, func(c memberCopy) bool { return c.state != copyAcknowledged })
@@ -207,7 +207,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration, deadline time.Time) e
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgeCount, RequiredCount: placement.ReplicaCount}
+	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount}
 	rejectionCount := 0
 	for _, c := range r.copies {
 		if c.err == nil || c.state == copyAcknowledged {
@@ -229,7 +229,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration, deadline time.Time) e
 
 // chooseAdditionsLocked replaces failed and late copies.
 func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
-	missingCount := placement.ReplicaCount - r.acknowledgeCount
+	missingCount := placement.ReplicaCount - r.acknowledgementCount
 	for index := range r.copies {
 		if c := &r.copies[index]; c.state == copyPending && !c.isHedged && !r.startHedgeLocked(c, elapsed) {
 			missingCount--
@@ -257,9 +257,9 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	credit := &r.session.client.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
 	switch {
-	case r.acknowledgeCount == 0 && r.lane == transport.LaneBulk:
+	case r.acknowledgementCount == 0 && r.lane == transport.LaneBulk:
 		delay = transferResendTimeout
-	case r.acknowledgeCount == 0:
+	case r.acknowledgementCount == 0:
 		delay = firstAttemptTimeout
 	case !hasCredit:
 		delay *= unbudgetedFactor
@@ -285,7 +285,7 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	}
 	typicalLatency := &r.session.typicalLatency
 	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
-	isTwoCopy := r.acknowledgeCount < placement.ReplicaCount
+	isTwoCopy := r.acknowledgementCount < placement.ReplicaCount
 	if isTwoCopy {
 		r.session.twoCopyCommitCount.Add(1)
 	}
@@ -326,7 +326,7 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 		return
 	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
-	if r.acknowledgeCount++; r.hasQuorumLocked(elapsed) {
+	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {
 		r.signal.Notify()
 	}
 }
@@ -346,6 +346,6 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 	if c.isProbe {
 		c.isProbe = false
 		r := c.round
-		c.peer.appends.finishProbe(latency, err == nil && (r.acknowledgeCount == 0 || latency < getHedgeDelay(r.latestLatency)))
+		c.peer.appends.finishProbe(latency, err == nil && (r.acknowledgementCount == 0 || latency < getHedgeDelay(r.latestLatency)))
 	}
 }

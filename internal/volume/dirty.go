@@ -69,7 +69,7 @@ func (d *dirtyBlocks) putBlock(index uint64, content []byte) error {
 }
 
 // reserveMemory reports whether another block may be buffered. The first
-// reservationBlockCount blocks need no reservation, so small transactions share no state.
+// Limits.ReservationBlockCount blocks need no reservation, so small transactions share no state.
 func (d *dirtyBlocks) reserveMemory() bool {
 	limits := &d.manager.limits
 	if len(d.buffered) < limits.ReservationBlockCount+d.reservedCount {

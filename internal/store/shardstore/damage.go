@@ -21,8 +21,8 @@ func (s *Store) ReportCorruption(name string, block uint64) {
 	}
 }
 
-// findDamage returns the position in shard.damage of the window of index. The caller holds Store.mutex.
-func findDamage(shard *shard, index slot) (position int, isFound bool) {
+// findDamage returns the index in shard.damage of the window of index. The caller holds Store.mutex.
+func findDamage(shard *shard, index slot) (damageIndex int, isFound bool) {
 	return slices.BinarySearchFunc(shard.damage, index, func(damaged span, target slot) int {
 		return int(damaged.first/windowSize) - int(target/windowSize)
 	})
@@ -32,9 +32,9 @@ func (s *Store) markDamage(shard *shard, index slot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.lostBlocks.Add(1)
-	position, isFound := findDamage(shard, index)
+	damageIndex, isFound := findDamage(shard, index)
 	if isFound {
-		damaged := &shard.damage[position]
+		damaged := &shard.damage[damageIndex]
 		damaged.first, damaged.end = min(damaged.first, index), max(damaged.end, index+1)
 		return
 	}
@@ -42,7 +42,7 @@ func (s *Store) markDamage(shard *shard, index slot) {
 		s.options.Logger.Error("shard replica has a lost block", "database", shard.key.Name, "block", shard.getBlockIndex(index))
 		channels.Notify(s.repairSignal)
 	}
-	shard.damage = slices.Insert(shard.damage, position, span{index, index + 1})
+	shard.damage = slices.Insert(shard.damage, damageIndex, span{index, index + 1})
 }
 
 // ListDamagedShards returns the shards of group that await a patch.
@@ -69,8 +69,8 @@ func (s *Store) FindDamage(key Key, firstBlock uint64) (block uint64, isFound bo
 	first := shard.countSlots(firstBlock)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	position, _ := findDamage(shard, first)
-	for _, damaged := range shard.damage[position:] {
+	damageIndex, _ := findDamage(shard, first)
+	for _, damaged := range shard.damage[damageIndex:] {
 		if damaged.first >= first {
 			return shard.getBlockIndex(damaged.first), true
 		}
@@ -115,8 +115,8 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 	}
 	var damaged span
 	s.mutex.Lock()
-	if position, isFound := findDamage(shard, first); isFound {
-		damaged = shard.damage[position]
+	if damageIndex, isFound := findDamage(shard, first); isFound {
+		damaged = shard.damage[damageIndex]
 	}
 	s.mutex.Unlock()
 	var deltas []byte
@@ -139,8 +139,8 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if position, isFound := findDamage(shard, first); isFound && shard.damage[position] == damaged {
-		shard.damage = slices.Delete(shard.damage, position, position+1)
+	if damageIndex, isFound := findDamage(shard, first); isFound && shard.damage[damageIndex] == damaged {
+		shard.damage = slices.Delete(shard.damage, damageIndex, damageIndex+1)
 	}
 	return nil
 }

@@ -67,14 +67,14 @@ func (s *Store) reconcileShards() error {
 		state := shard.header
 		shard.extent = shard.countSlots(state.BlockCount)
 		if state.FileExtent > 0 {
-			position, isPresent := slices.BinarySearch(fileNames, getFileName(shard.key))
+			fileIndex, isPresent := slices.BinarySearch(fileNames, getFileName(shard.key))
 			if !isPresent {
 				if err := s.resetShard(shard, fmt.Errorf("%w: it is missing", errInvalidFile)); err != nil {
 					return err
 				}
 				continue
 			}
-			isReferenced[position] = true
+			isReferenced[fileIndex] = true
 		}
 		if expectedCount := state.Serial - state.FoldedSerial; uint64(len(shard.runs)) != expectedCount {
 			state.Version = state.FoldedVersion
@@ -84,8 +84,8 @@ func (s *Store) reconcileShards() error {
 			}
 		}
 	}
-	for position, name := range fileNames {
-		if !isReferenced[position] {
+	for fileIndex, name := range fileNames {
+		if !isReferenced[fileIndex] {
 			if err := s.removeFile(name); err != nil {
 				return err
 			}

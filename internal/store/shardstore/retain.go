@@ -27,8 +27,8 @@ type slotSet map[slot]bool
 func selectRetainedSlots(runs []*run, end slot) slotSet {
 	sizes := make(map[slot]int)
 	for _, r := range runs {
-		for position, element := range r.index {
-			sizes[element.slot] += r.getDeltaSize(position)
+		for elementIndex, element := range r.index {
+			sizes[element.slot] += r.getDeltaSize(elementIndex)
 		}
 	}
 	maps.DeleteFunc(sizes, func(index slot, size int) bool { return index >= end || size > maxRetainedDeltaSize })
@@ -83,9 +83,9 @@ func (h *shard) mergeRetainedSlots(retained slotSet) (*run, error) {
 	slices.SortFunc(sources, func(a, b source) int { return cmp.Or(cmp.Compare(a.slot, b.slot), a.runIndex-b.runIndex) })
 	var union delta.Union
 	var deltas []byte
-	for position, next := range sources {
+	for sourceIndex, next := range sources {
 		union.AddBlock(h.runs[next.runIndex].getBlock(next.runElement))
-		if position+1 == len(sources) || sources[position+1].slot != next.slot {
+		if sourceIndex+1 == len(sources) || sources[sourceIndex+1].slot != next.slot {
 			deltas = union.Flush(deltas)
 		}
 		if len(deltas) > wire.MaxPayloadSize {

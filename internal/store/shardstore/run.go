@@ -65,12 +65,12 @@ func getRunsMemorySize(runs []*run) (size int64) {
 	return size
 }
 
-// getDeltaSize returns the size of the encoding of the delta at a position in r.index.
-func (r *run) getDeltaSize(position int) int {
-	if position+1 == len(r.index) {
-		return len(r.deltas) - int(r.index[position].offset)
+// getDeltaSize returns the size of the encoding of the delta at r.index[elementIndex].
+func (r *run) getDeltaSize(elementIndex int) int {
+	if elementIndex+1 == len(r.index) {
+		return len(r.deltas) - int(r.index[elementIndex].offset)
 	}
-	return int(r.index[position+1].offset - r.index[position].offset)
+	return int(r.index[elementIndex+1].offset - r.index[elementIndex].offset)
 }
 
 func (r *run) getEnd() slot { return r.index[len(r.index)-1].slot + 1 }
@@ -83,10 +83,10 @@ func (r *run) getBlock(element runElement) delta.Block {
 
 // findElements returns the elements from slot first on.
 func (r *run) findElements(first slot) []runElement {
-	position, _ := slices.BinarySearchFunc(r.index, first, func(element runElement, target slot) int {
+	elementIndex, _ := slices.BinarySearchFunc(r.index, first, func(element runElement, target slot) int {
 		return int(element.slot) - int(target)
 	})
-	return r.index[position:]
+	return r.index[elementIndex:]
 }
 
 // getRunsEnd returns the end of the slots that have a delta in runs.

@@ -7,8 +7,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/delta"
 )
 
-// maxGap is the number of unneeded blocks that cost less to read or write than a second request.
-const maxGap = 4
+// maxGapBlockCount is the number of unneeded blocks that cost less to read or write than a second request.
+const maxGapBlockCount = 4
 
 // span is the slots in [first, end).
 type span struct {
@@ -156,7 +156,7 @@ func (w *window) storeContent(write func(data []byte, offset int64) error) error
 func isSelected(block *windowBlock) bool { return block.isSelected }
 
 // findRanges yields the bounds in w.blocks of each range of blocks that satisfy
-// predicate. Ranges that are at most maxGap blocks apart are merged.
+// predicate. Ranges that are at most maxGapBlockCount blocks apart are merged.
 func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, int] {
 	return func(yield func(first, end int) bool) {
 		first, end := 0, 0
@@ -164,7 +164,7 @@ func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, in
 			if !predicate(&w.blocks[index]) {
 				continue
 			}
-			if first == end || index > end+maxGap {
+			if first == end || index > end+maxGapBlockCount {
 				if first < end && !yield(first, end) {
 					return
 				}
