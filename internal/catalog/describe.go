@@ -100,9 +100,6 @@ func summarizeState(state wire.LockState) Summary {
 }
 
 func getPlacement(clusterMap *placement.Map, group placement.GroupIndex) Placement {
-	var nodes []placement.NodeID
-	for _, member := range clusterMap.Groups[group].Members {
-		nodes = append(nodes, member.Node)
-	}
+	nodes := placement.ListNodes(clusterMap.Groups[group].Members)
 	return Placement{Group: group, Replicas: nodes[:placement.ReplicaCount], Standbys: nodes[placement.ReplicaCount:]}
 }

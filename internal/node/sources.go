@@ -91,13 +91,8 @@ func countUpNodes(clusterMap *placement.Map, nodes []placement.NodeID) (count in
 	return count
 }
 
-func (n *Node) listOtherMembers(row *placement.Group) (others []placement.NodeID) {
-	for _, member := range row.Members {
-		if member.Node != n.options.ID {
-			others = append(others, member.Node)
-		}
-	}
-	return others
+func (n *Node) listOtherMembers(row *placement.Group) []placement.NodeID {
+	return slices.DeleteFunc(placement.ListNodes(row.Members), func(node placement.NodeID) bool { return node == n.options.ID })
 }
 
 func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLocks, nodes []placement.NodeID) *fanout.Collector {

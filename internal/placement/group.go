@@ -78,6 +78,15 @@ func (g *Group) FindMember(node NodeID) (Member, bool) {
 	return Member{}, false
 }
 
+// ListNodes returns the node of each member.
+func ListNodes(members []Member) []NodeID {
+	nodes := make([]NodeID, len(members))
+	for index, member := range members {
+		nodes[index] = member.Node
+	}
+	return nodes
+}
+
 // ListShardHolders returns the nodes that receive the group's checkpoints: the
 // replicas, then Leaving.
 func (g *Group) ListShardHolders() []NodeID {

@@ -58,10 +58,7 @@ func (b *balancer) optimizeGroups(groups []*Group) {
 		isChanged = false
 		for index := range groups {
 			group := groups[index]
-			filter := moveFilter{allowsSwap: true}
-			for _, standby := range group.Members[ReplicaCount:] {
-				filter.standbys = append(filter.standbys, standby.Node)
-			}
+			filter := moveFilter{standbys: ListNodes(group.Members[ReplicaCount:]), allowsSwap: true}
 			if moves := b.findImprovements(group.Members, filter); len(moves) > 0 {
 				group.Members, isChanged = b.applyMove(group.Members, moves[0], InitialVersion), true
 			}

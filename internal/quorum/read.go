@@ -93,9 +93,9 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 
 // ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
-	err = s.retryTransfer(ctx, listMemberNodes(s.client.view.Load().Groups[s.groupIndex]), usualChunkSize, func(ctx context.Context, view *clusterView) error {
+	err = s.retryTransfer(ctx, placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members), usualChunkSize, func(ctx context.Context, view *clusterView) error {
 		group := view.Groups[s.groupIndex]
-		nodes := listMemberNodes(group)
+		nodes := placement.ListNodes(group.Members)
 		return s.client.readFromAny(ctx, view, hedgedRead{
 			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: max(chunkHedgeDelay, s.client.transfers.getHedgeDelay(nodes)),
 			buildRequest: func(node placement.NodeID) wire.Message {

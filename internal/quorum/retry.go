@@ -70,14 +70,6 @@ func (c *Client) waitForRetry(ctx context.Context, view *clusterView, delay time
 	return ctx.Err() == nil && c.ctx.Err() == nil
 }
 
-func listMemberNodes(group *placement.Group) []placement.NodeID {
-	nodes := make([]placement.NodeID, len(group.Members))
-	for index, member := range group.Members {
-		nodes[index] = member.Node
-	}
-	return nodes
-}
-
 func getMemberRoute(name string, group *placement.Group, member placement.Member) wire.Route {
 	return wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
 }

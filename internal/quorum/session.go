@@ -146,7 +146,7 @@ func (s *Session) replicateRecord(record wire.Record) error {
 
 // replicateLargeWrite is replicateWrite within the members' transfer windows.
 func (s *Session) replicateLargeWrite(w write, size int) error {
-	nodes := listMemberNodes(s.client.view.Load().Groups[s.groupIndex])
+	nodes := placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members)
 	return s.client.transfers.runTransfer(s.client.ctx, nodes, size, func() error { return s.replicateWrite(w) })
 }
 

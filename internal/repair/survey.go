@@ -47,10 +47,7 @@ func (s *groupSurvey) findListing(node placement.NodeID) *listing {
 
 // listPeers returns the other nodes that can have shards of group. A standby may be a former replica.
 func listPeers(group *placement.Group, formerHolders []placement.NodeID, self placement.NodeID) []placement.NodeID {
-	peers := append(group.ListShardHolders(), formerHolders...)
-	for _, standby := range group.Members[placement.ReplicaCount:] {
-		peers = append(peers, standby.Node)
-	}
+	peers := slices.Concat(group.ListShardHolders(), formerHolders, placement.ListNodes(group.Members[placement.ReplicaCount:]))
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(node placement.NodeID) bool { return node == self })
 }
