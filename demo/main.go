@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"log/slog"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -125,7 +124,7 @@ func killReplica(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	client, err := quorum.Connect(clientConfig, slog.New(slog.DiscardHandler))
+	client, err := quorum.Connect(clientConfig, nil)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/status"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // observation is the cluster's state at Time, and its work since the previous observation.
@@ -56,11 +55,10 @@ func observeCluster(ctx context.Context, configPath string, interval time.Durati
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := admin.LoadTLS()
+	network, err := admin.NewNetwork()
 	if err != nil {
 		return nil, err
 	}
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: admin.AddressOverrides})
 	defer network.Close()
 	var observations []observation
 	var previous *status.Cluster

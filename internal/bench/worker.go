@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -201,5 +200,5 @@ func ConnectClient(configPath string) (*quorum.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return quorum.Connect(clientConfig, slog.New(slog.DiscardHandler))
+	return quorum.Connect(clientConfig, nil)
 }

@@ -4,7 +4,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"log/slog"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -22,12 +21,11 @@ type Catalog struct {
 
 // Connect returns the catalog of the configured cluster. It contacts no server yet.
 func Connect(configuration *config.Client) (*Catalog, error) {
-	logger := slog.New(slog.DiscardHandler)
-	client, err := quorum.Connect(configuration, logger)
+	client, err := quorum.Connect(configuration, nil)
 	if err != nil {
 		return nil, err
 	}
-	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20, Logger: logger}
+	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20}
 	return &Catalog{client: client, volumes: volume.NewManager(client, options)}, nil
 }
 

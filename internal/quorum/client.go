@@ -78,7 +78,7 @@ type Client struct {
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 }
 
-// Connect returns a client for the configured cluster. It contacts no server yet.
+// Connect returns a client for the configured cluster. It contacts no server yet. logger may be nil.
 func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error) {
 	host, err := os.Hostname()
 	if err != nil {
@@ -95,7 +95,7 @@ func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error)
 		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: generateSeed(),
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
 	})
-	client.closeNetwork = func() { network.Close() }
+	client.closeNetwork = network.Close
 	return client, nil
 }
 

@@ -3,7 +3,6 @@ package harness
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -48,7 +47,7 @@ func (c *Cluster) StartMessageProxies() (proxies []*MessageProxy, configPath str
 		require.NoError(c.t, err)
 		proxy := &MessageProxy{network: network, endpoint: getEndpoint(node)}
 		proxies = append(proxies, proxy)
-		server, listener := transport.NewServer(tlsConfig, proxy, slog.New(slog.DiscardHandler)), listenOnLoopback(c.t)
+		server, listener := transport.NewServer(tlsConfig, proxy, nil), listenOnLoopback(c.t)
 		go func() { _ = server.Serve(listener) }() // Serve ends with the test.
 		c.t.Cleanup(func() { server.Close() })
 		return listener.Addr().String()

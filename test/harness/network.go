@@ -55,15 +55,14 @@ func (c *Cluster) overrideNodeAddresses(startProxy func(*config.Node) (address s
 	return c.SaveClientConfig(clientConfig)
 }
 
-// ConnectNetwork returns a transport client with the credentials of configPath.
+// ConnectNetwork returns a transport client for the configuration at configPath.
 func (c *Cluster) ConnectNetwork(configPath string) *transport.Client {
 	c.t.Helper()
 	clientConfig, err := config.LoadClient(configPath)
 	require.NoError(c.t, err)
-	tlsConfig, err := clientConfig.LoadTLS()
+	network, err := clientConfig.NewNetwork()
 	require.NoError(c.t, err)
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
-	c.t.Cleanup(func() { network.Close() })
+	c.t.Cleanup(network.Close)
 	return network
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -44,13 +43,12 @@ type workload struct {
 
 // runWithManager gives action a new client, which has nothing cached.
 func (w *workload) runWithManager(action func(*volume.Manager) error) error {
-	logger := slog.New(slog.DiscardHandler)
-	client, err := quorum.Connect(w.cluster.LoadClientConfig(), logger)
+	client, err := quorum.Connect(w.cluster.LoadClientConfig(), nil)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	manager := volume.NewManager(client, volume.Options{Logger: logger})
+	manager := volume.NewManager(client, volume.Options{})
 	defer manager.Close()
 	return action(manager)
 }

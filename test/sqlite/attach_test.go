@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mattn/go-sqlite3"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -27,7 +29,7 @@ func TestWriteToTwoDatabasesIsRefused(t *testing.T) {
 
 		c.executeStatements("BEGIN", insertItems("item", 100, 1000), insertItems("entry", 100, 1000))
 		c.expectError("COMMIT", sqlite3.ErrIoErr)
-		expectSubstring(t, c.executeStatements("PRAGMA picket_last_error"), "two Picket databases")
+		require.Contains(t, c.executeStatements("PRAGMA picket_last_error"), "two Picket databases")
 		c.expectOutput("SELECT count(*) FROM item, entry", "1")
 
 		expected := "1"
@@ -60,7 +62,7 @@ func TestWriteToLocalAndPicketDatabases(t *testing.T) {
 	// An unqualified PRAGMA bypasses the VFS of an attached database.
 	c.executeStatements("PRAGMA journal_mode=OFF")
 	c.expectError(insertItems("entry", 1, 1), sqlite3.ErrIoErr)
-	expectSubstring(t, c.executeStatements("PRAGMA other.picket_last_error"), "journal_mode=OFF")
+	require.Contains(t, c.executeStatements("PRAGMA other.picket_last_error"), "journal_mode=OFF")
 	c.executeStatements("PRAGMA journal_mode=MEMORY")
 	c.expectOutput("PRAGMA other.journal_mode=WAL", "wal")
 	c.close()

@@ -69,7 +69,7 @@ func TestDataSourceParameters(t *testing.T) {
 		if getCode(err) != testCase.code {
 			t.Fatalf("opening %q returned %v, expected %v", testCase.database, err, testCase.code)
 		}
-		expectSubstring(t, err.Error(), testCase.message)
+		require.Contains(t, err.Error(), testCase.message)
 	}
 	if _, err := sql.Open("picket", ":memory:"); err == nil {
 		t.Error("opening :memory: succeeded, expected an error")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -52,7 +54,7 @@ func TestPanicFailsOnlyItsDatabase(t *testing.T) {
 				t.Fatalf("%s returned %v, expected an I/O error", statement, err)
 			}
 		}
-		expectSubstring(t, client.MustExecute("PRAGMA picket_last_error"), "panic: injected")
+		require.Contains(t, client.MustExecute("PRAGMA picket_last_error"), "panic: injected")
 		client.MustClose()
 		client.ExpectOutput(countItems, "1")
 	}
@@ -82,7 +84,7 @@ func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
 	}
 	cluster.Start()
 	for _, writer := range writers {
-		expectSubstring(t, writer.MustExecute("PRAGMA picket_last_error"), "database")
+		require.Contains(t, writer.MustExecute("PRAGMA picket_last_error"), "database")
 		if _, err := writer.Execute("PRAGMA picket_check_connection"); sqlclient.GetCode(err) != sqlclient.CodeIOError {
 			t.Errorf("picket_check_connection after a failed commit returned %v, expected an I/O error", err)
 		}

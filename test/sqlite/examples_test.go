@@ -74,7 +74,7 @@ for index in range(50):
         User.objects.create(username=f"user{index}").groups.add(group)
         transaction.set_rollback(index % 5 == 0)
 User.objects.filter(username__endswith="1").delete()`)
-	expectSubstring(t, runDjango("dumpdata", "auth.user"), `"username": "user49"`)
+	require.Contains(t, runDjango("dumpdata", "auth.user"), `"username": "user49"`)
 	expectStored(cluster, "site", "SELECT count(*) FROM auth_user_groups", "35")
 }
 
@@ -90,6 +90,6 @@ func TestGORM(t *testing.T) {
 
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(programPath))
-	expectSubstring(t, runCommand(t, cluster.NewCommand(programPath)), "2 visitors, the first with 2 pages")
+	require.Contains(t, runCommand(t, cluster.NewCommand(programPath)), "2 visitors, the first with 2 pages")
 	expectStored(cluster, "visitors", "SELECT count(*) FROM pages", "4")
 }

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mattn/go-sqlite3"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -14,7 +16,7 @@ import (
 func expectExactSize(t *testing.T, client *harness.Client) {
 	t.Helper()
 	client.MustExecute("PRAGMA wal_checkpoint")
-	expectSubstring(t, client.MustExecute("PRAGMA picket_status"),
+	require.Contains(t, client.MustExecute("PRAGMA picket_status"),
 		fmt.Sprintf(`"size_bytes":%s,`, client.MustExecute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size")))
 }
 
@@ -88,7 +90,7 @@ func TestJournalModeOffIsDeclined(t *testing.T) {
 			client.ExpectOutput("PRAGMA journal_mode=OFF", journalMode)
 			client.ExpectOutput("PRAGMA main.journal_mode='o'", journalMode)
 		}
-		expectSubstring(t, client.MustExecute("PRAGMA picket_last_error"), "journal_mode=OFF")
+		require.Contains(t, client.MustExecute("PRAGMA picket_last_error"), "journal_mode=OFF")
 	})
 }
 
@@ -96,5 +98,5 @@ func TestWritingWithoutLocksIsDeclined(t *testing.T) {
 	t.Parallel()
 	connection := openConnection(t, startCluster(t), "orders?nolock=1")
 	connection.expectError(createItems, sqlite3.ErrIoErr)
-	expectSubstring(t, connection.executeStatements("PRAGMA picket_last_error"), "nolock=1")
+	require.Contains(t, connection.executeStatements("PRAGMA picket_last_error"), "nolock=1")
 }

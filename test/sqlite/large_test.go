@@ -37,7 +37,7 @@ func TestLargeTransactions(t *testing.T) {
 			writer.MustExecute(step[1])
 			t.Logf("%s: %v", step[0], time.Since(startTime))
 		}
-		expectSubstring(t, writer.MustExecute("PRAGMA picket_status"), `"epoch":1,`)
+		require.Contains(t, writer.MustExecute("PRAGMA picket_status"), `"epoch":1,`)
 		process, err := procfs.NewProc(writer.GetProcessID())
 		require.NoError(t, err)
 		status, err := process.NewStatus()

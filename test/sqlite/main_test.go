@@ -102,13 +102,6 @@ func (c *connection) expectError(statement string, expected sqlite3.ErrNo) {
 	}
 }
 
-func expectSubstring(t testing.TB, actual, expected string) {
-	t.Helper()
-	if !strings.Contains(actual, expected) {
-		t.Fatalf("%q does not contain %q", actual, expected)
-	}
-}
-
 func getCode(err error) sqlite3.ErrNo {
 	sqliteError, _ := errors.AsType[sqlite3.Error](err)
 	return sqliteError.Code

@@ -39,7 +39,7 @@ func TestWALReadersKeepSnapshots(t *testing.T) {
 		readers[reader] = reader.executeStatements("BEGIN", sumItems)
 		writer.executeStatements(statement, "PRAGMA wal_checkpoint(PASSIVE)")
 	}
-	expectSubstring(t, writer.executeStatements("PRAGMA wal_checkpoint(TRUNCATE)")[:2], "1|")
+	require.Contains(t, writer.executeStatements("PRAGMA wal_checkpoint(TRUNCATE)")[:2], "1|")
 	for reader, expected := range readers {
 		reader.expectOutput(sumItems, expected)
 		reader.expectOutput("PRAGMA integrity_check", "ok")
