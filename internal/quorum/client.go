@@ -117,7 +117,7 @@ func NewClient(options Options) *Client {
 		renewalRequest:  make(chan struct{}, 1),
 		connectionTimes: map[connectionKey]time.Time{},
 	}
-	client.transfers.isReachable = client.isMajorityAnswering
+	client.transfers.listAnswering = client.listAnsweringNodes
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)

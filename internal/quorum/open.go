@@ -78,7 +78,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		}
 		// Once one member has seen a renewal, the others are about to.
 		if len(watcher.holders) == 0 || options.LockTimeout == nil && watcher.countRenewed() > 0 {
-			err = clock.Sleep(ctx, watcher.takePause(c))
+			err = clock.Sleep(ctx, watcher.getNextDelay(c))
 		} else {
 			err = watcher.awaitChange(ctx, session, deadline)
 		}

@@ -68,8 +68,8 @@ func reuseLog(prefetched *Recovery, grants []fanout.Response) *Recovery {
 	}
 	states, last := listStates(grants), prefetched.Records[len(prefetched.Records)-1].Position
 	merged := mergeStates(states)
-	hasRivalRecord := slices.ContainsFunc(states, func(state *wire.LockState) bool { return state.Last.LSN == last.LSN && state.Last != last })
-	if hasRivalRecord || merged.Last != last || merged.Checkpoint.Position != prefetched.Checkpoint.Position {
+	hasConflictingRecord := slices.ContainsFunc(states, func(state *wire.LockState) bool { return state.Last.LSN == last.LSN && state.Last != last })
+	if hasConflictingRecord || merged.Last != last || merged.Checkpoint.Position != prefetched.Checkpoint.Position {
 		return nil
 	}
 	return &Recovery{Checkpoint: merged.Checkpoint, Records: slices.Clip(prefetched.Records)}

@@ -18,8 +18,8 @@ const (
 	readHedgeDelay         = 3 * time.Millisecond
 	readHedgeDelayPerBlock = 100 * time.Microsecond
 	chunkHedgeDelay        = 50 * time.Millisecond
-	// usualChunkSize, in bytes, stands for the unknown size of a chunk that is read.
-	usualChunkSize = 1 << 20
+	// estimatedChunkSize, in bytes, stands for the unknown size of a chunk that is read.
+	estimatedChunkSize = 1 << 20
 	// readAvoidanceDuration is how long reads prefer other replicas to one that was overtaken.
 	readAvoidanceDuration = time.Second
 	// maxReadLaneBlockCount is the size above which a read takes the bulk lane.
@@ -51,6 +51,11 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
 	lane, hedgeDelay := transport.LaneRead, readHedgeDelay+time.Duration(read.BlockCount)*readHedgeDelayPerBlock
+	var bulkNodes []placement.NodeID
+	if read.BlockCount > maxReadLaneBlockCount {
+		bulkNodes = s.client.view.Load().getShardGroup(s.name, s.layout.GetShard(read.FirstBlock)).ListShardHolders()
+		lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, s.client.transfers.getHedgeDelay(bulkNodes))
+	}
 	attempt := func(ctx context.Context, view *clusterView) error {
 		group := view.getShardGroup(s.name, s.layout.GetShard(read.FirstBlock))
 		holders := group.ListShardHolders()
@@ -83,17 +88,15 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 			},
 		})
 	}
-	if read.BlockCount <= maxReadLaneBlockCount {
+	if lane == transport.LaneRead {
 		return s.retryWithLease(ctx, attempt)
 	}
-	holders := s.client.view.Load().getShardGroup(s.name, s.layout.GetShard(read.FirstBlock)).ListShardHolders()
-	lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, s.client.transfers.getHedgeDelay(holders))
-	return s.retryTransfer(ctx, holders, read.BlockCount*placement.BlockSize, attempt)
+	return s.retryTransfer(ctx, bulkNodes, read.BlockCount*placement.BlockSize, attempt)
 }
 
 // ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
-	err = s.retryTransfer(ctx, placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members), usualChunkSize, func(ctx context.Context, view *clusterView) error {
+	err = s.retryTransfer(ctx, placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members), estimatedChunkSize, func(ctx context.Context, view *clusterView) error {
 		group := view.Groups[s.groupIndex]
 		nodes := placement.ListNodes(group.Members)
 		return s.client.readFromAny(ctx, view, hedgedRead{

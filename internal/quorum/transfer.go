@@ -43,8 +43,8 @@ type transfer struct {
 // transferLimiter makes transfers wait in the client while their nodes are overloaded. In a node's
 // queue they would outlast their timeout and their lease deadline, and have to be sent again.
 type transferLimiter struct {
-	// isReachable reports whether a majority of the nodes answers now.
-	isReachable func(context.Context, []placement.NodeID) bool
+	// listAnswering returns those of the nodes that answer now.
+	listAnswering func(context.Context, []placement.NodeID) []placement.NodeID
 
 	mutex   sync.Mutex
 	windows map[placement.NodeID]*transferWindow
@@ -69,20 +69,24 @@ func (l *transferLimiter) getHedgeDelay(nodes []placement.NodeID) time.Duration 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	latency := transferResendTimeout / 5
-	for _, node := range nodes {
-		latency = min(latency, l.getWindowLocked(node).latency)
+	for _, window := range l.listWindowsLocked(nodes) {
+		latency = min(latency, window.latency)
 	}
 	return 2 * latency
 }
 
-func (l *transferLimiter) getWindowLocked(node placement.NodeID) *transferWindow {
+func (l *transferLimiter) listWindowsLocked(nodes []placement.NodeID) []*transferWindow {
 	if l.windows == nil {
 		l.windows = map[placement.NodeID]*transferWindow{}
 	}
-	if l.windows[node] == nil {
-		l.windows[node] = &transferWindow{size: minWindowSize}
+	windows := make([]*transferWindow, len(nodes))
+	for index, node := range nodes {
+		if l.windows[node] == nil {
+			l.windows[node] = &transferWindow{size: minWindowSize}
+		}
+		windows[index] = l.windows[node]
 	}
-	return l.windows[node]
+	return windows
 }
 
 // runTransfer calls operation, which moves size bytes to or from nodes, once a majority of their windows have capacity.
@@ -97,7 +101,7 @@ func (l *transferLimiter) runTransfer(ctx context.Context, nodes []placement.Nod
 		err := operation()
 		latency := time.Since(start)
 		l.finishTransfer(t, latency, err == nil)
-		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount || !l.canContinueTransfer(ctx, t, firstTime) {
+		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount || l.listUsableNodes(ctx, t, firstTime) == nil {
 			return err
 		}
 	}
@@ -107,10 +111,7 @@ func (l *transferLimiter) enqueueTransfer(nodes []placement.NodeID, size int) *t
 	t := &transfer{nodes: nodes, size: size, admitted: make(chan struct{})}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, node := range nodes {
-		t.windows = append(t.windows, l.getWindowLocked(node))
-	}
-	if !t.admitLocked() {
+	if t.windows = l.listWindowsLocked(nodes); !t.admitLocked() {
 		l.queue = append(l.queue, t)
 	}
 	return t
@@ -142,9 +143,17 @@ func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer, first
 		case <-time.After(operationTimeout):
 		case <-ctx.Done():
 		}
-		if !l.canContinueTransfer(ctx, t, firstTime) {
+		nodes := l.listUsableNodes(ctx, t, firstTime)
+		if nodes == nil {
 			break
 		}
+		// Transfers that lack a majority can keep the windows of silent nodes full.
+		l.mutex.Lock()
+		if slices.Contains(l.queue, t) {
+			t.windows = l.listWindowsLocked(nodes)
+			l.queue = slices.DeleteFunc(l.queue, (*transfer).admitLocked)
+		}
+		l.mutex.Unlock()
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -159,15 +168,26 @@ func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer, first
 	return errors.New("no majority of them makes progress")
 }
 
-// canContinueTransfer reports whether t, which was requested at firstTime, may go on after a timeout.
-func (l *transferLimiter) canContinueTransfer(ctx context.Context, t *transfer, firstTime time.Time) bool {
-	return min(time.Since(firstTime), time.Since(l.getProgressTime(t))) < maxStallDuration && l.isReachable(ctx, t.nodes)
+// listUsableNodes returns the nodes with which t may continue after a timeout, or nil if it must fail. It was requested at firstTime.
+func (l *transferLimiter) listUsableNodes(ctx context.Context, t *transfer, firstTime time.Time) []placement.NodeID {
+	if min(time.Since(firstTime), time.Since(l.getProgressTime(t))) >= maxStallDuration {
+		return nil
+	}
+	if nodes := l.listAnswering(ctx, t.nodes); 2*len(nodes) > len(t.nodes) {
+		return nodes
+	}
+	return nil
 }
 
-func (c *Client) isMajorityAnswering(ctx context.Context, nodes []placement.NodeID) bool {
+func (c *Client) listAnsweringNodes(ctx context.Context, nodes []placement.NodeID) (answering []placement.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	return c.pingNodes(c.view.Load(), nodes).AwaitSuccesses(ctx, len(nodes)/2+1) == nil
+	pings := c.pingNodes(c.view.Load(), nodes)
+	pings.AwaitAll(ctx)
+	for _, success := range pings.Successes {
+		answering = append(answering, success.Node)
+	}
+	return answering
 }
 
 // getProgressTime returns the time since which a majority of the transfer's nodes have completed a transfer.

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -21,7 +22,10 @@ var errTestTimeout = errors.New("no reply")
 func listTestNodes() []placement.NodeID { return []placement.NodeID{1, 2, 3} }
 
 func newTestLimiter(isReachable bool) *transferLimiter {
-	return &transferLimiter{isReachable: func(context.Context, []placement.NodeID) bool { return isReachable }}
+	return &transferLimiter{listAnswering: func(_ context.Context, nodes []placement.NodeID) []placement.NodeID {
+		// Nodes 1 and 2 are the silent ones.
+		return slices.DeleteFunc(slices.Clone(nodes), func(node placement.NodeID) bool { return !isReachable && node <= 2 })
+	}}
 }
 
 func runSilentOperation() error {
@@ -76,6 +80,17 @@ func TestTransfersToSilentNodesFailTogetherAndDelayNoOthers(t *testing.T) {
 		require.Zero(t, time.Since(start))
 		wait()
 		require.LessOrEqual(t, time.Since(start), 2*operationTimeout)
+	})
+}
+
+func TestTransferWithMajorityOvertakesThoseWithout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := newTestLimiter(false), time.Now()
+		wait := startTransfers(t, limiter, 1, func() error { time.Sleep(time.Minute); return errTestTimeout }, errTestTimeout)
+		synctest.Wait()
+		require.NoError(t, limiter.runTransfer(t.Context(), []placement.NodeID{1, 2, 3, 4, 5}, testTransferSize, func() error { return nil }))
+		require.LessOrEqual(t, time.Since(start), operationTimeout)
+		wait()
 	})
 }
 

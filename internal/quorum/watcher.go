@@ -97,8 +97,8 @@ func (c *Client) getContenderSpacing() time.Duration {
 	return min(time.Duration(c.contenderCount.Load()-1)*leaseDuration/processPollsPerLease, leaseDuration/renewalsPerLease)
 }
 
-// takePause returns the time until the next poll or attempt.
-func (w *ownerWatcher) takePause(c *Client) time.Duration {
+// getNextDelay returns the time until the next poll or attempt, and doubles it for the one after.
+func (w *ownerWatcher) getNextDelay(c *Client) time.Duration {
 	delay := w.delay
 	w.delay = min(2*delay, c.view.Load().LeaseDuration/pollsPerLease)
 	return c.addJitter(delay)
@@ -114,14 +114,14 @@ func (w *ownerWatcher) awaitChange(ctx context.Context, s *Session, deadline tim
 	defer cancel()
 	leaseCtx, cancelLease := context.WithDeadline(waitCtx, w.expiry)
 	defer cancelLease()
-	isPrepared := deadline.Before(w.expiry)
-	for index := 0; clock.Sleep(leaseCtx, max(w.takePause(c), c.addJitter(c.getContenderSpacing()))) == nil; index++ {
+	needsPreparation := !deadline.Before(w.expiry)
+	for index := 0; clock.Sleep(leaseCtx, max(w.getNextDelay(c), c.addJitter(c.getContenderSpacing()))) == nil; index++ {
 		if !s.isLeaseUnchanged(leaseCtx, &w.holders[index%len(w.holders)]) {
 			break
 		}
 		// An owner that has missed two renewals is probably dead.
-		if leaseDuration := c.view.Load().LeaseDuration; !isPrepared && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
-			isPrepared, w.prefetchedLog = true, s.prepareTakeover(leaseCtx, w.responses, w.expiry)
+		if leaseDuration := c.view.Load().LeaseDuration; needsPreparation && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
+			needsPreparation, w.prefetchedLog = false, s.prepareTakeover(leaseCtx, w.responses, w.expiry)
 		}
 	}
 	if leaseCtx.Err() != nil {
