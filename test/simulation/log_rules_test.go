@@ -252,3 +252,26 @@ func TestRuleChunksAreKeptAndMerged(t *testing.T) {
 		s.verifyOn("CDE", owner)
 	})
 }
+
+// The owner's renewals are lost, so the contender reads the log early. The owner then commits within its lease.
+func TestRuleGrantsConfirmPrefetchedLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockCheckpoints()
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(1, "before the prefetch")
+		s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Renew{}}})
+		contender := s.startLimitedClient(memberLetters)
+		_, logReadCount := s.addFilter(simnet.Deliver, selector{client: contender.name, types: []wire.Message{&wire.ReadLog{}}})
+		var successor *session
+		waitForOpen := startOperation(func() (err error) {
+			successor, err = contender.openSession(s.model, quorum.OpenOptions{})
+			return err
+		})
+		time.Sleep(s.Lease * 2 / 3)
+		s.requireEqual("the contender has read the log", logReadCount.Load() > 0, true)
+		owner.requireCommit(2, "after the prefetch")
+		owner.client.killProcess()
+		s.requireSuccess("open", waitForOpen())
+		s.requireEqual("state after the takeover", successor.state, owner.state)
+	})
+}

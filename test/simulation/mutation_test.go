@@ -56,6 +56,9 @@ func listMutations() []mutation {
 		{"merge of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
+		{"check of the prefetched log", harness.Patch{
+			Path: "internal/quorum/prepare.go", Function: "reuseLog", Statement: "return prefetched",
+		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
 	}
 }
 
