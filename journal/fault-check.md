@@ -197,6 +197,45 @@ The regression test passed 20 of 20 runs, and failed 20 of 20 without the new co
 | Only a process's first writer injects faults | The others get its kills and pauses at arbitrary points, but not the directed read after a pause. Half of the databases keep their own process, and all of the earlier faults |
 | Durations stop growing at a lease of 4 s | Identical up to 4 s, which includes the default of `fault.test`. **Milder above**: at 10 s, the default of `faultcheck`, 3 of 8 pauses outlast the lease instead of 3 of 4. Faults of servers are shorter and further apart |
 
+### Review of the changes after `b2f6288`
+
+By a model that wrote none of them: the product's whole diff, and every change to an existing test. It found no way to lose a commit, give a wrong answer or admit
+a second writer. Both faults that it found cost availability, and both are in the new transfer window.
+
+**A bulk read failed with one silent replica.** Its hedge delay was twice the latest transfer's latency, up to 5 s, and an attempt also ends after 5 s. So after one transfer of 2.5 s,
+as any outage produces, every attempt asked only the first replica. If that one was silent, the read gave `SQLITE_IOERR` after 20 s, and a failure does not update the latency.
+The avoidance of an overtaken replica also counted from the start of the read, so a hedge of 1 s used it up. The delay is now at most 2 s, and the avoidance starts at the end (`d1f7a49`).
+`TestRegressionBulkReadAvoidsSilentReplicaAfterSlowTransfer` failed first.
+
+**A transfer without a majority delayed those with one.** A batch for a shard with two stopped replicas holds the third node's window for 10 s. A large commit to those three
+and two others waited 9 s in a test of the limiter, and by reading could fail behind a second such batch. A waiting transfer now ignores the windows of silent nodes after 10 s, which leaves a delay of up to 12 s.
+
+No test could have found the first. The seeds have stripes of at most 16 blocks, and the fault test had 64 KiB, so only the run on separate machines made bulk reads of blocks. The fault test now has `-stripe-size`.
+The promises are unchanged, so I broke each new mechanism instead, for 200 seeds or one round:
+
+| Broken | Seeds that failed | Fault test |
+|---|---|---|
+| A prefetched log is reused although the grants have a later record | 1 of 200 | **Passed** |
+| A read of a WAL frame does not end the stream | No SQLite | 1,885 violations |
+| A fold keeps the filter of the runs | 34 of the first 73 | Not run |
+
+The first needs a commit late in a lease without a renewal. `TestRuleGrantsConfirmPrefetchedLog` now does that, and `TestMutations` checks that it fails without the comparison.
+A node's helpers start at 16 connections in one batch, which few histories can have reached; `TestRequestsOfAllCommitConnectionsShareOneBatch` has 100.
+
+| Change to a test | Verdict |
+|---|---|
+| `86b2173`: a bubble runs on one thread under the race detector | As strict. No check, seed or limit changes, and the detector reports by happens-before order. Runs without it still use all threads |
+| `e9d5bb8`: the lock store's full-disk test lets compaction finish after each checkpoint | **Milder pace, acceptable.** The test no longer requires that an unpaced writer never sees a full disk of 60 segments, which nothing promises: a client retries that status for 1 s. The fence, the checkpoint and every write must still succeed, so space that is never freed still fails it. The other two callers are unpaced as before |
+| `74f4ec3`: the pacer's test measures the first fold only | As strict. The bounds and the minimum of 10 flushes are the same, and the content is still verified after a complete fold |
+| The update window's test waits 650 ms before a confirmation | As strict. A faster one now grows the window, which a new test covers |
+| The others | Renamed constants, shared helpers, more connections and added assertions |
+
+Left as they are, by reading only:
+
+- A hedged bulk read counts its own hedge delay as latency. With a silent first replica, reads that are more than 1 s apart double the delay, up to 2 s, until another transfer to one of its nodes is fast.
+- A transfer whose nodes are silent can take 22 s to fail: 10 s in the queue, 10 s in flight and 2 s for the ping. A queued one has no timeout while others to its nodes succeed.
+- A panic during a transfer leaves its bytes in the windows.
+
 ## Does it find bugs
 
 The checker's unit test has 30 invalid histories. I also ran the one-minute test on nodes with one mechanism removed:
