@@ -55,3 +55,12 @@ system call does not change it, so all writers look like one goroutine. A preemp
 | The same for a lone writer, which keeps its processor | Ten alternating runs: p50 0.44 ms against 0.42 without |
 | The pollers release their processor for each wait and then yield, to restart the time slices of all processors in turn | The monitor still woke 0.33 times per commit |
 | `GOGC=400` in the extension | On the idle machine, with the restart: p99 2.88 (2.42-3.44) against 2.98 |
+
+## Open
+
+The driver's p99 was still 3.5 ms against the extension's 2.9 on the idle machine, before the timer slack was removed. A run of 3 s has one or two collections, and the 20 ms around
+one hold 0.3-0.8% of its commits, so collections can explain only a part. In the steady state a commit allocates about 1 KB, two thirds of it in the benchmark, `database/sql` and the SQLite binding.
+Two candidates remain, and the host was too busy to compare them:
+
+- After a slow flush more writers wake together than there are processors. The driver leaves `GOMAXPROCS` to the application.
+- The binding's SQLite keeps memory statistics under one mutex, which the C load generator disables. In one run 1.2% of commits slept on a mutex in C. Disabling it changed the CPU time by 1%.
