@@ -25,8 +25,7 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 		return fmt.Errorf("read the checkpoint of %q: %w", key.Name, err)
 	}
 	for _, state := range states {
-		versions := state.Checkpoint.ShardVersions
-		if state.RemainingLease > 0 || int(key.Shard) < len(versions) && versions[key.Shard] > peerVersion {
+		if state.RemainingLease > 0 || state.Checkpoint.GetShardVersion(key.Shard) > peerVersion {
 			return nil
 		}
 	}

@@ -103,7 +103,7 @@ func (request OpenRequest) parseOptions() (databaseKey, quorum.OpenOptions, erro
 		}
 		options.LockTimeout = &timeout
 	}
-	path := cmp.Or(request.ConfigPath, os.Getenv("PICKET_CONFIG"))
+	path := cmp.Or(request.ConfigPath, os.Getenv(config.EnvironmentVariable))
 	if path == "" {
 		return databaseKey{}, options, errors.New("no configuration: set PICKET_CONFIG or the URI parameter config to the path of client.json")
 	}

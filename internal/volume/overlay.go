@@ -197,10 +197,3 @@ func (h history) applyChanges(content []byte) {
 type blockRange struct{ first, end uint64 }
 
 func (r blockRange) getCount() int { return int(r.end - r.first) }
-
-func getShardVersion(checkpoint wire.Checkpoint, shard placement.ShardIndex) uint64 {
-	if int(shard) >= len(checkpoint.ShardVersions) {
-		return 0
-	}
-	return checkpoint.ShardVersions[shard]
-}

@@ -210,7 +210,7 @@ func (f *fetch) readReplicas() error {
 	read := quorum.BlockRead{
 		FirstBlock: first,
 		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
-		MinVersion: getShardVersion(f.checkpoint, v.layout.GetShard(first)),
+		MinVersion: f.checkpoint.GetShardVersion(v.layout.GetShard(first)),
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.priority == blockcache.Prefetched,
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 // Position is the state of a database after the record at LSN. The zero value
@@ -84,6 +85,14 @@ type Checkpoint struct {
 func (v *Checkpoint) CodeFields(c *codec.Codec) {
 	v.Position.CodeFields(c)
 	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
+}
+
+// GetShardVersion returns the element of ShardVersions for shard, or 0 if it is absent.
+func (v *Checkpoint) GetShardVersion(shard placement.ShardIndex) uint64 {
+	if int(shard) >= len(v.ShardVersions) {
+		return 0
+	}
+	return v.ShardVersions[shard]
 }
 
 // ChunkID names a piece of a transaction that is too large for one record.
