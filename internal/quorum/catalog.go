@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -55,10 +56,7 @@ func (c *Client) ListDatabases(ctx context.Context) ([]wire.LockState, error) {
 			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
 				group := view.Groups[index]
 				request := wire.ListLocks{Group: group.Index}
-				collector := fanout.NewCollector(len(group.Members))
-				for _, member := range group.Members {
-					c.sendRequest(view, member.Node, transport.LaneControl, &request, collector.AddRequest(member.Node))
-				}
+				collector := c.sendToNodes(view, placement.ListNodes(group.Members), &request)
 				if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
 					return fmt.Errorf("list group %d: %w", index, err)
 				}

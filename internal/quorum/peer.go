@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -70,14 +69,4 @@ func (c *Client) observeReply(node placement.NodeID, reply *wire.Reply, err erro
 
 func (c *Client) observeClock(node placement.NodeID, reply *wire.Reply) {
 	c.view.Load().getPeer(node).reading.Store(&clockReading{reply.Clock, c.options.Clock()})
-}
-
-// sendRequest sends request to node, and observes the outcome before completion does.
-func (c *Client) sendRequest(view *clusterView, node placement.NodeID, lane transport.Lane, request wire.Message, completion transport.Completion) {
-	c.options.Network.Send(view.endpoints[node-1], lane, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
-		if c.observeReply(node, reply, err); err == nil {
-			c.observeClock(node, reply)
-		}
-		completion.Complete(reply, err)
-	}))
 }

@@ -20,7 +20,7 @@ type connectionKey struct {
 }
 
 // prepareTakeover does the work of a takeover that needs no epoch: it reads the log from the
-// members that sent probes, and opens the connections by expiry. It returns nil if the log is unreadable.
+// members that answered the probes, and opens the connections before expiry. It returns nil if the log is unreadable.
 func (s *Session) prepareTakeover(ctx context.Context, probes []fanout.Response, expiry time.Time) *Recovery {
 	log, err := s.readLog(ctx, probes, math.MaxUint64)
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *Client) openConnections(view *clusterView, node placement.NodeID, deadl
 			delay := c.drawDuration(time.Until(deadline))
 			c.startBackground(func() {
 				if clock.Sleep(c.ctx, delay) == nil {
-					c.sendRequest(view, node, lane, &wire.GetMap{Since: c.getMapVersion()}, transport.CompletionFunc(func(*wire.Reply, error) {}))
+					c.postRequest(view, node, lane, &wire.GetMap{Since: c.getMapVersion()})
 				}
 			})
 		}

@@ -18,7 +18,7 @@ const (
 	readHedgeDelay         = 3 * time.Millisecond
 	readHedgeDelayPerBlock = 100 * time.Microsecond
 	chunkHedgeDelay        = 50 * time.Millisecond
-	// estimatedChunkSize, in bytes, stands for the unknown size of a chunk that is read.
+	// estimatedChunkSize is the size in bytes at which the read of a chunk counts toward a transfer window.
 	estimatedChunkSize = 1 << 20
 	// readAvoidanceDuration is how long reads prefer other replicas to one that was overtaken.
 	readAvoidanceDuration = time.Second
@@ -81,7 +81,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 				err = verify(blocks)
 				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
 					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
-					s.client.sendRequest(view, response.Node, transport.LaneControl, report, transport.CompletionFunc(func(*wire.Reply, error) {}))
+					s.client.postRequest(view, response.Node, transport.LaneControl, report)
 					return fmt.Errorf("replica at version %d, begun %d: %w", blocks.Version, blocks.Begun, err)
 				}
 				return err
@@ -153,12 +153,4 @@ func (c *Client) checkMajorityReachable(ctx context.Context, view *clusterView, 
 		return nil
 	}
 	return c.pingNodes(view, nodes).AwaitSuccesses(ctx, shardMajority)
-}
-
-func (c *Client) pingNodes(view *clusterView, nodes []placement.NodeID) *fanout.Collector {
-	collector := fanout.NewCollector(len(nodes))
-	for _, node := range nodes {
-		c.sendRequest(view, node, transport.LaneControl, &wire.GetMap{Since: view.Version}, collector.AddRequest(node))
-	}
-	return collector
 }

@@ -146,12 +146,7 @@ func (s *Session) fenceShard(ctx context.Context, shard placement.ShardIndex) er
 		group := view.getShardGroup(s.name, shard)
 		route := wire.Route{Name: s.name, Generation: group.Generation}
 		request := &wire.FenceShard{Claim: wire.Claim{Route: route, Epoch: s.epoch.Load(), Token: s.owner.Token}, Shard: shard}
-		holders := group.ListShardHolders()
-		collector := fanout.NewCollector(len(holders))
-		for _, node := range holders {
-			s.client.sendRequest(view, node, transport.LaneControl, request, collector.AddRequest(node))
-		}
-		return collector.AwaitSuccesses(ctx, shardMajority)
+		return s.client.sendToNodes(view, group.ListShardHolders(), request).AwaitSuccesses(ctx, shardMajority)
 	})
 	if err != nil {
 		return fmt.Errorf("fence shard %d: %w", shard, err)

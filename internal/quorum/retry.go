@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/fanout"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -68,20 +66,4 @@ func (c *Client) waitForRetry(ctx context.Context, view *clusterView, delay time
 	case <-c.ctx.Done():
 	}
 	return ctx.Err() == nil && c.ctx.Err() == nil
-}
-
-func getMemberRoute(name string, group *placement.Group, member placement.Member) wire.Route {
-	return wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
-}
-
-// sendToMembers sends a request to every member of the lock group of name. All
-// requests carry one generation, so any majority of the replies is a quorum.
-func (c *Client) sendToMembers(view *clusterView, name string, lane transport.Lane, buildRequest func(wire.Route, *peer) wire.Message) *fanout.Collector {
-	group := view.getLockGroup(name)
-	collector := fanout.NewCollector(len(group.Members))
-	for _, member := range group.Members {
-		request := buildRequest(getMemberRoute(name, group, member), view.getPeer(member.Node))
-		c.sendRequest(view, member.Node, lane, request, collector.AddRequest(member.Node))
-	}
-	return collector
 }

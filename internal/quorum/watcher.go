@@ -10,7 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -138,10 +137,8 @@ func (s *Session) isLeaseUnchanged(ctx context.Context, previous *fanout.Respons
 	view := s.client.view.Load()
 	group := view.Groups[s.groupIndex]
 	member, _ := group.FindMember(previous.Node) // A node that has left the group refuses the zero Member.
-	poll := fanout.NewCollector(1)
+	poll := s.client.sendToNodes(view, []placement.NodeID{previous.Node}, &wire.Probe{Route: getMemberRoute(s.name, group, member)})
 	poll.Check = fanout.RequireBody[*wire.LockState]
-	probe := &wire.Probe{Route: getMemberRoute(s.name, group, member)}
-	s.client.sendRequest(view, previous.Node, transport.LaneControl, probe, poll.AddRequest(previous.Node))
 	if poll.AwaitSuccesses(ctx, 1) != nil {
 		return false
 	}
