@@ -31,10 +31,11 @@ at the same time: client CPU 487 (467-504) to 366 (342-390) µs, p50 2.57 to 2.3
 **No timer slack in the benchmark.** The kernel's default of 50 µs counted as latency. In the same rounds the p50 fell from 2.38 to 2.34 ms.
 The C load generator still has the slack.
 
-**A processor for each connection of the extension** (`a90b5ab`), which [commit-latency.md](commit-latency.md) had capped at 32. It removes the waits for a processor, and adds preemptions.
-On 4 cores, 144 processors raised the p99 of 133 databases at 100/s from 14 ms to 41 and 60 ms. A collection runs a thread on each idle processor, so the limit is eight for each core.
-
 ## Rejected
+
+**A processor for each connection of the extension** (`a90b5ab` and `cbd265f`, since reverted), which [commit-latency.md](commit-latency.md) had capped at 32. It removes the waits for a processor, and adds preemptions.
+A collection also runs a thread on each idle processor. On 4 cores, 144 processors raised the p99 of 133 databases at 100/s from 14 ms to 41 and 60 ms. On 32 idle cores, 80 gave the
+extension no lower p99 than 32 had an hour earlier, and doubled the driver's; see below.
 
 **Restarting the time slice** (`7850571`, removed in `94444b1`). The monitor preempts a processor whose `schedtick` has not changed for 10 ms. A thread that takes a processor after a
 system call does not change it, so all writers look like one goroutine. A preempted callback is locked to its thread, and costs two handoffs. I incremented the field through
@@ -56,11 +57,18 @@ system call does not change it, so all writers look like one goroutine. A preemp
 | The pollers release their processor for each wait and then yield, to restart the time slices of all processors in turn | The monitor still woke 0.33 times per commit |
 | `GOGC=400` in the extension | On the idle machine, with the restart: p99 2.88 (2.42-3.44) against 2.98 |
 
-## Open
+## The driver's tail
 
-The driver's p99 was still 3.5 ms against the extension's 2.9 on the idle machine, before the timer slack was removed. A run of 3 s has one or two collections, and the 20 ms around
-one hold 0.3-0.8% of its commits, so collections can explain only a part. In the steady state a commit allocates about 1 KB, two thirds of it in the benchmark, `database/sql` and the SQLite binding.
-Two candidates remain, and the host was too busy to compare them:
+64 databases at 400/s through the driver, six shuffled rounds on 32 cores with little stolen time, median (range):
 
-- After a slow flush more writers wake together than there are processors. The driver leaves `GOMAXPROCS` to the application.
-- The binding's SQLite keeps memory statistics under one mutex, which the C load generator disables. In one run 1.2% of commits slept on a mutex in C. Disabling it changed the CPU time by 1%.
+| Variant | p99, ms | Mean, ms |
+|---|---|---|
+| Unchanged | 4.4 (3.3-14.5) | 1.73 |
+| SQLite's memory statistics off, as in the C load generator | 4.6 (4.6-5.4) | 1.74 |
+| The same, and `GOGC=800` | 3.8 (3.1-5.4) | 1.69 |
+| The same, and `GOMAXPROCS=80` instead | 8.9 (5.3-12) | 1.88 |
+
+Two guesses were wrong: the mutex of the memory statistics costs nothing, and more processors do harm. Collections explain a part. One comes every 3.4 s, and
+marks for 7-10 ms with 25-30 ms of CPU time, against 2-3 ms while the backlog is empty. In the steady state a commit allocates about 1 KB, two thirds of it in the benchmark, `database/sql` and the SQLite binding.
+
+Not tried: a backlog without pointers, which would shorten the marking. By the `GOGC=800` row it would still miss 2.5 ms.

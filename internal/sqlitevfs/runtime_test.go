@@ -14,16 +14,15 @@ func TestProcessorsFollowConnectionCount(t *testing.T) {
 	hostScaler.addConnection()
 	require.Equal(t, initialCount, runtime.GOMAXPROCS(0), "a Go host keeps its setting")
 
-	scaler := newProcessorScaler(initialCount)
+	scaler := processorScaler{processorCount: initialCount}
 	for range 100 {
 		scaler.addConnection()
 		scaler.removeConnection()
 	}
 	require.Equal(t, processorStep, runtime.GOMAXPROCS(0))
-	for count := 1; count <= 2*minProcessorLimit; count++ {
+	for count := 1; count <= 2*maxScaledProcessorCount; count++ {
 		scaler.addConnection()
-		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), min(count+backgroundProcessorCount, minProcessorLimit))
+		require.GreaterOrEqual(t, runtime.GOMAXPROCS(0), min(count+backgroundProcessorCount, maxScaledProcessorCount))
 	}
-	require.Equal(t, minProcessorLimit, runtime.GOMAXPROCS(0))
-	require.Equal(t, 16*processorsPerCore, newProcessorScaler(16).processorLimit)
+	require.Equal(t, maxScaledProcessorCount, runtime.GOMAXPROCS(0))
 }
