@@ -78,7 +78,8 @@ func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, sour
 		return transfer.ApplyPage(page)
 	}
 	for !isComplete {
-		if err := r.pullPage(ctx, source, transfer.GetRequest(), r.options.IsServingCommits(), storePage); err != nil {
+		storesParts := r.options.CoreCount < wholePageCoreCount && r.options.IsServingCommits()
+		if err := r.pullPage(ctx, source, transfer.GetRequest(), storesParts, storePage); err != nil {
 			return err
 		}
 	}

@@ -18,8 +18,10 @@ const (
 	// partSize bounds one write and flush beside commits, whose flushes queue behind it. It is the
 	// least that bypasses the shard log. Smaller pages share their flushes, so their store time counts in part.
 	partSize = 256 << 10
-	// maxPartInterval keeps repair at 4 MiB/s or more if the disk can do that.
-	maxPartInterval = time.Second / 16
+	// From wholePageCoreCount cores on, whole pages keep the p99 within its target, and parts would halve the rate.
+	wholePageCoreCount = 16
+	// minRate is the bytes per second that repair keeps if the disk can do that.
+	minRate = 4 << 20
 	// timerSlack is the delay of a wake-up that later pages make up for.
 	timerSlack = 2 * time.Millisecond
 )
@@ -72,7 +74,7 @@ func (t *throttle) finishPage(reserved time.Duration, size int, storeTime time.D
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 	if t.isServingCommits() {
 		busyTime := float64(storeTime) * min(float64(size)/partSize, 1)
-		interval = max(interval, min(time.Duration(busyTime/t.dutyCycle), maxPartInterval))
+		interval = max(interval, min(time.Duration(busyTime/t.dutyCycle), time.Duration(max(size, partSize))*time.Second/minRate))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
