@@ -48,6 +48,27 @@ Cold scan of 1 GB from Python, three alternating runs at load average 57-65: Pic
 evicted from the page cache 3.41 / 4.00 / 3.88 s. The nodes' page cache was not dropped, and the disk was busy with
 other work; the best local run seen at any time was 1.31 s.
 
+### Fragmented B-trees
+
+Updates and inserts in random key order scatter a tree's leaves, and its scan then made one round trip for each page. That
+[failed the fault test's time limits](fault-check.md#the-cause-and-the-fix). The VFS now gives the volume the children of each interior page that SQLite reads. After four misses along such a list,
+the volume requests up to 32 further pages, each by itself, because they are in different shards. The windows of all open databases share the probation queue.
+
+The figures are the mean misses of a scan and `integrity_check` of about 800 pages, with a budget of 4 MiB and `cache_size=10`:
+
+| Databases in the process | Cache | Before | With the lists | And a miss requests the window again |
+|---|---|---|---|---|
+| 1 | Empty | 1,486 | 131 | |
+| 20 | Empty | 1,668 to 1,672 | 203 to 223 | |
+| 20 | With protected blocks | 1,698 to 1,714 | 259 to 384 | 183 to 189 |
+
+- Without the last column's rule a scan that had missed once stayed serial: each page that it requested was evicted before its turn.
+- The fixed hedge delay of 3 ms sent every read to all three replicas once a round trip took longer. Three times the median latency lowered the client's
+  CPU time for the last row from 9.5 and 10.3 s to 8.1 and 7.4 s.
+- A prefetch waits on a channel. The futex of other reads would occupy a thread for each page. That was not measured by itself.
+- Overflow pages are in no list, and stay serial unless they are adjacent. An interior page that SQLite has cached since long is in no list either.
+- Not built: fetching a miss's neighbours. Twenty such databases are 25 times the cache, so the neighbours would be evicted unread.
+
 ## Budget
 
 The budget has fixed parts: 10/16 cache, 5/16 backlogs, 1/16 transaction buffers. Lending between them would need a

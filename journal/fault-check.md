@@ -107,6 +107,29 @@ The VM had 60 to 100 runnable threads, and a small commit took 36 ms on average 
 So a stopped node does not slow such a read, and a busy machine does. 800 sequential round trips of 36 ms are 29 s, and that minute had at least 15 faults, several of them outages. That fits, but it is an estimate:
 the history does not have a read's misses, and I did not reproduce 66 s alone. A statement has no time limit while each of its reads succeeds, which `docs/guarantees.md` now says.
 
+### The cause and the fix
+
+A build with timers in the read path, in the real test, confirmed the estimate. The slowest reads had 850 to 1,800 misses of one block each, one after another, at 13 to 26 ms.
+Waits for faults were about 3 s of 22, and waits for leases and chunks nothing. I had suspected the cache of eight chunks. The CPU profile was flat.
+
+The test's updates scatter a table's leaves, which read-ahead in file order cannot follow. [Read-ahead now follows the B-tree](client-cache.md#fragmented-b-trees), and the hedge delay of reads follows
+their latency. The test's limits and workload are unchanged. So is P5's rule, which also times the kill of a contender. It can report a violation where the promise has none, if an owner keeps its database for 31 s, but hides none.
+
+| Run with `-databases 40` | Commit | Commits | Longest operation | Longest time from a kill to an open | Result |
+|---|---|---|---|---|---|
+| 240 s on an 8-core VM | `bd1d3fb` before its rebase | 123,498 | 21.4 s | 19.7 s | Passed |
+| The same, on another VM | `62a008e` | 88,006 | 34.9 s | 17.6 s | Passed |
+| The same, next on that VM | `62a008e` | 86,905 | 32.3 s | 14.9 s | Passed |
+| 240 s, 8 cores shared with builds, load average 60 to 90 | `053f84e` | 35,336 | 38.9 s | 18.8 s | **Failed** the traffic minimum of 40,000 commits |
+
+The builds on VMs include other changes too, so these runs do not isolate the gain of read-ahead; the counts of misses do.
+
+In a short run before the change, three writers died at one instant, without output. All three were paused, and the shell that had started the test ended at about that time.
+A stopped `sleep` dies of `SIGHUP` under the same conditions, and a running one does not. Keep the parent shell until the test ends.
+
+The other short runs on those shared cores passed, with longest operations of 23 and 29 s before the change, and 18 to 28 s during the work. They
+show no gain by themselves: once a process has 160 reads in flight, its share of the processor is the limit.
+
 ## Mistakes in the test
 
 - `integrity_check` reports a failed read as a row, "unable to get the page. error code=266". The first recorder took that for damage, and failed

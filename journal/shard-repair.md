@@ -65,7 +65,7 @@ The token bucket also let all four workers start a page at the same instant.
 | Only space the pages evenly | No visible gain on 4 cores. On 2 it lowers the rate to 80 to 107 MB/s, and p99 still rises from 5-9 to 32-72 ms |
 | Pages of 256 KiB | One run: half the rate at the same duty cycle, and no better p99 |
 | A fixed duty cycle of the time to store a page | 25% gives 27 to 55 MB/s on 2 to 4 cores, with up to twice the healthy p50 on 2. 12% keeps p50 near the healthy one. 33% slowed 20 cores to 71 MB/s in one run, for no gain |
-| A duty cycle of 1/32 per core, up to half, while the node serves commits | Chosen. It needs no baseline, follows a slow disk as well as a busy processor, and cannot stop repair |
+| A duty cycle of 1/32 per core, up to half, while the node serves commits | Chosen, and [later changed](#parts-of-256-kib). It needs no baseline, follows a slow disk as well as a busy processor, and cannot stop repair |
 
 Each row below is one healthy run, then a wipe with the chosen throttle, then one with the fixed rate. The figures are p50/p99 in ms and the repair rate in MB/s. The setup is that of `docs/guarantees.md`.
 
@@ -85,6 +85,43 @@ The last row of each size was disturbed by other work on the machine, or so its 
 
 The duty cycle ends the saturation, but does not always hold the tail, and the measurement is hardly finer than the target. On separate 4-core VMs the host took a large and varying share of the CPU time, and
 a control at 1 MiB/s went from 7.8 to 25 ms. The remaining 4 to 5 ms on 4 cores match the processing of one page, which a commit's thread may wait behind; that is a guess.
+
+### Zeros passed the throttle
+
+The first new measurement used `zeroblob`, and a 2-core VM copied 169 MB/s with a p99 of 22 ms, against 3.4 ms before. Both limits counted encoded bytes, and
+the encoding omits runs of zeros. They now count blocks. `TestRateLimitCountsBlocksOfZeros` failed first. Random blobs, the only data measured until then, have no such runs.
+
+### Parts of 256 KiB
+
+A p99 follows the length of a burst, not its frequency, once bursts meet 1% of the commits. To find the burst I switched steps of repair on and off during one benchmark, in
+periods of 2 s. One run had little noise. On 2 cores at 20 MB/s its median p99 was 6.5 ms with repair paused, 9.9 with it, 4.1 if the pages were fetched and discarded, and 4.3 with pages of 256 KiB.
+That points at the write and flush of 1 MiB, and not at TLS or the sources.
+
+| Option | Outcome |
+|---|---|
+| Sources send pages of 256 KiB | An idle node with slow flushes took four times as long in simulation, and a patch needs a whole window |
+| The receiver stores a page in parts of 256 KiB while it serves commits, with 1/16 of the time per core | Chosen below 16 cores. Parts need four times the flushes, and the doubled share restores the earlier rate. On 20 cores, where the share was already a half, one run with parts had 51 MB/s |
+| 64 MiB of heap ballast, for fewer collections | No gain above the noise |
+
+The other runs of that kind proved nothing: the p99 with repair paused was 10 to 31 ms, once 856 ms, and parts were ahead about as often as behind. Consecutive runs of 20 s on
+VMs of their own were no better. Each pair is the p99 in ms, healthy and then during repair:
+
+| Cores | Parts | Whole pages at 1/32 |
+|---|---|---|
+| 2 | 11.9/13.6, 43.5/33.3, 12.4/18.9 | 11.3/23.3, 15.1/23.1, 29.5/23.2 |
+| 4 | 26.7/31.6, 23.5/47.2, 33.2/75.0 | 40.1/38.0, 69.7/48.5, 47.5/646 |
+
+A longer run does not steady the healthy p99. On one VM it moved between 5 and 31 ms from one 5 s interval to the next, equally before and after the scrubber started, which I had suspected.
+What does cancel the noise is a patched build that changes the mode every 400 ms by the wall clock, and a benchmark that keeps a histogram for each mode:
+
+| Cores | Throttle | p99 paused, ms | Parts | Whole pages |
+|---|---|---|---|---|
+| 2 | Fixed, 20 MiB/s | 16.5 | 37.0 | 43.3 |
+| 2 | Duty cycle, 11 to 15 MB/s in the mean of both modes | 28.6, 23.2, 16.5 | 25.7, 23.9, 18.6 | 27.3, 31.9, 30.1 |
+| 4 | Duty cycle, 30 to 35 MB/s | 411, 438, 375 | 579, 650, 382 | 449, 545, 187 |
+
+Whole pages have the same duty cycle as parts here. On 2 cores parts gain a little, and the duty cycle does the rest. The machine was busy with other work in all of these, and a high baseline flatters a ratio.
+On 4 cores, stalls of 0.4 s in all modes set the p99, so that row says nothing about repair. A quiet machine has yet to confirm the gain.
 
 ## Idle cost
 
