@@ -67,3 +67,23 @@ the volume now detects descending scans. With the race detector the test took 32
 CI took 713 s on 32 cores. For 65 s it only waited for better-sqlite3 to compile on one core. The simulation (55 s) and `make dist-check`
 (33 s on 11 shared cores, with a warm build cache) now run during that wait, and the linters (16 s) beside the unit tests. The tests of real processes,
 about 520 s, still run alone, for the reason above. A tmpfs would let them overlap, but they would no longer use a real file system.
+
+## Two cores
+
+`.ci/run` ran in fresh clones on 2 cores of a 32-core VM, at `nice 5` and on a tmpfs. Other builds and tests shared those cores. It failed in three
+ways, none of them in a fault test:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| SIGSEGV in `test/simulation` with `-race` | Go 1.26 gives a bubble's timers one race detector context (`unlockAndRun`), and two threads can run timers at once. Four goroutines that loop on `time.After(0)` crashed 3 of 3 runs with two threads, and none with one. An instrumented runtime counted 90 overlaps in one run of the scenarios | Under `-race`, `RunBubble` uses one thread: 0 overlaps. The unit tests had 1 overlap, in `lockstore`, and are unchanged, so they can still crash rarely |
+| `TestDataOfEveryReleaseOpens` found an error in a log | A harmless race in etcd's bootstrap; see [assumptions.md](assumptions.md#the-review-against-both-sources) | The monitor logs it as information |
+| `TestFoldPaceFollowsMemoryPressure`, in 59 of 160 runs | Its fold raced with the store's own, and then measured two | It measures the first fold, with the same bounds: 0 of 100 |
+
+After the fixes every step passed, but in two runs and not from start to end in one:
+
+| Steps | Commit | Empty Go build cache | Warm cache |
+|---|---|---|---|
+| Demo, `dist-check`, simulation, lint and unit tests | `ec20a1b`, where the pacer's test failed; `74f4ec3` | 1,185 s | 687 s |
+| `test-cluster`, and the driver on Debian's SQLite | `bd1d3fb` | | 1,787 s |
+
+That is about 50 minutes in all. The Debian packages, golangci-lint and the Go modules were already installed. A real disk will be slower.

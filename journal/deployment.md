@@ -70,3 +70,15 @@ With three nodes in three racks and three monitors, each with only its own four 
 new monitor, `restore-map`, a drain and an export. Two things misled. After a failed `.open` the `sqlite3` shell continues in memory, so the README's command
 prints its result and exits with 0 without a cluster, after one line of error. And the manual did not say that an app server's certificates go in a subdirectory.
 A new node joined 88 empty groups in 5 s, so 4,096 groups take minutes even without data.
+
+## A rolling upgrade
+
+From `b2f6288` to `6bbc726`, with 5 nodes and 3 monitors on a tmpfs. Four Python writers with the old extension, two of them in WAL mode, made small commits and
+some of 1,500 rows, and reopened with an empty cache every 200 commits. Two writers with the new extension joined at the end. Both extensions then checked every row.
+
+| Order | Commits | Failed or wrong | Slowest transaction |
+|---|---|---|---|
+| Nodes, then monitors | 15,937 | 0 | 2.2 s |
+| Monitors, then nodes, one of them with an empty disk | 18,699 | 0 | 1.6 s |
+
+The cores were shared with other tests, so the times are upper bounds.
