@@ -1,6 +1,6 @@
 # Bottlenecks at fleet scale
 
-The current results are in `docs/scale.md`. Comparisons here are one run against one run, on noisy hosts. Runs A to C are the first
+The current results are in `docs/scale.md`, where runs A to C are called light load, and D to F paired. Comparisons here are one run against one run, on noisy hosts. Runs A to C are the first
 stand-in: 120 two-core storage machines at 28,700 commits/s.
 
 ## A cold process fetched the map once per database (fixed)
@@ -118,6 +118,13 @@ All together, with the checkpoint change below, on 32 nodes on 8 one-core machin
 
 What remains is the takeover itself: 19 requests and then SQLite's cold reads, about ten commits' worth, on machines that have no idle time.
 
+At the full count, on 29 one-core machines with four nodes each, the last of 4,020 committed after 14.2 s, but the others' p99 went from 73 to 1,435 ms. Wrong guess: that the probes were most of the interference.
+The p99 was above 1 s from 5 s after the failure, when only handshakes and log reads run. Their number is processes times nodes times lanes, so a quarter-size run has a quarter as many per core, and hid them.
+That attribution is from the timeline, not from a profile. The same handshakes time out when all 300 processes start together. Next to try: fewer connections, by sharing one between lanes until it is busy.
+The rack's old runs had twice the storage cores and a higher baseline, so their ratios of 2.1 and 3.5 do not compare with this one.
+
+At 14,700 commits/s the cluster held a p99 of about 250 ms for 30 s, and collapsed when the age limit began the checkpoints. About 40% of its commits were hedged, although no standby was faster.
+
 - Not built: a probe that the node answers only when the lease changes. It needs no polls, but waiters and timers on the node, and 1,024 held probes would block a connection's control lane.
 - Not built: skipping the last round of probes. A contender could then take a minority's grants from a live owner.
 - On loopback, with 20 nodes on two cores, the old client took 9.3 s and the new one 11.7 s. Packets are cheap there, so it shows only the cost of the random start.
@@ -144,6 +151,9 @@ went out up to four times, a chunk to five members, and a chunk read up to 20 ti
 
 On 32 nodes 4 of 10,640 closes still failed, because one node took over 10 s and no other transfer could show progress. A transfer now also continues while a majority answers on the control lane, up to 20 s without
 any success. The first version had separate limits for waiting and for attempts, and a mutation test caught a read that took 70 s.
+
+It is not the whole fix. Filling 40,000 databases on 30 storage cores, half as many as in the first run, gave 172 errors. One machine there lost packets and was marked down, and is named in 72 of them. In the others a part or
+record was late on healthy but saturated machines. The window's minimum is one transfer per process and node, which 300 processes can still multiply beyond 10 s.
 
 The window costs a healthy cluster nothing measurable: an import of 240 MB took 0.75-0.92 s with it and 0.76-0.84 s without, and eight writers of 300-page commits reached 5,620-5,800/s against 5,350-5,510/s, on tmpfs.
 

@@ -89,6 +89,9 @@ func (r *run) verifyDatabases() (verifiedCount int, problems []string) {
 		}
 		for rank, database := range record.Databases {
 			problem, previous := database.Error, predecessor.Databases[rank]
+			if problem == "" && role == roleSuccessor && previous.Acknowledged == (bench.Digest{}) {
+				problem = "the failing process recorded no digest: " + previous.Error
+			}
 			if problem == "" && role == roleSuccessor && database.Inherited != previous.Acknowledged && database.Inherited != previous.Attempted {
 				problem = fmt.Sprintf("the successor found %+v, expected the failing process's acknowledged %+v or attempted %+v",
 					database.Inherited, previous.Acknowledged, previous.Attempted)
