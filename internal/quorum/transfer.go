@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const (
@@ -90,7 +92,7 @@ func (l *transferLimiter) listWindowsLocked(nodes []placement.NodeID) []*transfe
 }
 
 // runTransfer calls operation, which moves size bytes to or from nodes, once a majority of their windows have capacity.
-// After a timeout it continues only while a majority of nodes is reachable.
+// After a timeout it continues only while a majority of nodes is reachable and has not refused it.
 func (l *transferLimiter) runTransfer(ctx context.Context, nodes []placement.NodeID, size int, operation func() error) error {
 	for attemptCount, firstTime := 1, time.Now(); ; attemptCount++ {
 		t := l.enqueueTransfer(nodes, size)
@@ -101,10 +103,23 @@ func (l *transferLimiter) runTransfer(ctx context.Context, nodes []placement.Nod
 		err := operation()
 		latency := time.Since(start)
 		l.finishTransfer(t, latency, err == nil)
-		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount || l.listUsableNodes(ctx, t, firstTime) == nil {
+		if err == nil || latency < operationTimeout || attemptCount == maxTransferAttemptCount ||
+			2*countRefusals(err) >= len(nodes) || l.listUsableNodes(ctx, t, firstTime) == nil {
 			return err
 		}
 	}
+}
+
+// countRefusals returns the number of nodes in err that have failed for a reason other than overload.
+func countRefusals(err error) (count int) {
+	if shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err); isShortfall {
+		for _, failure := range shortfall.Failures {
+			if !errors.Is(failure.Err, wire.StatusDeadlineExpired) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (l *transferLimiter) enqueueTransfer(nodes []placement.NodeID, size int) *transfer {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const testTransferSize = 1 << 20
@@ -104,6 +107,30 @@ func TestTimedOutTransferIsRepeatedWhileNodesAnswer(t *testing.T) {
 			})
 			require.ErrorIs(t, err, errTestTimeout)
 			require.Equal(t, expectedCount, attemptCount)
+		})
+	}
+}
+
+// Only an expired deadline is a sign of overload. Other refusals would keep the caller's slot from other databases.
+func TestRefusedTransferIsNotRepeated(t *testing.T) {
+	for _, test := range []struct {
+		refusals   []error
+		isRepeated bool
+	}{
+		{[]error{wire.StatusNotReady, syscall.ECONNRESET}, false},
+		{[]error{syscall.ECONNRESET}, true},
+		{[]error{wire.StatusDeadlineExpired, wire.StatusDeadlineExpired}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			shortfall, attemptCount := &fanout.ShortfallError{RequiredCount: shardMajority}, 0
+			for _, refusal := range test.refusals {
+				shortfall.Failures = append(shortfall.Failures, fanout.Response{Err: refusal})
+			}
+			require.Error(t, newTestLimiter(true).runTransfer(t.Context(), listTestNodes(), 1, func() error {
+				attemptCount++
+				return errors.Join(runSilentOperation(), shortfall)
+			}))
+			require.Equal(t, test.isRepeated, attemptCount > 1, "refusals %v", test.refusals)
 		})
 	}
 }
