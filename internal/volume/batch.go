@@ -144,8 +144,12 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 		isLast := len(changes) == 0
 		if isLast || len(part) >= manager.limits.TransferBlockCount*blockSize {
 			v.counters.checkpointBytes.Add(uint64(len(part)))
-			if err := writer.WritePart(ctx, part, isLast); err != nil || isLast {
+			if err := writer.WritePart(ctx, part, isLast); err != nil {
 				return err
+			}
+			manager.writtenPartCount.Add(1)
+			if isLast {
+				return nil
 			}
 			part = part[:0]
 		}

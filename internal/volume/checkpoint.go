@@ -27,6 +27,8 @@ const (
 	maxRetryDelay    = 2 * time.Second
 	// backPressureTimeout is how long a commit waits while checkpoints fail.
 	backPressureTimeout = 4 * time.Second
+	// maxStallCount is the number of those timeouts for which it waits while the process writes no part of any batch.
+	maxStallCount = 5
 )
 
 // checkpointer decides when a volume's backlog is written to the stripes, and
@@ -104,9 +106,11 @@ func (c *checkpointer) requestCheckpointLocked() {
 
 // waitForCapacity waits until the backlog has room for a commit. It waits for
 // a checkpoint that makes progress however large that is, since each of its
-// requests has a timeout.
+// requests has a timeout. The wait for other volumes' batch slots has none.
 func (c *checkpointer) waitForCapacity(isInline bool) error {
 	var timeout <-chan time.Time
+	var partCount uint64
+	stallCount, writtenPartCount := 0, &c.volume.manager.writtenPartCount
 	for hasTimedOut := false; ; {
 		c.volume.mutex.Lock()
 		hasCapacity, lastError, finished := c.hasCapacityLocked(isInline), c.lastError, c.finished
@@ -121,14 +125,20 @@ func (c *checkpointer) waitForCapacity(isInline bool) error {
 			return lastError
 		case hasTimedOut && lastError != nil:
 			return fmt.Errorf("%w: the backlog is full: %w", quorum.ErrUnavailable, lastError)
+		case stallCount == maxStallCount:
+			return fmt.Errorf("%w: the backlog is full, and no checkpoint has made progress for %v", quorum.ErrUnavailable, maxStallCount*backPressureTimeout)
 		case timeout == nil:
 			c.volume.counters.throttledCommits.Add(1)
-			timeout = time.After(backPressureTimeout)
+			timeout, partCount = time.After(backPressureTimeout), writtenPartCount.Load()
 		}
 		select {
 		case <-finished:
 		case <-timeout:
-			hasTimedOut = true
+			hasTimedOut, timeout = true, time.After(backPressureTimeout)
+			stallCount++
+			if count := writtenPartCount.Load(); count != partCount {
+				partCount, stallCount = count, 0
+			}
 		case <-c.stop:
 			return ErrClosed
 		}

@@ -56,6 +56,8 @@ type Manager struct {
 	pageReadSlots                           *semaphore.Weighted
 	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
 	backlogSize, backlogCount atomic.Int64
+	// writtenPartCount counts the parts of all volumes' batches that have succeeded.
+	writtenPartCount atomic.Uint64
 
 	lastNamespace atomic.Uint64
 	// openCount changes only under mutex.

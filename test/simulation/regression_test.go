@@ -323,3 +323,19 @@ func TestRegressionBulkReadAvoidsSilentReplicaAfterSlowTransfer(t *testing.T) {
 		s.requireAtMost("milliseconds of the next read", time.Since(start).Milliseconds(), 100)
 	})
 }
+
+// Each failing batch keeps a slot for 10 s, so a commit with a full backlog waited that long for every other database.
+func TestRegressionCommitBehindFailingBatchesHasBoundedTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockCheckpoints()
+		sessions := s.openDatabases(8)
+		for _, owner := range sessions {
+			s.requireSuccess("commit in chunks", owner.fillBlocks(0, chunkedBlockCount, 'c'))
+		}
+		var err error
+		for value := byte(1); err == nil; value++ {
+			err = sessions[len(sessions)-1].fillBlocks(0, 1, value)
+		}
+		s.requireError("commit with a full backlog", err, quorum.ErrUnavailable)
+	})
+}
