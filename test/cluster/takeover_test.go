@@ -67,6 +67,11 @@ func killInsideCommit(table pageTable) killScenario {
 
 // killWithMinorityReached lets a commit of 300 pages reach at most two nodes.
 func killWithMinorityReached(t *testing.T, l *ledger, writer *proxiedWriter, random *rand.Rand) error {
+	// The first such commit opens the bulk connections. A proxy would otherwise hold a handshake instead of the commit.
+	prepareTransaction(t, l, writer, wideTable)
+	if err := l.finishTransaction(writer.Client); err != nil {
+		return err
+	}
 	prepareTransaction(t, l, writer, wideTable)
 	heldIndexes := random.Perm(len(writer.proxies))[1+random.IntN(2):]
 	for _, index := range heldIndexes {
