@@ -184,6 +184,24 @@ unlock instead, they fell to 3,000-3,600, and the p99 of the three sends from 32
 that alternates both every 100 ms, with three writers, gave a median of 258-283 µs for `pwrite` and 271-303 for `io_submit`. The thread's CPU time falls from 70 to 50 µs, but a kernel worker
 does that work instead. The trace also shows that this file system, ext4 without a journal, writes the inode with 18% of the flushes, once per clock tick. An application cannot turn that off.
 
+### The third pass as a whole
+
+`b2f6288` against `81a298c`, three alternating runs on 32 cores. The reference ran at 69,200-77,300 commits/s beside the old commit and at 69,300-76,100 beside the new.
+
+| | `b2f6288` | `81a298c` |
+|---|---|---|
+| 1 database, p50, ms | 0.50 (0.48-0.56) | 0.52 (0.50-0.54) |
+| 64 databases, commits/s | 38,900 (36,400-42,200) | 39,100 (37,700-43,700) |
+| 64 at 400/s: p99, ms | 4.01 (2.87-5.63) | 3.12 (2.77-3.14) |
+| The same: storage CPU | 68 (66-68) | 64 (64-65) |
+| The same through the driver: mean and p99, ms | 1.76 (1.59-1.79), 4.33 (3.95-4.59) | 1.27 (1.22-1.36), 2.69 (2.49-2.75) |
+| 192 processes: storage CPU | 255 (252-267) | 182 (179-188) |
+| Wide in WAL mode, p50, ms | 1.78 (1.71-2.40) | 1.53 (1.51-1.53) |
+| Cold read, p50, ms | 0.40 (0.36-0.48) | 0.36 (0.35-0.37) |
+
+The lone writer and the closed loop did not move. The driver's rows include [two corrections of the benchmark itself](go-scheduler.md), so only part of that gain is the product's.
+The largest gain came from a case that no benchmark had covered, [a node with more than 64 connections](transport.md#above-64-connections).
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
