@@ -16,7 +16,7 @@ const (
 	defaultReconciliationInterval = time.Minute
 	// fullReconciliationPeriod is the number of passes in which even a group without a known
 	// ownerless log is visited once. The node may have missed all messages of that log's owner.
-	fullReconciliationPeriod = 5
+	fullReconciliationPeriod = 4
 )
 
 // runReconciliation visits the groups once in Options.ReconciliationInterval, at a random
