@@ -29,7 +29,7 @@ var _ FileSystem = (*Directory)(nil)
 
 // OpenDirectory creates path if it does not exist, and locks it exclusively until Close.
 func OpenDirectory(path string) (*Directory, error) {
-	if err := createDirectory(path); err != nil {
+	if err := durable.CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
 	lockFile, err := os.Open(path)
@@ -123,22 +123,8 @@ func (d *Directory) RenameFile(oldPath, newPath string) error {
 }
 
 // CreateDirectory implements FileSystem.
-func (d *Directory) CreateDirectory(path string) error { return createDirectory(d.resolvePath(path)) }
-
-func createDirectory(path string) error {
-	parent := filepath.Dir(filepath.Clean(path))
-	err := os.Mkdir(path, 0o700)
-	if errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err := createDirectory(parent); err != nil {
-			return err
-		}
-		err = os.Mkdir(path, 0o700)
-	}
-	// The creator of an existing directory may have crashed before it synced the parent.
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return durable.SyncDirectory(parent)
+func (d *Directory) CreateDirectory(path string) error {
+	return durable.CreateDirectory(d.resolvePath(path), 0o700)
 }
 
 // ListDirectory implements FileSystem.

@@ -4,6 +4,7 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -21,7 +22,7 @@ func WriteFile(path string, content []byte, mode os.FileMode) error {
 
 func replaceFile(path string, content []byte, mode os.FileMode) error {
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := CreateDirectory(directory, 0o755); err != nil {
 		return err
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(mode))
@@ -35,6 +36,23 @@ func replaceFile(path string, content []byte, mode os.FileMode) error {
 		return errors.Join(err, file.Cleanup())
 	}
 	return SyncDirectory(directory)
+}
+
+// CreateDirectory is os.MkdirAll that also makes each new directory durable.
+func CreateDirectory(path string, mode os.FileMode) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	err := os.Mkdir(path, mode)
+	if errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := CreateDirectory(parent, mode); err != nil {
+			return err
+		}
+		err = os.Mkdir(path, mode)
+	}
+	// The creator of an existing directory may have crashed before it synced the parent.
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

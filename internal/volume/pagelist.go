@@ -17,9 +17,9 @@ const (
 type pageList struct {
 	pageSize    uint64
 	pageIndexes []uint32
-	// position is that of the last read in pageIndexes, and direction is 1 or -1 from the second read on.
-	position, direction int
-	// readCount is the length of the scan, and requestedCount the number of pages after position that it has requested.
+	// listIndex is the index in pageIndexes of the last read, and direction is 1 or -1 from the second read on.
+	listIndex, direction int
+	// readCount is the length of the scan, and requestedCount the number of pages after listIndex that it has requested.
 	readCount, requestedCount int
 }
 
@@ -40,22 +40,22 @@ func (r *readAhead) moveListToFront(index int) *pageList {
 	return &r.pageLists[0]
 }
 
-func (l *pageList) getBlocks(position int) blockRange {
-	offset := uint64(l.pageIndexes[position]) * l.pageSize
+func (l *pageList) getBlocks(listIndex int) blockRange {
+	offset := uint64(l.pageIndexes[listIndex]) * l.pageSize
 	return blockRange{offset / blockSize, (offset + l.pageSize + blockSize - 1) / blockSize}
 }
 
-func (l *pageList) hasPosition(position int) bool {
-	return 0 <= position && position < len(l.pageIndexes)
+func (l *pageList) hasListIndex(listIndex int) bool {
+	return 0 <= listIndex && listIndex < len(l.pageIndexes)
 }
 
 // continueScan advances the scan if it reaches block within maxScanGap pages.
 func (l *pageList) continueScan(block uint64) bool {
 	for distance := 1; distance <= maxScanGap && l.readCount > 0; distance++ {
 		for _, direction := range [...]int{1, -1} {
-			position := l.position + direction*distance
-			if direction != -l.direction && l.hasPosition(position) && l.getBlocks(position).first == block {
-				l.position, l.direction = position, direction
+			listIndex := l.listIndex + direction*distance
+			if direction != -l.direction && l.hasListIndex(listIndex) && l.getBlocks(listIndex).first == block {
+				l.listIndex, l.direction = listIndex, direction
 				l.readCount, l.requestedCount = l.readCount+1, max(l.requestedCount-distance, 0)
 				return true
 			}
@@ -72,11 +72,11 @@ func (l *pageList) startScan(block uint64) bool {
 	// A block can hold several small pages.
 	first := uint32(block * blockSize / l.pageSize)
 	count := uint32(max(blockSize/l.pageSize, 1))
-	position := slices.IndexFunc(l.pageIndexes, func(index uint32) bool { return index-first < count })
-	if position >= 0 {
-		l.position, l.direction, l.readCount, l.requestedCount = position, 0, 1, 0
+	listIndex := slices.IndexFunc(l.pageIndexes, func(index uint32) bool { return index-first < count })
+	if listIndex >= 0 {
+		l.listIndex, l.direction, l.readCount, l.requestedCount = listIndex, 0, 1, 0
 	}
-	return position >= 0
+	return listIndex >= 0
 }
 
 // advanceListScanLocked records a read of block and, if it is part of the scan of a list, requests the pages that follow.
@@ -106,13 +106,13 @@ func (v *Volume) fillListWindowLocked(list *pageList) {
 		return
 	}
 	// The windows of all volumes must fit in the cache together.
-	cacheShare := v.cache.GetProbationBlockCount() / int(max(v.manager.openCount.Load(), 1)) / list.getBlocks(list.position).getCount()
+	cacheShare := v.cache.GetProbationBlockCount() / int(max(v.manager.openCount.Load(), 1)) / list.getBlocks(list.listIndex).getCount()
 	for window := min(windowGrowth*list.readCount, maxListWindow, cacheShare); list.requestedCount < window; list.requestedCount++ {
-		position := list.position + list.direction*(list.requestedCount+1)
-		if !list.hasPosition(position) {
+		listIndex := list.listIndex + list.direction*(list.requestedCount+1)
+		if !list.hasListIndex(listIndex) {
 			return
 		}
-		blocks := list.getBlocks(position)
+		blocks := list.getBlocks(listIndex)
 		if v.cache.Contains(v.getKey(blocks.first)) || v.readAhead.findRequestLocked(blocks.first) != nil {
 			continue
 		}
