@@ -144,10 +144,19 @@ func (s *Session) replicateRecord(record wire.Record) error {
 	return err
 }
 
-// replicateLargeWrite is replicateWrite within the members' transfer windows.
+// replicateLargeWrite is replicateWrite within the members' transfer windows. Only a valid lease lets it outlast a timeout.
 func (s *Session) replicateLargeWrite(w write, size int) error {
 	nodes := placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members)
-	return s.client.transfers.runTransfer(s.client.ctx, nodes, size, func() error { return s.replicateWrite(w) })
+	isRepetition := false
+	return s.client.transfers.runTransfer(s.client.ctx, nodes, size, func() error {
+		if isRepetition {
+			if err := s.CheckLease(); err != nil {
+				return err
+			}
+		}
+		isRepetition = true
+		return s.replicateWrite(w)
+	})
 }
 
 // WriteChunk stores payload on three members for the next Append to index.

@@ -339,3 +339,15 @@ func TestRegressionCommitBehindFailingBatchesHasBoundedTime(t *testing.T) {
 		s.requireError("commit with a full backlog", err, quorum.ErrUnavailable)
 	})
 }
+
+// Nodes refuse the deadline of a lapsed lease as they do that of a request that has waited too long. Only the latter is worth a repetition.
+func TestRegressionLargeWriteIsNotRepeatedWithoutLease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.blockMessages(selectTypes("", &wire.Renew{}))
+		time.AfterFunc(2*s.Lease, s.blockMessages(selectTypes("", &wire.WriteChunk{})))
+		start := time.Now()
+		s.requireError("commit", owner.fillBlocks(0, chunkedBlockCount, 'c'), quorum.ErrUnavailable)
+		s.requireAtMost("seconds to fail", int64(time.Since(start).Seconds()), 16)
+	})
+}
