@@ -70,7 +70,8 @@ func (w workerProgram) runTests(ctx context.Context, pattern string, arguments .
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, w.path, append([]string{"-test.run=" + pattern, "-worker"}, arguments...)...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off")
+	// Each os.Getenv is a point of preemption, and a spill makes one call fewer if TMPDIR is unset.
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "TMPDIR="+os.TempDir())
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	return command.CombinedOutput()
 }
