@@ -250,6 +250,7 @@ A node's helpers start at 16 connections in one batch, which few histories can h
 | `86b2173`: a bubble runs on one thread under the race detector | As strict. No check, seed or limit changes, and the detector reports by happens-before order. Runs without it still use all threads |
 | `e9d5bb8`: the lock store's full-disk test lets compaction finish after each checkpoint | **Milder pace, acceptable.** The test no longer requires that an unpaced writer never sees a full disk of 60 segments, which nothing promises: a client retries that status for 1 s. The fence, the checkpoint and every write must still succeed, so space that is never freed still fails it. The other two callers are unpaced as before |
 | `74f4ec3`: the pacer's test measures the first fold only | As strict. The bounds and the minimum of 10 flushes are the same, and the content is still verified after a complete fold |
+| `44ed868`: the takeover test makes one wide commit before the proxies hold the next | As strict. Only the set-up changes. A proxy must still hold the whole commit, which must still fail, and the ledger checks the added one. The scenario no longer kills a writer in a handshake, which it never meant to |
 | The update window's test waits 650 ms before a confirmation | As strict. A faster one now grows the window, which a new test covers |
 | The others | Renamed constants, shared helpers, more connections and added assertions |
 
@@ -258,6 +259,24 @@ Left as they are, by reading only:
 - A hedged bulk read counts its own hedge delay as latency. With a silent first replica, reads that are more than 1 s apart double the delay, up to 2 s, until another transfer to one of its nodes is fast.
 - A transfer whose nodes are silent can take 22 s to fail: 10 s in the queue, 10 s in flight and 2 s for the ping. A queued one has no timeout while others to its nodes succeed.
 - A panic during a transfer leaves its bytes in the windows.
+
+### Time limits that the seeds found
+
+The review above missed these. Two runs of 100,000 seeds had four failures, none with a loss or a wrong answer. I stopped a run at `2a8315a` after 3 minutes without a failure, to restart it with the third fix. The tests' limits are unchanged, and the model that reviewed also wrote the fixes.
+
+| Seed | Failure | Cause | Fix | Test, seen to fail first |
+|---|---|---|---|---|
+| 1,066,152 | A commit failed after 41.0 s, against 40 s | Nodes refused another database's batch at once, but answered pings. That counted as overload, so the batch was repeated for 30 s, and kept its slot | A transfer that half of its nodes refuse is not repeated (`637f4f3`) | `TestRefusedTransferIsNotRepeated` |
+| 1,056,495 | The same, after 40.3 s | The same. With the first fix alone the two seeds still had commits of 34 and 39 s: a commit with a full backlog waited 10 s for each other database's failing batch, also before the transfer windows. Eight databases gave 80 s | It fails once the process has written no part of any batch for 20 s (`2a8315a`) | `TestRegressionCommitBehindFailingBatchesHasBoundedTime` |
+| 1,098,245 | A record of a three-node cluster had two copies 140 s after the faults | Its owner closed without a checkpoint. The third member had missed every record, knew of no ownerless log, and so visited the group in every fifth pass, after 150 s in that seed | Every fourth pass (`fd6fc2f`), which is 120 s there and four minutes by default | None. The constant changes the seed's schedule, so the evidence is the arithmetic |
+| 1,208,544 | An open failed after 42.7 s, against 42 s | Its lease had lapsed, so nodes refused the deadline of its large last record. The first fix takes that refusal for overload | A large write is repeated only under a valid lease (`346346a`). The seed's open then fails after 25.9 s | `TestRegressionLargeWriteIsNotRepeatedWithoutLease` |
+
+The first fix alone made both of its seeds pass. I went on because 39 s was so near the limit. The seeds have at most three databases, which is why they had never shown the queue.
+It remains for a close, and for a commit while other databases' checkpoints succeed. Failing a batch that has waited long for a slot would bound both, but would fail healthy databases behind unavailable ones. I did not try it.
+None of the fixes was measured under overload, where a commit can now fail after 20 s without any progress instead of waiting.
+
+**Seed 1,208,544 did not replay at first.** It failed every time on the VM and passed every time here, with the same program. A spill calls `os.Getenv` once more if `TMPDIR` is set, and the lock in that call is a point of
+preemption for the seeded scheduler. The runner now always sets it. I first suspected the number of cores.
 
 ## Does it find bugs
 
@@ -317,6 +336,9 @@ With shared processes and second connections:
 
 The first three rows have 4,340 faults of servers and links. Of their 11,729,432 commits, 4,982,317 are in WAL mode, 5,470,393 in a shared process, 1,061,520 on a second connection and 29,761 above 1 MiB.
 Of the commits without an acknowledgement, 10,058 are present and 15,377 absent.
+
+With the transfer windows, the prefetched log and the read-ahead along B-trees, 13 runs of `fault.test` at `81a298c` to `2a8315a` had 2,516,025 commits, 10,613 takeovers and no violation.
+The two clusters on separate machines had 641,659 commits and 820 takeovers at `81a298c`, with the five outages declared. `docs/guarantees.md` has the rows.
 
 `64db123` passed although it could lose commits: [the simulation](simulation.md) found that in seed 45,621, at the same time. The bug needs a
 checkpoint's batch to stay incomplete across a wipe and its repair. This test injects one fault at a time, so it is unlikely to reach that state.

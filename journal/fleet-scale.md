@@ -38,7 +38,7 @@ From four processors on, a poller blocks in `epoll_wait`. Each return wakes the 
 - **A process with 16 or more leases and no commit renews every 3.3 s.** Batched renewals were still half of the profile, at about 60 µs each. Such a process
   survives a stall of 6.5 s instead of 7.7 s, and a contender needs up to 3.5 s to see it live. A process that commits keeps 2 s.
 - **Reconciliation skips four of five passes** in a group where the node knows of no ownerless log. Its own gain is unknown: that run had 200 abandoned databases
-  per node, left by a failed start, and gave 1.0-2.2, 1.8-2.8 and 2.0-3.4%.
+  per node, left by a failed start, and gave 1.0-2.2, 1.8-2.8 and 2.0-3.4%. It [now skips three of four](fault-check.md#time-limits-that-the-seeds-found), which was not measured.
 - With all of these, nodes alone on 1, 2 and 8 cores used 0.9%, 1.5% and 1.2%, on other machines than those above.
 - Not built: renewing at three members of five. A hedged write would find the standby's lease expired, unless writes extended leases, which weakens the node's own check.
 

@@ -145,6 +145,8 @@ By a model that had not written the simulation.
 | `066e7f5`, from seed 600,001 | 0 | |
 | `bfeceae`, from seed 700,001 | 1 | 766,400, [a checkpoint on one member](fault-check.md#a-checkpoint-on-one-member) |
 | `450183c`, from seed 800,001 | 0 | |
+| `81a298c`, from seed 1,000,001 | 3 | 1,056,495 and 1,066,152, a commit's time limit; 1,098,245, a late third copy; see [the causes](fault-check.md#time-limits-that-the-seeds-found) |
+| `fd6fc2f`, from seed 1,200,001 | 1 | 1,208,544, an open's time limit. It replays only with `TMPDIR` unset |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
