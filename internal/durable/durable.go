@@ -22,8 +22,11 @@ func WriteFile(path string, content []byte, mode os.FileMode) error {
 
 func replaceFile(path string, content []byte, mode os.FileMode) error {
 	directory := filepath.Dir(path)
-	if err := CreateDirectory(directory, 0o755); err != nil {
-		return err
+	// CreateDirectory also syncs the parent of an existing directory, which may be unreadable.
+	if _, err := os.Stat(directory); err != nil {
+		if err := CreateDirectory(directory, 0o755); err != nil {
+			return err
+		}
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(mode))
 	if err != nil {
