@@ -147,6 +147,7 @@ By a model that had not written the simulation.
 | `450183c`, from seed 800,001 | 0 | |
 | `81a298c`, from seed 1,000,001 | 3 | 1,056,495 and 1,066,152, a commit's time limit; 1,098,245, a late third copy; see [the causes](fault-check.md#time-limits-that-the-seeds-found) |
 | `fd6fc2f`, from seed 1,200,001 | 1 | 1,208,544, an open's time limit. It replays only with `TMPDIR` unset |
+| `346346a` and `b1d96b3`, 20,000 from seed 1,300,001 and 80,000 from 1,400,001 | 0 | |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
