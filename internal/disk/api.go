@@ -36,7 +36,7 @@ const (
 )
 
 // FileSystem is one directory tree. Paths are relative to its root. A missing
-// file is reported as fs.ErrNotExist, and a full disk as syscall.ENOSPC.
+// file is reported as fs.ErrNotExist, and a full disk as syscall.ENOSPC or syscall.EDQUOT.
 type FileSystem interface {
 	// OpenFile opens path for reading and writing.
 	OpenFile(path string, flags OpenFlags) (File, error)

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -51,7 +50,7 @@ func getResultCode(err error, defaultCode C.int) C.int {
 	switch {
 	case errors.Is(err, quorum.ErrFailed):
 		return defaultCode
-	case errors.Is(err, wire.StatusDiskFull), errors.Is(err, syscall.ENOSPC), errors.Is(err, volume.ErrTooLarge):
+	case wire.IsDiskFull(err), errors.Is(err, volume.ErrTooLarge):
 		return C.ABI_FULL
 	case errors.Is(err, volume.ErrCorrupt):
 		return C.ABI_IOERR_DATA

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
@@ -145,4 +146,9 @@ func GetBody[T Message](reply *Reply) (T, error) {
 		return body, fmt.Errorf("%w: reply body is %T, expected %T", codec.ErrMalformed, reply.Body, body)
 	}
 	return body, nil
+}
+
+// IsDiskFull reports whether err is StatusDiskFull, or the error of a full file system or an exhausted quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, StatusDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -13,14 +13,12 @@ package shardstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -272,7 +270,7 @@ func (s *Store) validateKey(key Key) error {
 
 // wrapDiskError adds wire.StatusDiskFull to an error that reports a full disk.
 func wrapDiskError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if wire.IsDiskFull(err) {
 		return fmt.Errorf("%w: %w", wire.StatusDiskFull, err)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -171,6 +172,25 @@ func TestFullDiskAcceptsFenceAndDelete(t *testing.T) {
 		}
 		require.NoError(t, other.WriteBatch(r.Store, 0))
 		require.NoError(t, other.VerifyCurrent(r.Store))
+	})
+}
+
+// A quota fails the write itself, since the file system still reports available space.
+func TestExhaustedQuotaIsAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
+		path, _, _ := r.GetBlockLocation(testKey, 12)
+		r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Path == path && operation.Kind == memdisk.OperationWrite {
+				return syscall.EDQUOT
+			}
+			return nil
+		})
+		history.Commit(240)
+		require.ErrorIs(t, history.WriteBatch(r.Store, 0), wire.StatusDiskFull)
+		r.fileSystem.SetFaultHook(nil)
+		require.NoError(t, history.WriteBatch(r.Store, 0))
+		require.NoError(t, history.VerifyCurrent(r.Store))
 	})
 }
 
