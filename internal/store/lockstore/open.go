@@ -20,7 +20,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		groups:    make(map[placement.GroupIndex]*groupState),
 	}
 	s.encoders.New = func() any { return &encoder{} }
-	logOptions := wal.Options{SegmentSize: options.SegmentSize, Logger: s.logger, OnFatalError: options.OnFatalError}
+	logOptions := wal.Options{SegmentSize: options.SegmentSize, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError}
 
 	var err error
 	commitReplay := replayer{store: s}

@@ -81,7 +81,7 @@ func TestDropGroupRemovesOnlyItsDatabases(t *testing.T) {
 }
 
 // cycleLogs writes and trims many segments of both logs, which forces compaction of any older entries.
-func cycleLogs(t *testing.T, store *Store, afterCheckpoint func()) {
+func cycleLogs(t *testing.T, store *Store) {
 	t.Helper()
 	database, commit := store.CreateDatabase("busy", 1), createCommitter(t, store)
 	_, _, last := database.GetState()
@@ -90,7 +90,6 @@ func cycleLogs(t *testing.T, store *Store, afterCheckpoint func()) {
 		require.NoError(t, database.PutChunk(wire.ChunkID{LSN: lsn}, record.Payload))
 		commit(database.PutRecord(1, record))
 		commit(database.SetCheckpoint(createCheckpoint(lsn)))
-		afterCheckpoint()
 	}
 }
 
@@ -127,7 +126,7 @@ func TestOwnerlessDatabasePinsNoSpaceAndStaysReadable(t *testing.T) {
 				}
 			}
 		})
-		cycleLogs(t, store, func() {})
+		cycleLogs(t, store)
 		close(finished)
 		reader.Wait()
 		waitUntilIdle()
@@ -196,7 +195,7 @@ func TestCorruptRecordIsNeitherServedNorDeniedAndCanBeRepaired(t *testing.T) {
 		store := openStore(t, fileSystem)
 		_, record, _, _ := createIdleDatabase(t, store)
 		corruptPayload(t, fileSystem, record.Payload)
-		cycleLogs(t, store, func() {})
+		cycleLogs(t, store)
 		waitUntilIdle()
 
 		store = openStore(t, fileSystem.Crash())
@@ -255,8 +254,7 @@ func TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint(t *testing.T) {
 		sequence, checkpointErr := database.SetCheckpoint(createCheckpoint(lsn))
 		require.NoError(t, errors.Join(lockErr, barrierErr, checkpointErr, store.WaitDurable(sequence)))
 		waitUntilIdle()
-		// The disk is too small for a writer that outruns compaction, which clients handle by retrying.
-		cycleLogs(t, store, synctest.Wait)
+		cycleLogs(t, store)
 	})
 }
 

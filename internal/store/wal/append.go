@@ -25,8 +25,8 @@ const (
 
 // Append copies entry to memory and never blocks. The entry is durable once a
 // later flush has reached the returned sequence. The error wraps
-// wire.StatusOverloaded if flushing or preparing segments lags behind, and
-// wire.StatusDiskFull if only the reserve is left.
+// wire.StatusOverloaded if flushing, preparing or reclaiming segments lags
+// behind, and wire.StatusDiskFull if only the reserve is left.
 func (l *Log) Append(entry []byte) (Location, Sequence, error) {
 	return l.appendEntry(entry, priorityNormal)
 }
@@ -122,15 +122,34 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 		return fmt.Errorf("%w: %d log bytes are waiting for a flush", wire.StatusOverloaded, len(l.pending.data))
 	}
 	requiredSize := headerSize + uint64(size)
-	if l.pending.getEnd()+requiredSize+l.getReserveSize(level) <= l.getPreparedEndLocked() {
+	requiredEnd, preparedEnd := l.pending.getEnd()+requiredSize+l.getReserveSize(level), l.getPreparedEndLocked()
+	if requiredEnd <= preparedEnd {
 		return nil
 	}
 	l.spareTarget = max(l.spareTarget, 2*requiredSize)
-	if l.isDiskFull {
+	switch {
+	case !l.isDiskFull:
+		channels.Notify(l.maintenanceSignal)
+		return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", wire.StatusOverloaded, size)
+	case l.isReclaimingLocked(requiredEnd-preparedEnd, level):
+		// Waking maintenance here would make it wake WaitForSpace, in a busy loop.
+		return fmt.Errorf("%w: the log is reclaiming space for an entry of %d bytes", wire.StatusOverloaded, size)
+	default:
 		return fmt.Errorf("%w: the log cannot grow for an entry of %d bytes", wire.StatusDiskFull, size)
 	}
-	channels.Notify(l.maintenanceSignal)
-	return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", wire.StatusOverloaded, size)
+}
+
+// isReclaimingLocked reports whether the log is about to reuse its own space for an append that lacks missingSize bytes.
+// WaitForSpace notices a change of the result within retryInterval, because maintenance polls a full disk.
+func (l *Log) isReclaimingLocked(missingSize uint64, level priority) bool {
+	if !l.isReleasing {
+		return false
+	}
+	if l.hasReleasedFiles || l.isOldestSegmentDeadLocked() {
+		return true
+	}
+	return l.options.WaitsForCompaction && level != priorityCopy && l.failedEvacuationCount < maxFailedEvacuationCount &&
+		l.needsCompactionLocked() && l.getDeadBytesLocked() >= missingSize+l.getCopyPaddingLocked()
 }
 
 // WaitForSpace blocks while Append of size bytes would fail with

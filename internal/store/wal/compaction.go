@@ -16,6 +16,10 @@ const (
 	maxDeadToLiveRatio  = 3
 )
 
+// maxFailedEvacuationCount is the number of consecutive failures after which appends no longer wait for
+// compaction. A single one is normal: the owner may not have indexed the segment's last entry yet.
+const maxFailedEvacuationCount = 2
+
 // Free marks an entry as dead. It must be called at most once for a location.
 func (l *Log) Free(location Location) {
 	size := headerSize + uint64(location.Size)
@@ -27,8 +31,7 @@ func (l *Log) Free(location Location) {
 	target := &l.segments[location.Segment-l.firstSegment]
 	target.liveBytes -= size
 	l.statistics.LiveBytes -= size
-	isReleasable := location.Segment == l.firstSegment && target.liveBytes == 0 && location.Segment < l.end/l.segmentSize
-	if isReleasable || l.options.IsLazy && l.statistics.LiveBytes == 0 {
+	if location.Segment == l.firstSegment && l.isOldestSegmentDeadLocked() || l.options.IsLazy && l.statistics.LiveBytes == 0 {
 		channels.Notify(l.maintenanceSignal)
 	}
 	l.requestCompactionLocked()
@@ -73,10 +76,21 @@ func (l *Log) needsCompactionLocked() bool {
 	liveBytes := l.statistics.LiveBytes
 	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
 	if l.isDiskFull {
-		// Copying adds up to a sector of padding per segment, which must not count as reclaimable.
-		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + 2*liveBytes/l.segmentSize*l.sectorSize
+		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
 	}
-	return l.start < l.evacuationEnd || l.end-l.start-liveBytes > maxDeadBytes
+	return l.start < l.evacuationEnd || l.getDeadBytesLocked() > maxDeadBytes
+}
+
+func (l *Log) getDeadBytesLocked() uint64 { return l.end - l.start - l.statistics.LiveBytes }
+
+// getCopyPaddingLocked returns the padding that copying all live entries may add, which does not count as reclaimable.
+func (l *Log) getCopyPaddingLocked() uint64 {
+	return 2 * l.statistics.LiveBytes / l.segmentSize * l.sectorSize
+}
+
+// isOldestSegmentDeadLocked reports whether the oldest segment is complete and has no live entry.
+func (l *Log) isOldestSegmentDeadLocked() bool {
+	return (l.firstSegment+1)*l.segmentSize <= l.end && l.segments[0].liveBytes == 0
 }
 
 func (l *Log) runCompaction(evacuate func(segment uint64) error) {
@@ -111,6 +125,9 @@ func (l *Log) compactOldestSegment(evacuate func(segment uint64) error) bool {
 
 	l.mutex.Lock()
 	isEvacuated, isStopped := l.firstSegment > oldest || l.segments[0].liveBytes == 0, l.err != nil
+	if l.failedEvacuationCount++; isEvacuated {
+		l.failedEvacuationCount = 0
+	}
 	l.mutex.Unlock()
 	if err != nil && !isStopped && !errors.Is(err, wire.StatusOverloaded) && !errors.Is(err, wire.StatusDiskFull) {
 		l.options.Logger.Warn("compaction failed", "segment", oldest, "error", err)

@@ -37,6 +37,9 @@ type Options struct {
 	IsBulk bool
 	// IsLazy prepares no segments, not even the reserve, while the log is idle and has no live entry.
 	IsLazy bool
+	// WaitsForCompaction makes a full disk count as overload while compaction is about to free enough space.
+	// The owner must then call WaitForSpace and AppendBlocking without any lock that its evacuation needs.
+	WaitsForCompaction bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
 	Logger    *slog.Logger
@@ -113,7 +116,11 @@ type Log struct {
 	// progress, if it is not nil, is closed when an append that was refused may succeed.
 	progress   chan struct{}
 	isDiskFull bool
-	isClosed   bool
+	// hasReleasedFiles is set from the release of a segment until maintenance has reused its file.
+	hasReleasedFiles bool
+	// failedEvacuationCount counts the latest evacuations that have all left live entries.
+	failedEvacuationCount int
+	isClosed              bool
 	// isReleasing is set by StartCompaction.
 	isReleasing bool
 	// hasDamageFlag is saved in the manifest until start has reached evacuationEnd.

@@ -1,11 +1,11 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const (
@@ -111,7 +111,7 @@ func (l *Log) maintainSegments() error {
 			return err
 		}
 		if missingCount > 0 && len(l.pool.files) == 0 {
-			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !isDiskFullError(err) {
+			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !wire.IsDiskFull(err) {
 				return err
 			}
 		}
@@ -127,10 +127,6 @@ func (l *Log) maintainSegments() error {
 			return err
 		}
 	}
-}
-
-func isDiskFullError(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // growPool creates up to count files for a log that has existingCount.
@@ -150,7 +146,7 @@ func (l *Log) growPool(count, existingCount int) error {
 func (l *Log) setDiskFull(isDiskFull bool) {
 	l.mutex.Lock()
 	isChanged := l.isDiskFull != isDiskFull
-	l.isDiskFull = isDiskFull
+	l.isDiskFull, l.hasReleasedFiles = isDiskFull, false
 	l.signalProgressLocked()
 	l.requestCompactionLocked()
 	l.mutex.Unlock()
@@ -167,7 +163,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 	if !l.isReleasing {
 		return false
 	}
-	for (l.firstSegment+1)*l.segmentSize <= l.end && l.segments[0].liveBytes == 0 {
+	for l.isOldestSegmentDeadLocked() {
 		if l.pending.start < (l.firstSegment+1)*l.segmentSize {
 			// The next flush needs the segment's file. The caller flushes, and then calls again.
 			isChanged = true
@@ -177,7 +173,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 		l.start = max(l.start, l.segments[0].entriesEnd, l.firstSegment*l.segmentSize)
 		l.pool.addFile(l.segments[0].file)
 		l.segments = l.segments[1:]
-		isChanged = true
+		l.hasReleasedFiles, isChanged = true, true
 	}
 	for len(l.runs) > 1 && l.runs[0].durableEnd <= l.start {
 		l.runs = l.runs[1:]

@@ -2,8 +2,10 @@ package wal
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,6 +129,64 @@ func TestFullDiskRefusesOnlyOrdinaryAppends(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second half of the entries dies on a full disk. Only a compaction that works may hide that the disk is full.
+func TestFullDiskIsOverloadOnlyWhileSpaceIsBeingReclaimed(t *testing.T) {
+	for name, test := range map[string]struct {
+		waitsForCompaction bool
+		evacuationErr      error
+		// The results of Append during the evacuation, and of WaitForSpace.
+		expectedAppendErr, expectedWaitErr error
+	}{
+		"compaction succeeds":     {true, nil, wire.StatusOverloaded, nil},
+		"compaction fails":        {true, syscall.EIO, wire.StatusOverloaded, wire.StatusDiskFull},
+		"the owner does not wait": {false, nil, wire.StatusDiskFull, wire.StatusDiskFull},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				log := openTable(t, memdisk.New(memdisk.Options{Capacity: 30 * testSegmentSize}), Options{WaitsForCompaction: test.waitsForCompaction})
+				log.StartCompaction(func(segment uint64) error {
+					if time.Sleep(time.Millisecond); test.evacuationErr != nil {
+						return test.evacuationErr
+					}
+					return log.evacuateSegment(segment)
+				})
+				keyCount := fillDisk(t, log)
+				waitUntilIdle()
+				entry := createEntry(keyCount, 1, 2*testSegmentSize)
+				_, _, err := log.Append(entry)
+				require.ErrorIs(t, err, wire.StatusDiskFull, "nothing is reclaimable")
+
+				for key := keyCount / 2; key < keyCount; key++ {
+					log.freeKey(key)
+				}
+				_, _, err = log.Append(entry)
+				require.ErrorIs(t, err, test.expectedAppendErr)
+				start := time.Now()
+				require.ErrorIs(t, log.WaitForSpace(len(entry)), test.expectedWaitErr)
+				require.Less(t, time.Since(start), time.Second)
+			})
+		})
+	}
+}
+
+func TestFullDiskIsOverloadWhileDeadSegmentsAreReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memdisk.New(memdisk.Options{Capacity: 30 * testSegmentSize})
+		log := openCompactingTable(t, fileSystem, Options{})
+		keyCount := fillDisk(t, log)
+		waitUntilIdle()
+		fileSystem.SetLatency(time.Millisecond)
+		for key := range keyCount {
+			log.freeKey(key)
+		}
+		synctest.Wait()
+		entry := createEntry(keyCount, 1, 2*testSegmentSize)
+		_, _, err := log.Append(entry)
+		require.ErrorIs(t, err, wire.StatusOverloaded)
+		require.NoError(t, log.WaitForSpace(len(entry)))
+	})
 }
 
 func TestCompactionOfAFullDiskEnds(t *testing.T) {
