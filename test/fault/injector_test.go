@@ -4,11 +4,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/fault/recorder"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -37,8 +39,8 @@ var faults = []struct {
 	{"roll back and damage a monitor's disk", (*injector).damageMonitor},
 	{"kill every monitor and a node", func(i *injector) { i.killServers(append(i.cluster.ListMonitors(), i.chooseNodes(1)...)) }},
 	{"pause monitors", func(i *injector) { i.pauseServers(chooseElements(i.cluster.ListMonitors(), 1+rand.IntN(2))) }},
-	{"cut off writers from some nodes", func(i *injector) { holdLinks(chooseSubset(i.network.writerProxies)) }},
-	{"cut off writers from all nodes", func(i *injector) { holdLinks(i.network.writerProxies) }},
+	{"cut off writers from some nodes", func(i *injector) { i.cutOffWriters(chooseSubset(i.network.writerProxies)) }},
+	{"cut off writers from all nodes", func(i *injector) { i.cutOffWriters(i.network.writerProxies) }},
 	{"cut off nodes from monitors", func(i *injector) { holdLinks(slices.Concat(chooseSubset(i.network.monitorProxies)...)) }},
 	{"cut off a node from everything", func(i *injector) { holdLinks(append(i.network.monitorProxies[0], i.network.nodeProxy)) }},
 }
@@ -52,7 +54,7 @@ func (i *injector) chooseMonitor() *harness.Server {
 }
 
 // sleepDuringFault lets the writers run for a time that may be shorter or longer than the lease and the monitors' timeouts.
-func sleepDuringFault() { time.Sleep(*lease/4 + rand.N(recorder.GetTimeScale(*lease)*7/2)) }
+func sleepDuringFault() { time.Sleep(*lease/4 + rand.N(getTimeScale()*7/2)) }
 
 func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 	for _, server := range servers {
@@ -60,13 +62,31 @@ func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 	}
 }
 
+// recordDisruption records a fault that began at start and ends now, if it has affected a majority of a group.
+func (i *injector) recordDisruption(start time.Duration, affectedNodeCount int) {
+	if 2*affectedNodeCount > min(*nodeCount, placement.MaxMemberCount) {
+		i.recorder.AddEvent(&history.Event{Kind: history.Disruption, Start: start})
+	}
+}
+
+func countNodes(servers []*harness.Server) int {
+	return len(slices.DeleteFunc(slices.Clone(servers), func(server *harness.Server) bool { return !strings.HasPrefix(server.Name, "node-") }))
+}
+
+func (i *injector) cutOffWriters(proxies []*harness.Proxy) {
+	defer i.recordDisruption(i.recorder.GetTime(), len(proxies))
+	holdLinks(proxies)
+}
+
 func (i *injector) killServers(servers []*harness.Server) {
+	defer i.recordDisruption(i.recorder.GetTime(), countNodes(servers))
 	applyToServers(servers, (*harness.Server).Kill)
 	sleepDuringFault()
 	i.cluster.Start()
 }
 
 func (i *injector) pauseServers(servers []*harness.Server) {
+	defer i.recordDisruption(i.recorder.GetTime(), countNodes(servers))
 	applyToServers(servers, (*harness.Server).Pause)
 	sleepDuringFault()
 	applyToServers(servers, (*harness.Server).Resume)

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 var (
 	duration        = flag.Duration("duration", 0, "repeat the round of all faults until this time has passed")
 	lease           = flag.Duration("lease", time.Second, "the cluster's lease duration")
+	timeScale       = flag.Duration("time-scale", 0, "the unit of the durations of sessions and faults; 0 means the lease")
 	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
 	nodeCount       = flag.Int("nodes", 5, "number of storage nodes: 3, or 5 or more")
 	stripeSize      = flag.String("stripe-size", smallStripeSize, "the cluster's stripe size; only above 64KiB do reads of blocks take the bulk lane")
@@ -34,6 +36,8 @@ const (
 
 const maxPrintedViolationCount = 10
 
+func getTimeScale() time.Duration { return cmp.Or(*timeScale, *lease) }
+
 func TestPromisesUnderFaults(t *testing.T) {
 	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount,
 		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
@@ -47,7 +51,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 	historyRecorder := recorder.New(historyFile, recorder.Options{
 		PythonPath: harness.RequirePython(t), ExtensionPath: harness.BuildExtension(t),
 		ConfigPaths:    []string{cluster.ClientConfigPath, network.proxiedConfigPath},
-		DatabasePrefix: "fault", DatabaseCount: *databaseCount, WritersPerDatabase: 2, Lease: *lease, ErrorOutput: writerLog,
+		DatabasePrefix: "fault", DatabaseCount: *databaseCount, WritersPerDatabase: 2, Lease: *lease, TimeScale: getTimeScale(), ErrorOutput: writerLog,
 	})
 	ctx, stopWriters := context.WithCancel(t.Context())
 	recorderResult := make(chan error, 1)
@@ -62,6 +66,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 	require.NoError(t, err)
 	summary, violations := history.Check(events, history.Options{
 		Lease:            *lease,
+		TimeScale:        getTimeScale(),
 		HasThreeNodes:    *nodeCount == 3,
 		MinCommitCount:   minCommitCount * *databaseCount * roundCount,
 		MinTakeoverCount: minTakeoverCount * *databaseCount * roundCount,
@@ -76,8 +81,8 @@ func TestPromisesUnderFaults(t *testing.T) {
 func (i *injector) runRounds(minDuration time.Duration) (roundCount int) {
 	for deadline := time.Now().Add(minDuration); roundCount == 0 || time.Now().Before(deadline); roundCount++ {
 		for _, index := range rand.Perm(len(faults)) {
-			// A restart renews every lease, so a long lease needs more time for an open between two outages.
-			time.Sleep(2**lease - recorder.GetTimeScale(*lease))
+			// A restart renews every lease, so a time scale below the lease needs more time for an open between two outages.
+			time.Sleep(2**lease - getTimeScale())
 			i.t.Logf("%d %s", i.recorder.GetTime(), faults[index].name)
 			faults[index].inject(i)
 		}

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,13 +24,14 @@ const maxPrintedViolationCount = 20
 func main() {
 	root := &cobra.Command{Use: "faultcheck", Short: "Record and check the histories of competing writers", SilenceUsage: true}
 	lease := root.PersistentFlags().Duration("lease", 10*time.Second, "the cluster's lease duration")
-	root.AddCommand(newRecordCommand(lease), newCheckCommand(lease))
+	timeScale := root.PersistentFlags().Duration("time-scale", 0, "the unit of the durations of sessions and pauses; 0 means the lease")
+	root.AddCommand(newRecordCommand(lease, timeScale), newCheckCommand(lease, timeScale))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
 }
 
-func newRecordCommand(lease *time.Duration) *cobra.Command {
+func newRecordCommand(lease, timeScale *time.Duration) *cobra.Command {
 	options := recorder.Options{ErrorOutput: os.Stderr}
 	var duration time.Duration
 	command := &cobra.Command{
@@ -41,7 +43,7 @@ func newRecordCommand(lease *time.Duration) *cobra.Command {
 			defer stop()
 			ctx, cancel := context.WithTimeout(ctx, duration)
 			defer cancel()
-			options.Lease = *lease
+			options.Lease, options.TimeScale = *lease, cmp.Or(*timeScale, *lease)
 			return recorder.New(os.Stdout, options).Run(ctx)
 		},
 	}
@@ -56,7 +58,7 @@ func newRecordCommand(lease *time.Duration) *cobra.Command {
 	return command
 }
 
-func newCheckCommand(lease *time.Duration) *cobra.Command {
+func newCheckCommand(lease, timeScale *time.Duration) *cobra.Command {
 	var options history.Options
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
@@ -67,7 +69,7 @@ func newCheckCommand(lease *time.Duration) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.Lease = *lease
+			options.Lease, options.TimeScale = *lease, cmp.Or(*timeScale, *lease)
 			summary, violations := history.Check(events, options)
 			for _, violation := range violations[:min(len(violations), maxPrintedViolationCount)] {
 				fmt.Println(violation)

@@ -14,6 +14,8 @@ const (
 	TakeoverTimeout = 30 * time.Second
 	// OperationTimeout is P4's limit for one operation, in addition to one lease.
 	OperationTimeout = 45 * time.Second
+	// MaxShortTimeScale is the largest time scale at which neither a live owner nor one outage outlasts TakeoverTimeout.
+	MaxShortTimeScale = 4 * time.Second
 )
 
 // Rule is a promise, or a condition for a run to count.
@@ -33,6 +35,8 @@ const (
 // Options describe the run that a history is from.
 type Options struct {
 	Lease time.Duration
+	// TimeScale is the unit of the durations of sessions and faults. Up to MaxShortTimeScale, nothing extends P5's limit.
+	TimeScale time.Duration
 	// HasThreeNodes allows commits with two copies.
 	HasThreeNodes bool
 	// ClockTolerance bounds the difference between the clocks of two recorders.
@@ -58,9 +62,10 @@ func (v Violation) String() string {
 
 type checker struct {
 	Options
-	outages    []*Event
-	summary    Summary
-	violations []Violation
+	// disruptions includes outages.
+	outages, disruptions []*Event
+	summary              Summary
+	violations           []Violation
 }
 
 // Check returns the figures of a history and its violations.
@@ -68,9 +73,12 @@ func Check(events []*Event, options Options) (Summary, []Violation) {
 	c := &checker{Options: options}
 	eventsByDatabase := map[string][]*Event{}
 	for _, event := range events {
-		if event.Kind == Outage {
-			c.outages = append(c.outages, event)
-		} else {
+		switch event.Kind {
+		case Outage:
+			c.outages, c.disruptions = append(c.outages, event), append(c.disruptions, event)
+		case Disruption:
+			c.disruptions = append(c.disruptions, event)
+		default:
 			eventsByDatabase[event.Database] = append(eventsByDatabase[event.Database], event)
 		}
 	}

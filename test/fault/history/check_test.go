@@ -52,11 +52,15 @@ func (h testHistory) addOutage(startSecond, endSecond time.Duration) {
 }
 
 func (h testHistory) checkEvents() (Summary, []Violation) {
+	return h.checkEventsAtScale(2 * time.Second)
+}
+
+func (h testHistory) checkEventsAtScale(timeScale time.Duration) (Summary, []Violation) {
 	var events []*Event
 	for _, event := range h {
 		events = append(events, event)
 	}
-	return Check(events, Options{Lease: 2 * time.Second, MinCommitCount: 2, MinTakeoverCount: 2})
+	return Check(events, Options{Lease: 2 * time.Second, TimeScale: timeScale, MinCommitCount: 2, MinTakeoverCount: 2})
 }
 
 func TestCheckAcceptsValidHistory(t *testing.T) {
@@ -121,6 +125,27 @@ func TestCheckRejectsInvalidHistories(t *testing.T) {
 				t.Fatalf("violations are %v, expected one of %s", violations, test.expected)
 			}
 		})
+	}
+}
+
+func TestOnlyLongFaultsExtendTheTakeoverLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeScale              time.Duration
+		kind                   Kind
+		startSecond, endSecond time.Duration
+		isValid                bool
+	}{
+		"disruption":                       {10 * time.Second, Disruption, 30, 70, true},
+		"disruption at a short time scale": {MaxShortTimeScale, Disruption, 30, 70, false},
+		"late open after an outage":        {10 * time.Second, Outage, 30, 60, false},
+		"no open before a disruption":      {10 * time.Second, Disruption, 60, 90, false},
+	} {
+		h := createValidHistory()
+		h["kill 1"].End = 20 * time.Second
+		h["fault"] = &Event{Kind: test.kind, Start: test.startSecond * time.Second, End: test.endSecond * time.Second}
+		if _, violations := h.checkEventsAtScale(test.timeScale); (len(violations) == 0) != test.isValid {
+			t.Errorf("%s: violations are %v, expected isValid to be %t", name, violations, test.isValid)
+		}
 	}
 }
 

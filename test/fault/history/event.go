@@ -41,6 +41,8 @@ const (
 	Pause Kind = "pause"
 	// Outage is an interval in which no group has a majority. It has no Database.
 	Outage Kind = "outage"
+	// Disruption is an interval in which some or all writers may reach no majority. It has no Database.
+	Disruption Kind = "disruption"
 )
 
 // The values of Event.Code that are not SQLite's error codes.

@@ -24,10 +24,6 @@ import (
 // auditTimeout bounds the attempts to read a database after the run.
 const auditTimeout = 2 * time.Minute
 
-// GetTimeScale returns the unit of the random durations of sessions and faults. Its maximum keeps
-// a live owner or one outage from delaying an open for longer than history.TakeoverTimeout.
-func GetTimeScale(lease time.Duration) time.Duration { return min(lease, 4*time.Second) }
-
 // Options configure a Recorder.
 type Options struct {
 	PythonPath, ExtensionPath string
@@ -36,8 +32,8 @@ type Options struct {
 	// Recorders with the same DatabasePrefix compete for the same databases, which must be new.
 	DatabasePrefix                    string
 	DatabaseCount, WritersPerDatabase int
-	// Lease is the cluster's. It scales the duration of sessions and pauses.
-	Lease time.Duration
+	// Lease is the cluster's. TimeScale is the unit of the random durations of sessions and pauses.
+	Lease, TimeScale time.Duration
 	// ErrorOutput receives the writers' standard error.
 	ErrorOutput io.Writer
 }

@@ -29,7 +29,7 @@ type session struct {
 // runWorkload opens the database and runs transactions. The first writer of a process also injects one random fault or none.
 func (s *session) runWorkload(ctx context.Context) {
 	w := s.writer
-	timeScale := GetTimeScale(w.recorder.options.Lease)
+	timeScale := w.recorder.options.TimeScale
 	injectsFaults := w == w.writers[0]
 	var fault sync.WaitGroup
 	defer fault.Wait()

@@ -108,8 +108,8 @@ func (p *process) killProcess() { p.recordFault(history.Kill, p.endProcess) }
 
 // pauseProcess stops the process for a time that may be shorter or longer than the lease. Calls must not overlap.
 func (p *process) pauseProcess() {
-	lease := p.recorder.options.Lease
-	duration := lease/2 + rand.N(2*GetTimeScale(lease))
+	options := &p.recorder.options
+	duration := options.Lease/2 + rand.N(2*options.TimeScale)
 	p.recordFault(history.Pause, func() {
 		_ = p.handle.Signal(syscall.SIGSTOP) // The next operation reports a process that has ended.
 		p.pauseMutex.Lock()
