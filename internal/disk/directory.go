@@ -82,7 +82,10 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	descriptor, err := openDescriptor(d.resolvePath(path), mode)
 	if errors.Is(err, unix.EINVAL) {
 		// The file system has no direct I/O. O_DSYNC alone is as durable.
-		descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT)
+		if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil {
+			// A write that failed in an earlier process can leave clean pages in the cache that the disk does not have.
+			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // It is only a hint.
+		}
 	}
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.resolvePath(path), Err: err}

@@ -53,7 +53,8 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 	if actual.identity != expected {
 		return fmt.Errorf("the data directory's %s says %+v, expected %+v", identityPath, actual.identity, expected)
 	}
-	return nil
+	// A process that was killed may have left this file, or the directory of a store, with an entry that is not durable.
+	return fileSystem.SyncDirectory(".")
 }
 
 func writeIdentity(fileSystem disk.FileSystem, value identity) error {
