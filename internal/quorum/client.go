@@ -61,7 +61,8 @@ type Client struct {
 	readLatency medianLatency
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
-	transfers      transferLimiter
+	// commitTransfers has the large records and chunks, so that a commit never waits for a checkpoint or a read in transfers.
+	transfers, commitTransfers transferLimiter
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -117,7 +118,7 @@ func NewClient(options Options) *Client {
 		renewalRequest:  make(chan struct{}, 1),
 		connectionTimes: map[connectionKey]time.Time{},
 	}
-	client.transfers.listAnswering = client.listAnsweringNodes
+	client.transfers.listAnswering, client.commitTransfers.listAnswering = client.listAnsweringNodes, client.listAnsweringNodes
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)

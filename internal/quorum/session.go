@@ -148,7 +148,7 @@ func (s *Session) replicateRecord(record wire.Record) error {
 func (s *Session) replicateLargeWrite(w write, size int) error {
 	nodes := placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members)
 	isRepetition := false
-	return s.client.transfers.runTransfer(s.client.ctx, nodes, size, func() error {
+	return s.client.commitTransfers.runTransfer(s.client.ctx, nodes, size, func() error {
 		if isRepetition {
 			if err := s.CheckLease(); err != nil {
 				return err

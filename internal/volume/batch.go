@@ -118,7 +118,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	manager := v.manager
 	var buffer *[]byte
 	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
-		if err := acquireSlot(ctx, manager.batchSlots); err != nil {
+		if err := v.acquireBatchSlot(ctx); err != nil {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
@@ -147,7 +147,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 			if err := writer.WritePart(ctx, part, isLast); err != nil {
 				return err
 			}
-			manager.writtenPartCount.Add(1)
+			manager.progress.recordPart()
 			if isLast {
 				return nil
 			}
@@ -163,6 +163,17 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 		}
 		part = union.Flush(part)
 	}
+}
+
+// acquireBatchSlot lets the batches of a closing volume pass the queue, in which each failing batch takes 10 s or more.
+func (v *Volume) acquireBatchSlot(ctx context.Context) error {
+	queueCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(v.checkpointer.stopCtx, cancel)()
+	if v.manager.batchQueue.Acquire(queueCtx, 1) == nil {
+		defer v.manager.batchQueue.Release(1)
+	}
+	return acquireSlot(ctx, v.manager.batchSlots)
 }
 
 // releaseCursors frees the chunks that the cursors hold. A failed batch is planned again.

@@ -27,8 +27,6 @@ const (
 	maxRetryDelay    = 2 * time.Second
 	// backPressureTimeout is how long a commit waits while checkpoints fail.
 	backPressureTimeout = 4 * time.Second
-	// maxStallCount is the number of those timeouts for which it waits while the process writes no part of any batch.
-	maxStallCount = 5
 )
 
 // checkpointer decides when a volume's backlog is written to the stripes, and
@@ -36,8 +34,10 @@ const (
 type checkpointer struct {
 	volume *Volume
 	random *rand.Rand
-	// wake makes the goroutine examine the backlog, stop ends it, and it closes done.
-	wake, stop, done chan struct{}
+	// wake makes the goroutine examine the backlog, stop ends it through stopCtx, and it closes done.
+	wake, done chan struct{}
+	stopCtx    context.Context
+	stop       context.CancelFunc
 
 	// running is held for a whole checkpoint, and guards shardVersions.
 	running *semaphore.Weighted
@@ -60,12 +60,12 @@ func startCheckpointer(v *Volume) *checkpointer {
 		volume:        v,
 		random:        rand.New(rand.NewPCG(v.checksumSeed, v.overlay.head.LSN)),
 		wake:          make(chan struct{}, 1),
-		stop:          make(chan struct{}),
 		done:          make(chan struct{}),
 		running:       semaphore.NewWeighted(1),
 		shardVersions: make([]uint64, v.layout.ShardCount),
 		finished:      make(chan struct{}),
 	}
+	c.stopCtx, c.stop = context.WithCancel(context.Background())
 	copy(c.shardVersions, v.overlay.checkpoint.ShardVersions)
 	c.scheduleNextLocked()
 	go c.runCheckpoints()
@@ -105,12 +105,10 @@ func (c *checkpointer) requestCheckpointLocked() {
 }
 
 // waitForCapacity waits until the backlog has room for a commit. It waits for
-// a checkpoint that makes progress however large that is, since each of its
-// requests has a timeout. The wait for other volumes' batch slots has none.
+// a checkpoint that makes progress however large that is.
 func (c *checkpointer) waitForCapacity(isInline bool) error {
 	var timeout <-chan time.Time
-	var partCount uint64
-	stallCount, writtenPartCount := 0, &c.volume.manager.writtenPartCount
+	var stalled <-chan struct{}
 	for hasTimedOut := false; ; {
 		c.volume.mutex.Lock()
 		hasCapacity, lastError, finished := c.hasCapacityLocked(isInline), c.lastError, c.finished
@@ -125,21 +123,19 @@ func (c *checkpointer) waitForCapacity(isInline bool) error {
 			return lastError
 		case hasTimedOut && lastError != nil:
 			return fmt.Errorf("%w: the backlog is full: %w", quorum.ErrUnavailable, lastError)
-		case stallCount == maxStallCount:
-			return fmt.Errorf("%w: the backlog is full, and no checkpoint has made progress for %v", quorum.ErrUnavailable, maxStallCount*backPressureTimeout)
 		case timeout == nil:
 			c.volume.counters.throttledCommits.Add(1)
-			timeout, partCount = time.After(backPressureTimeout), writtenPartCount.Load()
+			ctx, cancel := c.volume.manager.progress.withStallDeadline(context.Background())
+			defer cancel()
+			timeout, stalled = time.After(backPressureTimeout), ctx.Done()
 		}
 		select {
 		case <-finished:
 		case <-timeout:
 			hasTimedOut, timeout = true, time.After(backPressureTimeout)
-			stallCount++
-			if count := writtenPartCount.Load(); count != partCount {
-				partCount, stallCount = count, 0
-			}
-		case <-c.stop:
+		case <-stalled:
+			return fmt.Errorf("the backlog is full: %w", errStalled)
+		case <-c.stopCtx.Done():
 			return ErrClosed
 		}
 	}
@@ -170,7 +166,7 @@ func (c *checkpointer) runCheckpoints() {
 			}
 			select {
 			case <-c.startTimer(delay):
-			case <-c.stop:
+			case <-c.stopCtx.Done():
 				return
 			}
 		}
@@ -210,7 +206,7 @@ func (c *checkpointer) waitUntilDue() bool {
 		case <-timer:
 			timer = nil
 			intervalCount++
-		case <-c.stop:
+		case <-c.stopCtx.Done():
 		}
 	}
 	return false
@@ -276,7 +272,7 @@ func (c *checkpointer) writeBacklog(ctx context.Context) (wire.Checkpoint, error
 // drainBacklog ends the goroutine and makes one attempt to write the backlog. The volume must be closed.
 func (c *checkpointer) drainBacklog() error {
 	finished, _ := c.getLastResult()
-	close(c.stop)
+	c.stop()
 	<-c.done
 	if nextFinished, err := c.getLastResult(); nextFinished != finished && err != nil {
 		// A running attempt has just failed. Another would double the time to close.

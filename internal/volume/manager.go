@@ -54,10 +54,11 @@ type Manager struct {
 	bufferedBlocks                          *semaphore.Weighted
 	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
 	pageReadSlots                           *semaphore.Weighted
+	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
+	batchQueue *semaphore.Weighted
 	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
 	backlogSize, backlogCount atomic.Int64
-	// writtenPartCount counts the parts of all volumes' batches that have succeeded.
-	writtenPartCount atomic.Uint64
+	progress                  checkpointProgress
 
 	lastNamespace atomic.Uint64
 	// openCount changes only under mutex.
@@ -97,6 +98,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
+		batchQueue:          semaphore.NewWeighted(1),
 		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
 		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
 		closedVolumesByName: map[string]*list.Element{},

@@ -172,9 +172,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	if v.isClosed.Swap(true) {
 		return nil
 	}
-	stopCancellation := context.AfterFunc(ctx, v.cancel)
-	drainErr := v.checkpointer.drainBacklog()
-	stopCancellation()
+	drainErr := v.drainBacklog(ctx)
 	v.cancel()
 	v.readAhead.waitForRequests()
 
@@ -195,6 +193,18 @@ func (v *Volume) Close(ctx context.Context) error {
 		return fmt.Errorf("close database %q: %w", v.name, err)
 	}
 	return nil
+}
+
+// drainBacklog writes the backlog of a closed volume, unless ctx ends or the process's checkpoints stall first.
+func (v *Volume) drainBacklog(ctx context.Context) error {
+	ctx, cancel := v.manager.progress.withStallDeadline(ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, v.cancel)()
+	err := v.checkpointer.drainBacklog()
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		return fmt.Errorf("%w: %w", errStalled, err)
+	}
+	return err
 }
 
 // appendRecord commits the record of the current transaction, and makes it visible to reads.
