@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -62,8 +63,16 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	}
 	// After a removal, every remaining member merges, so that each record is on a quorum of the smaller group.
 	isRemoval := !slices.ContainsFunc(row.Members, func(member placement.Member) bool { return member.Joined == row.ChangeGeneration })
-	if !g.isVoterLocked(row, n.options.ID) || isRemoval && g.mergedGeneration < row.ChangeGeneration {
-		return func() error { return n.mergeGroup(clusterMap, row) }
+	if isVoter := g.isVoterLocked(row, n.options.ID); !isVoter || isRemoval && g.mergedGeneration < row.ChangeGeneration {
+		// The merge after a removal can wait indefinitely for a lost disk. The voters restore the copies of their logs meanwhile.
+		reconciles := isVoter && g.isReconciliationDue
+		return func() error {
+			err := n.mergeGroup(clusterMap, row)
+			if err != nil && reconciles {
+				err = errors.Join(err, n.reconcileGroup(clusterMap, index))
+			}
+			return err
+		}
 	}
 	if g.isReconciliationDue {
 		return func() error { return n.reconcileGroup(clusterMap, index) }

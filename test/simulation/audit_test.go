@@ -155,6 +155,10 @@ func (c *cluster) checkStripes(name string, content []byte) error {
 	if err != nil {
 		return err
 	}
+	return c.checkStripesAt(name, checkpoint, content)
+}
+
+func (c *cluster) checkStripesAt(name string, checkpoint wire.Checkpoint, content []byte) error {
 	var errs []error
 	firstBlock := uint64(0)
 	padded := resizeContent(slices.Clone(content), int(placement.CountBlocks(uint64(len(content))))*blockSize)

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (c *cluster) runOperator(lost *nodeHost) {
 		if row.State == placement.NodeLost && activeCount < placement.MaxMemberCount {
 			c.sendDrain(lost.id, false)
 		}
-		if c.isBlockingMerge(evaluated.Map, lost.id) || c.isBlockingShrink(evaluated.Map, lost.id) {
+		if c.isBlockingMerge(evaluated.Map, lost.id) || c.isBlockingShrink(evaluated.Map, lost.id) && c.hasRecoveredUnattended(evaluated) {
 			c.logger.Info("the operator replaces " + lost.name)
 			c.addCount("operator replacements", 1)
 			lost.setRetired(false)
@@ -73,6 +74,12 @@ func (c *cluster) runOperator(lost *nodeHost) {
 			return
 		}
 	}
+}
+
+// hasRecoveredUnattended reports whether every group is available and every last commit has three
+// copies. Neither needs a group to shrink, so a run fails if only the operator could bring them about.
+func (c *cluster) hasRecoveredUnattended(evaluated *status.Cluster) bool {
+	return evaluated.Groups.Unavailable == 0 && !slices.ContainsFunc(c.databases, func(model *database) bool { return c.checkLogCopies(model) != nil })
 }
 
 // isBlockingShrink reports whether a group without a spare has lost and a second destroyed member. A

@@ -121,6 +121,91 @@ func TestRegressionStatusDuringMemberChanges(t *testing.T) {
 	})
 }
 
+// C misses every message about a database, just after a pass over its group. Nothing tells it of the ownerless log.
+func TestRegressionUnknownOwnerlessLogIsCopiedWithinFourPasses(t *testing.T) {
+	const interval = 30 * time.Second
+	runScenarioWith(t, func(changed *settings) {
+		changed.NodeCount, changed.ReconciliationInterval = placement.ReplicaCount, interval
+	}, func(s *scenario) {
+		_, listCount := s.addFilter(simnet.Deliver, selector{client: s.getMember('C').name, types: []wire.Message{&wire.ListLocks{}}})
+		for start := time.Now(); listCount.Load() == 0 && time.Since(start) < 10*interval; {
+			time.Sleep(100 * time.Millisecond)
+		}
+		passTime := time.Now()
+		time.Sleep(time.Second)
+		s.blockCheckpoints()
+		owner := s.openOn("AB")
+		owner.requireCommit(1, "on A and B")
+		owner.client.killProcess()
+		s.requireEqual("the record lacks a copy", s.checkLogCopies(s.model) != nil, true)
+		time.Sleep(time.Until(passTime.Add(4*interval + time.Second)))
+		s.requireSuccess("replicate the log", s.checkLogCopies(s.model))
+	})
+}
+
+func (s *scenario) destroyAndDrain(lost *nodeHost, drainDelay time.Duration) {
+	lost.setRetired(true)
+	lost.replaceDisk(nil)
+	if drainDelay == 0 {
+		s.sendDrain(lost.id, false)
+	} else {
+		time.AfterFunc(drainDelay, func() { s.sendDrain(lost.id, false) })
+	}
+}
+
+// Two members of a group without a spare are destroyed, and no operator replaces them. The group
+// cannot shrink, but it keeps every promise, has three copies of all data, and reports its state.
+func TestPromiseTwoDestroyedMembersNeedNoReplacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount int
+		// A sixth node is destroyed too. It replaces A before the monitors know that.
+		destroyedLetters string
+		// Without a delay the monitors start to remove one member, and that merge then lacks a source.
+		drainDelay time.Duration
+	}{
+		"standbys":                  {5, "DE", time.Minute},
+		"replicas":                  {5, "AB", time.Minute},
+		"standbys during a removal": {5, "DE", 0},
+		"replicas during a removal": {5, "AB", 0},
+		"member and new member":     {6, "AB", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) {
+				changed.NodeCount, changed.Timeouts.Promote, changed.Timeouts.Lost = test.nodeCount, 5*time.Second, 10*time.Second
+				changed.ReconciliationInterval = 20 * time.Second
+			}, func(s *scenario) {
+				s.createStripes()
+				owner := s.openOn("ABD")
+				unblock := s.blockCheckpoints()
+				owner.requireCommit(1, "on ABD")
+				owner.client.killProcess()
+				unblock()
+				for _, host := range s.nodes[:test.nodeCount] {
+					if !s.isMember(host.id) {
+						s.destroyAndDrain(host, time.Minute)
+					}
+				}
+				for _, letter := range test.destroyedLetters {
+					s.destroyAndDrain(s.getMember(letter), test.drainDelay)
+				}
+				for range 3 {
+					time.Sleep(recoveryTimeout)
+					s.requireSuccess("replicate the log", s.checkLogCopies(s.model))
+					s.requireEqual("health", s.evaluateStatus().Health, status.Degraded)
+					successor := s.openOn(memberLetters)
+					s.requireEqual("state after the takeover", successor.state, owner.state)
+					s.requireSuccess("read", successor.verifyContent())
+					successor.requireCommit(2, time.Now().String())
+					time.Sleep(checkpointDelay)
+					s.requireSuccess("compare the replicas", s.checkStripesAt(s.model.name, s.readLog('C').Checkpoint, successor.content))
+					successor.client.killProcess()
+					owner = successor
+				}
+			})
+		})
+	}
+}
+
 // Two of five nodes are destroyed. Their drains finish only after the operator has started one of them empty.
 func TestRegressionOperatorShrinksGroupWithTwoDestroyedMembers(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -130,9 +215,7 @@ func TestRegressionOperatorShrinksGroupWithTwoDestroyedMembers(t *testing.T) {
 		owner.client.killProcess()
 		for _, letter := range "DE" {
 			lost := s.getMember(letter)
-			lost.setRetired(true)
-			lost.replaceDisk(nil)
-			s.sendDrain(lost.id, false)
+			s.destroyAndDrain(lost, 0)
 			s.processes.Go(func() { s.runOperator(lost) })
 		}
 		s.requireHealth()
