@@ -74,8 +74,8 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		if index == 0 && !read.isPrefetch {
-			transport.AwaitReplies(c.options.Network, view.endpoints[node-1:node], read.lane, signal, read.hedgeDelay)
+		if index == 0 {
+			transport.AwaitReplies(view.endpoints[node-1:node], read.lane, signal, read.hedgeDelay)
 		} else {
 			signal.Wait(read.hedgeDelay)
 		}

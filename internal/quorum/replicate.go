@@ -178,7 +178,7 @@ func (r *round) awaitFirstCopies() {
 	for index := range min(len(r.copies), placement.ReplicaCount) {
 		endpoints = append(endpoints, r.view.endpoints[r.copies[index].member.Node-1])
 	}
-	transport.AwaitReplies(r.session.client.options.Network, endpoints, r.lane, r.signal, timeout)
+	transport.AwaitReplies(endpoints, r.lane, r.signal, timeout)
 }
 
 func (r *round) sendCopies(receivers []*memberCopy) {

@@ -11,6 +11,8 @@ const (
 	scratchSize = 64 << 10
 	// streamsPerHelper is the part of a batch that is worth the wake-up of another thread; see journal/transport.md.
 	streamsPerHelper = 16
+	// minRereadFrameCount frames take so long to handle that more have probably arrived meanwhile.
+	minRereadFrameCount = 5
 )
 
 type readBuffers struct {
@@ -23,6 +25,8 @@ type batchState struct {
 	batch []*stream
 	// nextIndex is that of the first stream in batch that no goroutine has begun to read.
 	nextIndex atomic.Int32
+	// frameCount counts the frames that readBatch has handled.
+	frameCount atomic.Int32
 	// buffers has an element for the poller and for each helper.
 	buffers []*readBuffers
 	helpers sync.WaitGroup
@@ -36,7 +40,12 @@ func (p *poller) serveBatch() {
 	if p.startBatch != nil {
 		p.startBatch()
 	}
-	p.readBatch()
+	p.readBatch(0)
+	if p.readsTwice && p.frameCount.Load() >= minRereadFrameCount {
+		readCount := len(p.batch)
+		p.handleEvents(p.epoll.getReadyEvents())
+		p.readBatch(readCount)
+	}
 	if p.finishBatch != nil {
 		p.finishBatch()
 	}
@@ -48,13 +57,14 @@ func (p *poller) serveBatch() {
 	p.batch = slices.Delete(p.batch, 0, len(p.batch))
 }
 
-// readBatch shares a large batch with helpers.
-func (p *poller) readBatch() {
-	helperCount := min(len(p.batch)/streamsPerHelper, p.maxHelperCount)
+// readBatch reads the streams from firstIndex on. It shares a large batch with helpers.
+func (p *poller) readBatch(firstIndex int) {
+	helperCount := min((len(p.batch)-firstIndex)/streamsPerHelper, p.maxHelperCount)
 	for len(p.buffers) <= helperCount {
 		p.buffers = append(p.buffers, new(readBuffers))
 	}
-	p.nextIndex.Store(0)
+	p.nextIndex.Store(int32(firstIndex))
+	p.frameCount.Store(0)
 	for _, buffers := range p.buffers[1 : 1+helperCount] {
 		p.helpers.Go(func() { p.readStreams(buffers) })
 	}
@@ -67,7 +77,7 @@ func (p *poller) readStreams(buffers *readBuffers) {
 		// The lock is held if the stream is borrowed, or is in the batch twice.
 		if s := p.batch[index]; s.readMutex.TryLock() {
 			s.awaitsBatchEnd.Store(p.maxHelperCount > 0)
-			p.serveStream(s, func() { s.readFrames(buffers.ciphertext[:], buffers.scratch[:]) })
+			p.serveStream(s, func() { p.frameCount.Add(s.readFrames(buffers.ciphertext[:], buffers.scratch[:])) })
 			s.readMutex.Unlock()
 		}
 	}

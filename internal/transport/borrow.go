@@ -44,15 +44,16 @@ func (b *spinBackoff) allowSpin() bool {
 	return false
 }
 
-// AwaitReplies is signal.Wait for a signal from NewSignal(network) that the completions of requests
-// to endpoints set. It may run other completions of those connections on the caller's goroutine,
-// except on LaneBulk, whose pollers decrypt large replies in parallel.
-func AwaitReplies(network Network, endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
-	if client, isClient := network.(*Client); isClient && lane != LaneBulk {
+// AwaitReplies is signal.Wait for a signal that the completions of requests to endpoints set.
+// With the signal of a Client it may run other completions of those connections on the caller's
+// goroutine, except on LaneBulk, whose pollers decrypt large replies in parallel.
+func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
+	if futex, isFutex := signal.(*futexSignal); isFutex && lane != LaneBulk {
+		client := futex.client
 		defer client.replyReader.waiterCount.Add(-1)
 		if client.replyReader.waiterCount.Add(1) == 1 {
 			deadline := time.Now().Add(timeout)
-			client.readReplies(endpoints, lane, signal.(*futexSignal), deadline)
+			client.readReplies(endpoints, lane, futex, deadline)
 			timeout = time.Until(deadline)
 		}
 	}
@@ -106,7 +107,10 @@ func (r *replyReader) readStreams(timeout time.Duration) {
 	}
 	for index, s := range r.streams {
 		if r.descriptors[index].Revents != 0 {
-			s.poller.serveStream(s, func() { s.readFrames(r.ciphertext[:], r.scratch[:]) })
+			s.poller.serveStream(s, func() {
+				s.readFrames(r.ciphertext[:], r.scratch[:])
+				s.flushFrames()
+			})
 		}
 	}
 }

@@ -22,7 +22,7 @@ func awaitCall(client *transport.Client, endpoint transport.Endpoint, request wi
 		}
 		signal.Notify()
 	}))
-	isCompleted = transport.AwaitReplies(client, []transport.Endpoint{endpoint}, transport.LaneControl, signal, testTimeout)
+	isCompleted = transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.LaneControl, signal, testTimeout)
 	return body, isCompleted, err
 }
 
@@ -61,7 +61,7 @@ func TestAwaitRepliesEndsAtTimeoutAndAtClose(t *testing.T) {
 	client := f.createClient()
 	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
 	held := receiveValue(t, requests)
-	require.False(t, transport.AwaitReplies(client, []transport.Endpoint{endpoint}, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
+	require.False(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
 	held.sendEcho()
 	require.NoError(t, receiveValue(t, result))
 
@@ -92,8 +92,8 @@ func TestAwaitRepliesReadsSeveralConnections(t *testing.T) {
 				}
 			}))
 		}
-		require.False(t, transport.AwaitReplies(client, endpoints, transport.LaneCommit, signal, time.Millisecond))
+		require.False(t, transport.AwaitReplies(endpoints, transport.LaneCommit, signal, time.Millisecond))
 		go receiveValue(t, requests).sendEcho()
-		require.True(t, transport.AwaitReplies(client, endpoints, transport.LaneCommit, signal, testTimeout))
+		require.True(t, transport.AwaitReplies(endpoints, transport.LaneCommit, signal, testTimeout))
 	}
 }

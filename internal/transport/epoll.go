@@ -148,6 +148,12 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 	return unix.EpollWait(e.descriptor, e.events[:], -1)
 }
 
+// getReadyEvents is waitEvents without the wait.
+func (e *epoll) getReadyEvents() []unix.EpollEvent {
+	e.pollEvents(0)
+	return e.events[:e.eventCount]
+}
+
 // pollEvents does not block, so it bypasses the Go scheduler.
 func (e *epoll) pollEvents(uintptr) (hasEvents bool) {
 	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)

@@ -1,9 +1,28 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // SetCallTimeout replaces CallTimeout. It must be called before the first request.
 func (c *Client) SetCallTimeout(timeout time.Duration) { c.callTimeout = timeout }
 
 // GetMaxActiveRequests returns a server's limit of unanswered requests per connection.
 func GetMaxActiveRequests(lane Lane) int { return int(getLaneLimits(lane).maxActiveRequests) }
+
+// IsDelivered reports whether the servers' kernels have acknowledged all that client has queued.
+func IsDelivered(client *Client) bool {
+	client.mutex.RLock()
+	defer client.mutex.RUnlock()
+	for _, connection := range client.connections {
+		connection.mutex.Lock()
+		size, err := unix.IoctlGetInt(connection.socket.descriptor, unix.SIOCOUTQ)
+		connection.mutex.Unlock()
+		if err != nil || size > 0 || connection.queuedSize.Load() > 0 {
+			return false
+		}
+	}
+	return true
+}

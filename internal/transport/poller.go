@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ type pollerOptions struct {
 	// maxHelperCount is the number of further goroutines that may read a large batch.
 	// If it is not 0, further goroutines also send the replies of a large batch.
 	maxHelperCount int
+	// readsTwice adds to a batch the frames that arrive while it is read, which would otherwise wait for finishBatch.
+	readsTwice bool
 	// blocksThread makes the poller wait in the kernel instead of in the Go scheduler.
 	blocksThread bool
 	// parksWhenIdle limits blocksThread to the times at which events are frequent; see idleWaiter.
@@ -33,14 +36,14 @@ type pollerOptions struct {
 type poller struct {
 	pollerOptions
 	batchState
-	epoll *epoll
-	done  chan struct{}
+	epoll     *epoll
+	done      chan struct{}
+	isStopped atomic.Bool
 
 	mutex   sync.Mutex
 	streams map[int32]*stream
 	// scheduled holds streams that have work although their sockets report no event.
 	scheduled []*stream
-	isStopped bool
 }
 
 func startPoller(options pollerOptions) (*poller, error) {
@@ -60,22 +63,26 @@ func startPoller(options pollerOptions) (*poller, error) {
 
 func (p *poller) runLoop() {
 	defer close(p.done)
-	for {
+	for !p.isStopped.Load() {
 		events, err := p.awaitEvents()
 		if err != nil {
 			// Only a descriptor that the host application closed by mistake can cause this.
 			p.closeStreams(err)
 			return
 		}
-		for _, event := range events {
-			if int(event.Fd) != p.epoll.wakeDescriptor {
-				p.handleEvent(event)
-			} else if isStopped := p.handleInterrupt(); isStopped {
-				p.serveBatch()
-				return
-			}
-		}
+		p.handleEvents(events)
 		p.serveBatch()
+	}
+}
+
+// handleEvents appends the streams that have work to p.batch.
+func (p *poller) handleEvents(events []unix.EpollEvent) {
+	for _, event := range events {
+		if int(event.Fd) == p.epoll.wakeDescriptor {
+			p.handleInterrupt()
+		} else {
+			p.handleEvent(event)
+		}
 	}
 }
 
@@ -106,13 +113,10 @@ func (p *poller) handleEvent(event unix.EpollEvent) {
 	}
 }
 
-func (p *poller) handleInterrupt() (isStopped bool) {
+func (p *poller) handleInterrupt() {
 	p.mutex.Lock()
-	scheduled, isStopped := p.scheduled, p.isStopped
-	p.scheduled = nil
-	p.mutex.Unlock()
-	p.batch = append(p.batch, scheduled...)
-	return isStopped
+	defer p.mutex.Unlock()
+	p.batch, p.scheduled = append(p.batch, p.scheduled...), nil
 }
 
 func (p *poller) serveStream(s *stream, operation func()) {
@@ -159,9 +163,7 @@ func (p *poller) closeStreams(err error) {
 
 // stopLoop ends the goroutine, then closes every stream with err.
 func (p *poller) stopLoop(err error) {
-	p.mutex.Lock()
-	p.isStopped = true
-	p.mutex.Unlock()
+	p.isStopped.Store(true)
 	p.epoll.interruptWait()
 	<-p.done
 	p.closeStreams(err)

@@ -64,6 +64,7 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	// A second poller would find a flush running, and so would wake for every request.
 	commits := s.lanes[LaneCommit]
 	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerLane)-1, 1
+	commits.readsTwice = true
 	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
 	renewals := s.lanes[LaneRenewal]
 	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1

@@ -23,7 +23,7 @@ type Signal interface {
 // NewSignal returns a signal for the completions of network.
 func NewSignal(network Network) Signal {
 	if client, isClient := network.(*Client); isClient {
-		return &futexSignal{queue: &client.wakeQueue}
+		return &futexSignal{client: client}
 	}
 	return NewChannelSignal()
 }
@@ -59,13 +59,13 @@ const sharedWakeCount = 2
 // futexSignal wakes a thread with one system call. Through the Go scheduler, a
 // locked thread needs a second thread to be woken, only to hand over its processor.
 type futexSignal struct {
-	state atomic.Uint32
-	queue *wakeQueue
+	state  atomic.Uint32
+	client *Client
 }
 
 func (s *futexSignal) Notify() {
 	if s.state.Swap(signalSet) == signalWaiting {
-		s.queue.addSignal(s)
+		s.client.wakeQueue.addSignal(s)
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *futexSignal) Wait(timeout time.Duration) bool {
 			waitFutex(&s.state, signalWaiting, timeout-elapsed)
 		}
 		for range sharedWakeCount {
-			s.queue.wakeNext()
+			s.client.wakeQueue.wakeNext()
 		}
 	}
 	return s.state.Swap(signalClear) == signalSet

@@ -219,12 +219,13 @@ func (s *stream) updateEventsLocked() {
 // readFrames handles the frames that at most one read system call completes.
 // The poller reports the socket again if more is available, which saves the
 // system call that would find it empty.
-func (s *stream) readFrames(ciphertext, scratch []byte) {
+func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int32) {
 	hasReceived := false
 	for !s.owner.isSaturated() {
 		next, err := s.reader.readFrame(s.session, scratch)
 		switch {
 		case err == nil:
+			frameCount++
 			err = s.owner.handleFrame(next)
 		case errors.Is(err, errWouldBlock) && !hasReceived:
 			hasReceived = true
@@ -238,7 +239,7 @@ func (s *stream) readFrames(ciphertext, scratch []byte) {
 				s.owner.handleReadError(err)
 				s.closeStream(err)
 			}
-			return
+			return frameCount
 		}
 	}
 	if hasReceived {
@@ -248,6 +249,7 @@ func (s *stream) readFrames(ciphertext, scratch []byte) {
 	defer s.mutex.Unlock()
 	s.isPaused = true
 	s.updateEventsLocked()
+	return frameCount
 }
 
 // closeStream releases the link and calls handleClose. Only its first call has an effect.
