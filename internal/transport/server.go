@@ -24,12 +24,6 @@ const (
 	maxHandshakeCount = 1024
 	acceptRetryDelay  = 100 * time.Millisecond
 	serverUserTimeout = 3 * CallTimeout
-	// Handshakes start at handshakeRate per second and processor, about 5% of its time, so that requests are
-	// served between those of a burst. One that would wait longer than maxHandshakeDelay starts at once,
-	// because a longer queue would hold connections whose clients have timed out.
-	handshakeRate     = 100
-	handshakeBurst    = 4
-	maxHandshakeDelay = time.Second
 )
 
 // Server passes the requests of authenticated peers to a Handler.
@@ -45,10 +39,9 @@ type Server struct {
 	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
 
 	// ctx ends when the server is closed.
-	ctx              context.Context
-	cancel           context.CancelFunc
-	handshakeSlots   chan struct{}
-	handshakeLimiter *rate.Limiter
+	ctx            context.Context
+	cancel         context.CancelFunc
+	handshakeSlots chan struct{}
 	// mutex orders the start of Serve with Close.
 	mutex sync.Mutex
 	tasks sync.WaitGroup
@@ -57,12 +50,11 @@ type Server struct {
 // NewServer returns a server that authenticates with tlsConfig. logger may be nil.
 func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{
-		tlsConfig:        restrictTLSConfig(tlsConfig),
-		handler:          handler,
-		logger:           cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		logLimiter:       rate.NewLimiter(1, 10),
-		handshakeSlots:   make(chan struct{}, maxHandshakeCount),
-		handshakeLimiter: rate.NewLimiter(rate.Limit(handshakeRate*runtime.GOMAXPROCS(0)), handshakeBurst*runtime.GOMAXPROCS(0)),
+		tlsConfig:      restrictTLSConfig(tlsConfig),
+		handler:        handler,
+		logger:         cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		logLimiter:     rate.NewLimiter(1, 10),
+		handshakeSlots: make(chan struct{}, maxHandshakeCount),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for lane := range LaneCount {
@@ -140,9 +132,6 @@ func (s *Server) GetCounters() []wire.Counter {
 func (s *Server) establishConnection(connection net.Conn) {
 	defer func() { <-s.handshakeSlots }()
 	defer limitHandshake(s.ctx, connection)()
-	delayCtx, cancel := context.WithTimeout(s.ctx, maxHandshakeDelay)
-	_ = s.handshakeLimiter.Wait(delayCtx) // It fails at once if the wait would exceed the timeout.
-	cancel()
 	// A peer that closes without sending anything is a port probe.
 	if err := s.acceptLink(connection); err != nil && !errors.Is(err, io.EOF) {
 		s.rejectedCount.Add(1)
