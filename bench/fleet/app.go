@@ -24,6 +24,8 @@ const (
 	takeoverDelay = time.Second
 	// verificationDelay keeps the scans out of the last second of other machines' load.
 	verificationDelay = time.Second
+	// maxScanAttemptCount lets the verification outlast the overload or the fault that has caused an error.
+	maxScanAttemptCount = 3
 )
 
 // app is one application process.
@@ -98,7 +100,7 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 	a := newApp(s, configPath, processIndex, isWatched)
 	record := &appRecord{Scenario: *s, ProcessIndex: processIndex, Latencies: map[series][]*hdrhistogram.Snapshot{}}
 	if a.role != roleSuccessor {
-		a.visitDatabases(ctx, scanConcurrency, func(_ context.Context, d *appDatabase) error { return d.SetUp() })
+		a.visitDatabases(ctx, scanConcurrency, setUpDatabase)
 	}
 	record.SetUpEnd = time.Now()
 	if s.Duration > 0 {
@@ -109,10 +111,11 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 		_ = sleepUntil(ctx, s.getTime(s.Duration+verificationDelay))
 	}
 	if a.role != roleFailing {
-		a.visitDatabases(ctx, scanConcurrency, a.verifyDatabase)
+		a.visitDatabases(ctx, scanConcurrency, scanDatabase)
 	}
 	for _, d := range a.databases {
-		_ = d.Close() // Only a database that has failed is still open.
+		_ = d.Close() // Only a failing process's databases are still open.
+		d.record.Acknowledged, d.record.Attempted = d.GetExpected()
 		record.Databases = append(record.Databases, d.record)
 	}
 	for key, latencies := range a.latencies {
@@ -121,20 +124,17 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 	return record, nil
 }
 
-// visitDatabases calls visit for each database that has not failed, and records the errors.
+// visitDatabases calls visit for each database, and records its first error.
 func (a *app) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, *appDatabase) error) {
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for _, d := range a.databases {
-		if d.record.Error != "" {
-			continue
-		}
 		group.Go(func() error {
 			err := ctx.Err()
 			if err == nil {
 				err = visit(ctx, d)
 			}
-			if err != nil {
+			if err != nil && d.record.Error == "" {
 				d.record.Error = fmt.Sprintf("%v (last I/O error of the process: %v)", err, picket.GetLastError())
 			}
 			return nil
@@ -143,7 +143,16 @@ func (a *app) visitDatabases(ctx context.Context, concurrency int, visit func(co
 	_ = group.Wait() // The errors are in the records.
 }
 
+func setUpDatabase(_ context.Context, d *appDatabase) error {
+	err := d.SetUp()
+	d.record.HasInitialDigest = err == nil
+	return err
+}
+
 func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
+	if d.record.Error != "" {
+		return nil
+	}
 	s := a.scenario
 	firstTime := s.getTime(s.IdleDuration)
 	if a.role == roleSuccessor {
@@ -156,7 +165,7 @@ func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
 	if err != nil {
 		return err
 	}
-	d.record.BacklogSize, d.record.Acknowledged = initialStatus.BacklogSize, d.GetExpected()
+	d.record.BacklogSize = initialStatus.BacklogSize
 	rate, endTime := d.record.Assignment.Rate, s.getTime(s.Duration)
 	next := firstTime.Add(rand.N(s.getPeriod(rate, firstTime) + 1))
 	for ; next.Before(endTime) && time.Now().Before(endTime); next = next.Add(s.getPeriod(rate, next)) {
@@ -186,11 +195,9 @@ func (a *app) takeOver(ctx context.Context, d *appDatabase) error {
 }
 
 func (a *app) runTransaction(d *appDatabase, scheduledStart time.Time) error {
-	err := d.RunTransaction()
-	if d.record.Attempted = d.GetExpected(); err != nil {
+	if err := d.RunTransaction(); err != nil {
 		return err
 	}
-	d.record.Acknowledged = d.record.Attempted
 	now := time.Now()
 	for _, timeline := range d.timelines {
 		timeline.RecordLatency(now.Sub(a.scenario.getTime(0)), now.Sub(scheduledStart))
@@ -198,13 +205,15 @@ func (a *app) runTransaction(d *appDatabase, scheduledStart time.Time) error {
 	return nil
 }
 
-func (a *app) verifyDatabase(_ context.Context, d *appDatabase) (err error) {
-	if a.role == roleSuccessor {
-		d.record.Inherited, err = d.ReadDifference()
-	} else {
-		err = d.Verify()
+// scanDatabase records the final content of d, also after an error, and closes it.
+func scanDatabase(_ context.Context, d *appDatabase) error {
+	errs := []error{d.Close()}
+	for attemptCount := 0; attemptCount < maxScanAttemptCount && !d.record.IsScanned; attemptCount++ {
+		content, err := d.ReadContent()
+		d.record.Content, d.record.IsScanned = content, err == nil
+		errs = append(errs, err, d.Close())
 	}
-	return errors.Join(err, d.Close())
+	return errors.Join(errs...)
 }
 
 // readResidentBytes returns 0 without /proc.

@@ -37,11 +37,11 @@ func TestPeriodFollowsTheFinalRate(t *testing.T) {
 }
 
 func TestVerificationComparesSuccessorWithPredecessor(t *testing.T) {
-	predecessor := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}}
+	predecessor := databaseRecord{Acknowledged: bench.Digest{EventCount: 5}, Attempted: bench.Digest{EventCount: 6}, HasInitialDigest: true}
 	for eventCount, expectedCount := range map[uint64]int{4: 0, 5: 1, 6: 1, 7: 0} {
 		r := &run{scenario: scenario{AppCount: 1, FailingCount: 1}, apps: map[int]*appRecord{
 			0: {Databases: []databaseRecord{predecessor}},
-			1: {Databases: []databaseRecord{{Inherited: bench.Digest{EventCount: eventCount}}}},
+			1: {Databases: []databaseRecord{{IsScanned: true, Content: bench.Digest{EventCount: eventCount}}}},
 		}}
 		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != expectedCount || len(problems) != 1-expectedCount {
 			t.Errorf("%d inherited events: %d verified with problems %q, expected %d verified", eventCount, verifiedCount, problems, expectedCount)
@@ -53,9 +53,41 @@ func TestVerificationComparesSuccessorWithPredecessor(t *testing.T) {
 	}
 }
 
+func TestDatabaseIsVerifiedAfterAnError(t *testing.T) {
+	createRecord := func(acknowledged, attempted, content bench.Digest, hasInitialDigest bool) databaseRecord {
+		return databaseRecord{Error: "timeout", Acknowledged: acknowledged, Attempted: attempted, HasInitialDigest: hasInitialDigest, IsScanned: true, Content: content}
+	}
+	withEvents := func(count uint64) bench.Digest { return bench.Digest{EventCount: count} }
+	filled := bench.Digest{AccountCount: 100}
+	predecessor := createRecord(withEvents(10), withEvents(11), bench.Digest{}, true)
+	for _, test := range []struct {
+		name          string
+		owners        []databaseRecord
+		expectedCount int
+	}{
+		{"the failed commit is absent", []databaseRecord{createRecord(withEvents(5), withEvents(6), withEvents(5), true)}, 1},
+		{"the failed commit is present", []databaseRecord{createRecord(withEvents(5), withEvents(6), withEvents(6), true)}, 1},
+		{"an acknowledged commit is lost", []databaseRecord{createRecord(withEvents(5), withEvents(6), withEvents(4), true)}, 0},
+		{"the database is unreadable", []databaseRecord{{Error: "timeout"}}, 0},
+		{"the failed preload is absent", []databaseRecord{createRecord(bench.Digest{}, filled, bench.Digest{}, false)}, 1},
+		{"the close after the preload failed", []databaseRecord{createRecord(filled, filled, bench.Digest{AccountCount: 100, AccountHashSum: 7}, false)}, 1},
+		{"the acknowledged preload is lost", []databaseRecord{createRecord(filled, filled, bench.Digest{}, false)}, 0},
+		{"both owners' failed commits are present", []databaseRecord{predecessor, createRecord(withEvents(2), withEvents(3), withEvents(14), false)}, 1},
+		{"the successor's commit is lost", []databaseRecord{predecessor, createRecord(withEvents(2), withEvents(3), withEvents(11), false)}, 0},
+	} {
+		r := &run{scenario: scenario{AppCount: 1, FailingCount: len(test.owners) - 1}, apps: map[int]*appRecord{}}
+		for processIndex, owner := range test.owners {
+			r.apps[processIndex] = &appRecord{Databases: []databaseRecord{owner}}
+		}
+		if verifiedCount, problems := r.verifyDatabases(); verifiedCount != test.expectedCount || len(problems) != 2-test.expectedCount {
+			t.Errorf("%s: %d verified with problems %q, expected %d verified and the error reported", test.name, verifiedCount, problems, test.expectedCount)
+		}
+	}
+}
+
 func TestSuccessorTakesOverAndEveryDatabaseIsVerified(t *testing.T) {
 	cluster, fleetPath := harness.StartCluster(t, "--lease", "2s"), harness.BuildProgram(t, "./bench/fleet")
-	runLoad := func(flags string) (result report) {
+	runLoad := func(expectedCount int, flags string) (result report) {
 		directory := t.TempDir()
 		arguments := strings.Fields("load --apps 2 --databases 6 --large-every 0 --wide-rate 0 --medium-rows 2000 --rate 10 " + flags)
 		if output, err := cluster.NewCommand(fleetPath, append(arguments, "--output", directory)...).CombinedOutput(); err != nil {
@@ -63,13 +95,17 @@ func TestSuccessorTakesOverAndEveryDatabaseIsVerified(t *testing.T) {
 		}
 		// The exit status also depends on the speed of the set-up, so only the report counts.
 		output, _ := cluster.NewCommand(fleetPath, "report", directory).Output()
-		if err := json.Unmarshal(output, &result); err != nil || result.VerifiedCount != 6 {
-			t.Fatalf("fleet report returned %v, expected 6 verified databases:\n%s", err, output)
+		if err := json.Unmarshal(output, &result); err != nil || result.VerifiedCount != expectedCount {
+			t.Fatalf("fleet report returned %v, expected %d verified databases:\n%s", err, expectedCount, output)
 		}
 		return result
 	}
-	runLoad("--create")
-	result := runLoad("--watch-node 1 --failing 1 --fail-at 5s --duration 11s --start " + strconv.FormatInt(time.Now().Unix()+1, 10))
+	runLoad(6, "--create")
+	// The set-up of each database fails, since they have tables, and none holds the expected zero rows.
+	if result := runLoad(0, "--create"); result.ProblemCount != 12 || !strings.Contains(result.Problems[0], "it holds") {
+		t.Errorf("a second --create has the problems %q, expected an error and a wrong content for each of 6 databases", result.Problems)
+	}
+	result := runLoad(6, "--watch-node 1 --failing 1 --fail-at 5s --duration 11s --start "+strconv.FormatInt(time.Now().Unix()+1, 10))
 	if result.Takeover == nil || result.Takeover.DatabaseCount != 3 {
 		t.Errorf("takeover is %+v, expected 3 databases", result.Takeover)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,20 +89,42 @@ func (r *run) verifyDatabases() (verifiedCount int, problems []string) {
 			continue
 		}
 		for rank, database := range record.Databases {
-			problem, previous := database.Error, predecessor.Databases[rank]
-			if problem == "" && role == roleSuccessor && previous.Acknowledged == (bench.Digest{}) {
-				problem = "the failing process recorded no digest: " + previous.Error
+			var err error
+			if role == roleSuccessor {
+				if previous := predecessor.Databases[rank]; !previous.HasInitialDigest {
+					problems = append(problems, fmt.Sprintf("database %d, before the failure: %s", database.Assignment.Index, previous.Error))
+				}
+				err = verifyContent(database, predecessor.Databases[rank], database.Acknowledged, database.Attempted)
+			} else {
+				err = verifyContent(database, database, bench.Digest{})
 			}
-			if problem == "" && role == roleSuccessor && database.Inherited != previous.Acknowledged && database.Inherited != previous.Attempted {
-				problem = fmt.Sprintf("the successor found %+v, expected the failing process's acknowledged %+v or attempted %+v",
-					database.Inherited, previous.Acknowledged, previous.Attempted)
-			}
-			if problem == "" {
+			if err == nil {
 				verifiedCount++
 			} else {
-				problems = append(problems, fmt.Sprintf("database %d: %s", database.Assignment.Index, problem))
+				// The report prints only the first problems, and these matter most.
+				problems = slices.Insert(problems, 0, fmt.Sprintf("database %d is not verified: %v", database.Assignment.Index, err))
+			}
+			if database.Error != "" {
+				problems = append(problems, fmt.Sprintf("database %d: %s", database.Assignment.Index, database.Error))
 			}
 		}
 	}
 	return verifiedCount, problems
+}
+
+// verifyContent checks that the last owner has found what the first owner left, plus one of laterChanges.
+func verifyContent(lastOwner, firstOwner databaseRecord, laterChanges ...bench.Digest) error {
+	if !lastOwner.IsScanned {
+		return fmt.Errorf("it cannot be read, or fails the integrity check: %s", lastOwner.Error)
+	}
+	var candidates []bench.Digest
+	for _, changes := range laterChanges {
+		candidates = append(candidates, bench.SumDigests(firstOwner.Acknowledged, changes), bench.SumDigests(firstOwner.Attempted, changes))
+	}
+	if !slices.ContainsFunc(candidates, func(expected bench.Digest) bool {
+		return lastOwner.Content == expected || !firstOwner.HasInitialDigest && lastOwner.Content.AccountCount == expected.AccountCount
+	}) {
+		return fmt.Errorf("it holds %+v, expected one of %+v", lastOwner.Content, slices.Compact(candidates))
+	}
+	return nil
 }

@@ -42,17 +42,21 @@ type appRecord struct {
 // databaseRecord is what one process has seen of one database.
 type databaseRecord struct {
 	Assignment assignment
-	// Error is the failure that ended the database's load or verification.
+	// Error is the first failure. It ends the database's load, but not its verification.
 	Error string
 	// HasChangedEpoch reports that the owner had to take its lease again.
 	HasChangedEpoch bool
 	HedgeCount      uint64
 
-	// A failing process's database holds Acknowledged, or Attempted if its last commit had an unknown outcome.
+	// The database holds Acknowledged, or Attempted if its last commit had an unknown outcome. A successor's
+	// digests have only its own changes. After a failed set-up they have only the number of accounts.
 	Acknowledged, Attempted bench.Digest
+	HasInitialDigest        bool
+	// IsScanned reports that the database has passed the integrity check after the load, and held Content.
+	IsScanned bool
+	Content   bench.Digest
 
-	// Inherited is the content that a successor has found, and BacklogSize the deltas that it has recovered.
-	Inherited   bench.Digest
+	// BacklogSize is the size of the deltas that a successor has recovered.
 	BacklogSize int64
 	// FirstCommitOffset counts from the start.
 	FirstCommitOffset time.Duration

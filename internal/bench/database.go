@@ -36,7 +36,8 @@ type Database struct {
 	statements [statementCount]*sql.Stmt
 
 	isCreated bool
-	expected  Digest
+	// expected differs from acknowledged by the commit that is in flight or has failed.
+	expected, acknowledged Digest
 	// accountHashes holds hashRow of each account, for a read-only workload.
 	accountHashes []uint64
 }
@@ -57,8 +58,9 @@ func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
 // GetName returns the database's name in the cluster.
 func (d *Database) GetName() string { return d.name }
 
-// GetExpected returns the content that the transactions so far must leave, including one whose commit failed.
-func (d *Database) GetExpected() Digest { return d.expected }
+// GetExpected returns the content that the transactions so far must leave, without and with a last one
+// whose commit failed. After a failure of SetUp, only AccountCount is set.
+func (d *Database) GetExpected() (acknowledged, attempted Digest) { return d.acknowledged, d.expected }
 
 // ReadStatus returns the result of PRAGMA picket_status.
 func (d *Database) ReadStatus() (status volume.Status, err error) {
@@ -123,7 +125,11 @@ func (d *Database) expectResult(query, expected string) error {
 }
 
 // SetUp opens the database, fills it unless it is reused, and prepares the statements.
-func (d *Database) SetUp() (err error) {
+func (d *Database) SetUp() error {
+	if d.options.Reuses {
+		d.expected.AccountCount = uint64(d.options.RowCount)
+		d.acknowledged = d.expected
+	}
 	if err := d.openConnection(); err != nil {
 		return err
 	}
@@ -132,13 +138,18 @@ func (d *Database) SetUp() (err error) {
 			return err
 		}
 	}
-	if d.expected, err = d.computeDigest(); err != nil {
+	content, err := d.computeDigest()
+	if err != nil {
 		return err
 	}
-	if d.expected.AccountCount != uint64(d.options.RowCount) {
-		return fmt.Errorf("table account has %d rows, expected --rows %d", d.expected.AccountCount, d.options.RowCount)
+	if content.AccountCount != uint64(d.options.RowCount) {
+		return fmt.Errorf("table account has %d rows, expected --rows %d", content.AccountCount, d.options.RowCount)
 	}
-	return d.prepareStatements()
+	if err := d.prepareStatements(); err != nil {
+		return err
+	}
+	d.expected, d.acknowledged = content, content
+	return nil
 }
 
 func (d *Database) preloadRows() error {
@@ -152,13 +163,15 @@ func (d *Database) preloadRows() error {
 		CREATE TABLE event(id INTEGER PRIMARY KEY, account_id INTEGER, payload TEXT);
 		CREATE INDEX event_by_account ON event(account_id);`
 	for firstID := 0; firstID < d.options.RowCount; firstID += preloadRowCount {
+		rowCount := min(preloadRowCount, d.options.RowCount-firstID)
+		d.expected.AccountCount += uint64(rowCount)
 		script += fmt.Sprintf(`WITH RECURSIVE series(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM series LIMIT %d)
 			INSERT INTO account SELECT id, %d, hex(randomblob(%d)) FROM series;
-			COMMIT`, firstID, min(preloadRowCount, d.options.RowCount-firstID), counterBase, payloadSize/2)
+			COMMIT`, firstID, rowCount, counterBase, payloadSize/2)
 		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
 			return fmt.Errorf("preload %d rows, at row %d: %w", d.options.RowCount, firstID, err)
 		}
-		script = "BEGIN IMMEDIATE;"
+		d.acknowledged, script = d.expected, "BEGIN IMMEDIATE;"
 	}
 	return d.reopenConnection()
 }
@@ -198,25 +211,27 @@ func (d *Database) scanRows(query string, visitRow func(), destinations ...any) 
 	return rows.Err()
 }
 
-// ReadDifference reopens the database, so that the pages come from the cluster, checks its
-// integrity, and returns its content minus the expected. After Attach that is the content at the open.
-func (d *Database) ReadDifference() (Digest, error) {
+// ReadContent reopens the database, so that the pages come from the cluster, checks its
+// integrity, and returns its digest. That of a database without tables is zero.
+func (d *Database) ReadContent() (content Digest, err error) {
 	if err := d.reopenConnection(); err != nil {
 		return Digest{}, err
 	}
-	difference, err := d.computeDigest()
-	if err != nil {
+	var hasTables bool
+	if err := d.scanRows("SELECT count(*) > 0 FROM sqlite_schema", func() {}, &hasTables); err != nil || !hasTables {
 		return Digest{}, err
 	}
-	difference.subtractDigest(d.expected)
-	return difference, d.expectResult("PRAGMA integrity_check", "ok")
+	if content, err = d.computeDigest(); err != nil {
+		return Digest{}, err
+	}
+	return content, d.expectResult("PRAGMA integrity_check", "ok")
 }
 
 // Verify checks all content of a database that SetUp has opened.
 func (d *Database) Verify() error {
-	difference, err := d.ReadDifference()
-	if err == nil && difference != (Digest{}) {
-		return fmt.Errorf("verification failed: the content differs by %+v from the expected %+v", difference, d.expected)
+	content, err := d.ReadContent()
+	if err == nil && content != d.expected {
+		return fmt.Errorf("verification failed: the content is %+v, expected %+v", content, d.expected)
 	}
 	return err
 }

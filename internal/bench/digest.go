@@ -21,11 +21,11 @@ func (d *Digest) addIncrements(accountID int64, count uint64) {
 	d.CounterHashSum += count * hashRow(accountID, "")
 }
 
-func (d *Digest) subtractDigest(other Digest) {
-	d.AccountCount -= other.AccountCount
-	d.AccountHashSum -= other.AccountHashSum
-	d.CounterSum -= other.CounterSum
-	d.CounterHashSum -= other.CounterHashSum
-	d.EventCount -= other.EventCount
-	d.EventHashSum -= other.EventHashSum
+// SumDigests returns the digest of content that has received the changes of both arguments.
+func SumDigests(left, right Digest) Digest {
+	return Digest{
+		AccountCount: left.AccountCount + right.AccountCount, AccountHashSum: left.AccountHashSum + right.AccountHashSum,
+		CounterSum: left.CounterSum + right.CounterSum, CounterHashSum: left.CounterHashSum + right.CounterHashSum,
+		EventCount: left.EventCount + right.EventCount, EventHashSum: left.EventHashSum + right.EventHashSum,
+	}
 }

@@ -51,7 +51,7 @@ func (d *Database) executeStatement(id statementID, arguments ...any) error {
 	return nil
 }
 
-// RunTransaction runs one transaction of the workload. After an error, expected is undefined.
+// RunTransaction runs one transaction of the workload. After an error, no other may follow.
 func (d *Database) RunTransaction() error {
 	if d.options.Workload.IsReadOnly() {
 		return d.readAccount()
@@ -64,9 +64,14 @@ func (d *Database) RunTransaction() error {
 		write = d.writeWide
 	}
 	if err := write(); err != nil {
+		d.expected = d.acknowledged
 		return err
 	}
-	return d.executeStatement(commitTransaction)
+	if err := d.executeStatement(commitTransaction); err != nil {
+		return err
+	}
+	d.acknowledged = d.expected
+	return nil
 }
 
 func (d *Database) writeSmall() error {
