@@ -73,8 +73,6 @@ type Client struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	sessions []*Session
-	// connectionTimes has the time at which openConnections last used each connection.
-	connectionTimes map[connectionKey]time.Time
 	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 }
@@ -112,11 +110,10 @@ func generateSeed() uint64 {
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	client := &Client{
-		options:         options,
-		random:          rand.New(rand.NewPCG(options.Seed, 0)),
-		firstMapLock:    semaphore.NewWeighted(1),
-		renewalRequest:  make(chan struct{}, 1),
-		connectionTimes: map[connectionKey]time.Time{},
+		options:        options,
+		random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		firstMapLock:   semaphore.NewWeighted(1),
+		renewalRequest: make(chan struct{}, 1),
 	}
 	client.transfers.listAnswering, client.commitTransfers.listAnswering = client.listAnsweringNodes, client.listAnsweringNodes
 	client.hedgeCredit.Store(maxHedgeCredit)

@@ -29,7 +29,7 @@ type Recovery struct {
 }
 
 // recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's
-// Acquire, and prefetchedLog is the result of prepareTakeover or nil.
+// Acquire, and prefetchedLog is the log that was read before it, or nil.
 func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
 	// Until the end of the log is known, a refused epoch ends the attempt.
 	s.isReacquiring.Store(true)
@@ -103,7 +103,10 @@ func (s *Session) readLog(ctx context.Context, responses []fanout.Response, maxE
 		return nil, err
 	}
 	records, err := union.VerifyChain(maxEpoch)
-	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, nil
 }
 
 // appendBarrier gives the last record its quorum under the new epoch, and then
@@ -152,4 +155,19 @@ func (s *Session) fenceShard(ctx context.Context, shard placement.ShardIndex) er
 		return fmt.Errorf("fence shard %d: %w", shard, err)
 	}
 	return nil
+}
+
+// reuseLog returns what readLog would find in grants if prefetched has it, and otherwise nil. The
+// last record's checksum covers the whole chain, so it suffices that the members with the highest LSN agree on it.
+func reuseLog(prefetched *Recovery, grants []fanout.Response) *Recovery {
+	if prefetched == nil || len(prefetched.Records) == 0 {
+		return nil
+	}
+	states, last := listStates(grants), prefetched.Records[len(prefetched.Records)-1].Position
+	merged := mergeStates(states)
+	hasConflictingRecord := slices.ContainsFunc(states, func(state *wire.LockState) bool { return state.Last.LSN == last.LSN && state.Last != last })
+	if hasConflictingRecord || merged.Last != last || merged.Checkpoint.Position != prefetched.Checkpoint.Position {
+		return nil
+	}
+	return &Recovery{Checkpoint: merged.Checkpoint, Records: slices.Clip(prefetched.Records)}
 }

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ type ownerWatcher struct {
 	expiry time.Time
 	// delay doubles with each pause.
 	delay time.Duration
-	// prefetchedLog is the log that prepareTakeover has read, or nil.
+	// prefetchedLog is the log that awaitChange has read, or nil.
 	prefetchedLog *Recovery
 }
 
@@ -104,7 +105,7 @@ func (w *ownerWatcher) getNextDelay(c *Client) time.Duration {
 }
 
 // awaitChange returns when the lease has expired, has been renewed or released, or deadline
-// has passed. Meanwhile it polls one member at a time, and prepares the takeover of a silent owner.
+// has passed. Meanwhile it polls one member at a time, and reads the log of a silent owner.
 func (w *ownerWatcher) awaitChange(ctx context.Context, s *Session, deadline time.Time) error {
 	c := s.client
 	c.contenderCount.Add(1)
@@ -113,14 +114,15 @@ func (w *ownerWatcher) awaitChange(ctx context.Context, s *Session, deadline tim
 	defer cancel()
 	leaseCtx, cancelLease := context.WithDeadline(waitCtx, w.expiry)
 	defer cancelLease()
-	needsPreparation := !deadline.Before(w.expiry)
+	needsPrefetch := !deadline.Before(w.expiry)
 	for index := 0; clock.Sleep(leaseCtx, max(w.getNextDelay(c), c.addJitter(c.getContenderSpacing()))) == nil; index++ {
 		if !s.isLeaseUnchanged(leaseCtx, &w.holders[index%len(w.holders)]) {
 			break
 		}
 		// An owner that has missed two renewals is probably dead.
-		if leaseDuration := c.view.Load().LeaseDuration; needsPreparation && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
-			needsPreparation, w.prefetchedLog = false, s.prepareTakeover(leaseCtx, w.responses, w.expiry)
+		if leaseDuration := c.view.Load().LeaseDuration; needsPrefetch && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
+			needsPrefetch = false
+			w.prefetchedLog, _ = s.readLog(leaseCtx, w.responses, math.MaxUint64) // After an error, recovery reads the log itself.
 		}
 	}
 	if leaseCtx.Err() != nil {

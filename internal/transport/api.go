@@ -17,7 +17,8 @@ const CallTimeout = 10 * time.Second
 const RenewalBatchDelay = 200 * time.Millisecond
 
 // Lane selects one of the connections to a server, so that one kind of traffic
-// never queues behind another.
+// does not queue behind another. A new Client may send small requests of any lane
+// on LaneControl, so a Handler must accept them there.
 type Lane uint8
 
 // The lanes.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -18,6 +20,11 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// clientUserTimeout replaces a connection before TCP's retransmission back-off grows long.
 	clientUserTimeout = 5 * time.Second
+	// A client that has a control connection to a server opens those of the other lanes at no more than
+	// laneDialRate per second, over all servers. A handshake costs a server as much as several commits, so the
+	// processes that replace a rack would otherwise overload it. laneDialBurst covers all lanes of eight servers.
+	laneDialRate  = 8
+	laneDialBurst = 32
 )
 
 // ClientOptions configures a Client.
@@ -26,7 +33,7 @@ type ClientOptions struct {
 	AddressOverrides map[string]string
 }
 
-// Client is the Network over TCP. It opens a connection per endpoint and lane on first use.
+// Client is the Network over TCP. It opens a connection per endpoint and lane on first use, within laneDialRate.
 // A panic on one of its goroutines, a Completion's included, closes the connection concerned.
 type Client struct {
 	tlsConfig   *tls.Config
@@ -36,6 +43,7 @@ type Client struct {
 	counters    trafficCounters
 	wakeQueue   wakeQueue
 	replyReader replyReader
+	laneDials   *rate.Limiter
 
 	// ctx ends when the client is closed.
 	ctx    context.Context
@@ -57,6 +65,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		tlsConfig:   restrictTLSConfig(tlsConfig),
 		options:     options,
 		callTimeout: CallTimeout,
+		laneDials:   rate.NewLimiter(laneDialRate, laneDialBurst),
 		connections: map[connectionKey]*clientConnection{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -76,7 +85,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
 func (c *Client) Send(endpoint Endpoint, lane Lane, request wire.Message, completion Completion) {
 	key := connectionKey{endpoint, lane}
-	connection, err := c.getConnection(key)
+	connection, err := c.getConnection(key, request)
 	if err == nil {
 		err = connection.startCall(request, completion)
 	}
@@ -103,7 +112,15 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 	return c.connections[key]
 }
 
-func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
+// canUseControlLane reports whether request and its reply are small enough not to delay the leases.
+// A page of the log can have 1 MiB, but only an open or a merge reads it, and it is usually short.
+func canUseControlLane(lane Lane, request wire.Message) bool {
+	_, isLogRead := request.(*wire.ReadLog)
+	return lane != LaneBulk || isLogRead
+}
+
+// getConnection returns the connection of key, or the control connection while laneDials postpones the dial.
+func (c *Client) getConnection(key connectionKey, request wire.Message) (*clientConnection, error) {
 	connection := c.findConnection(key)
 	if connection != nil {
 		return connection, nil
@@ -113,11 +130,16 @@ func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
 	if c.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	if connection = c.connections[key]; connection == nil {
-		connection = newClientConnection(c, key)
-		c.connections[key] = connection
-		c.dials.Go(func() { c.establishConnection(connection) })
+	if connection = c.connections[key]; connection != nil {
+		return connection, nil
 	}
+	control := c.connections[connectionKey{key.Endpoint, LaneControl}]
+	if control != nil && canUseControlLane(key.lane, request) && !c.laneDials.Allow() {
+		return control, nil
+	}
+	connection = newClientConnection(c, key)
+	c.connections[key] = connection
+	c.dials.Go(func() { c.establishConnection(connection) })
 	return connection, nil
 }
 

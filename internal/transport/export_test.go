@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // SetCallTimeout replaces CallTimeout. It must be called before the first request.
@@ -26,3 +27,6 @@ func IsDelivered(client *Client) bool {
 	}
 	return true
 }
+
+// SetLaneDialBudget lets the client dial count further lanes beside control connections, and no more until the next call.
+func (c *Client) SetLaneDialBudget(count int) { c.laneDials = rate.NewLimiter(0, count) }

@@ -57,7 +57,7 @@ func listMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
 		{"check of the prefetched log", harness.Patch{
-			Path: "internal/quorum/prepare.go", Function: "reuseLog", Statement: "return prefetched",
+			Path: "internal/quorum/recovery.go", Function: "reuseLog", Statement: "return prefetched",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
 	}
 }
