@@ -202,6 +202,42 @@ does that work instead. The trace also shows that this file system, ext4 without
 The lone writer and the closed loop did not move. The driver's rows include [two corrections of the benchmark itself](go-scheduler.md), so only part of that gain is the product's.
 The largest gain came from a case that no benchmark had covered, [a node with more than 64 connections](transport.md#above-64-connections).
 
+## A fourth pass: what a record waits for
+
+Separate runs differ by more than the remaining options gain. So the client and the nodes switched between the options every 50 ms of one run, in an order derived from the
+shared monotonic clock, and the trace assigned each append to the option in force. Each option got 1.7 to 2.3 s. The machine had 20 cores for this, and 64 databases. A mean repeats within
+about 3%; a p99 does not, so it is left out.
+
+A node stops taking records for a flush when it *reads* its sockets, and then handles them for 90 to 170 µs. What arrives meanwhile waits a whole cycle. Two runs of each workload:
+
+| Option | Mean append at 400/s, µs | Client CPU there | Closed loop, commits/s | Client CPU there |
+|---|---|---|---|---|
+| Neither | 1,265, 1,223 | 250, 244 | 45,000, 40,800 | 151, 173 |
+| The node reads again after five or more requests | 1,168, 1,154 | 251, 241 | 44,400, 40,000 | 150, 171 |
+| The client lets up to four requests share a send, within 100 µs | 1,220, 1,240 | 232, 227 | 44,600, 42,500 | 146, 159 |
+| Both (`0592613`); the first run read up to four times | 1,130, 1,161 | 229, 224 | 44,000, 41,400 | 142, 160 |
+
+The storage CPU stayed within 5%. The second read costs the closed loop 1-2%, because more writers then wake together: their wake-up takes 190 instead of 155 µs. I kept it for the fixed rate, which is what users run.
+Coalescing starts above eight unanswered requests on a connection. The target fleet has about one, so it helps only clusters of few nodes. The last three requests of a burst can wait for one more flush.
+
+| Rejected | Result, against the same run's unchanged rows |
+|---|---|
+| Reading up to four times | No faster at 400/s than twice, and 4% fewer commits in the closed loop |
+| Eight requests within 200 µs | 7 µs less client CPU than four, and 25 µs more latency |
+| Holding every request until the next reply | Client CPU 207 against 250, for 240 µs more latency and 15% fewer commits |
+| One thread sends to all three nodes every 150 to 650 µs, to keep their flushes in step | Closed loop 38,100-42,400 against 44,900. At 400/s and 550 µs, client CPU 175 against 210 and storage CPU 54 against 62, for 120 µs more latency |
+| Huge pages for a node's heap | Handling 153 against 163 µs in two separate runs, which is noise |
+| Each woken writer wakes three others, or one | No difference |
+
+I had expected the common clock to win: the first acknowledgement comes 470 µs before the third. But a flush takes 360 µs at the median and 540 at the p90, so nodes that start together do not end together.
+
+Handling takes 6 µs per record, and a third of that is cache misses on the database's own state, because the thread wakes on another CPU after each flush. A node with a machine to itself should see less of that.
+
+A closed-loop commit now takes 2.5 cycles of 0.56 ms: 0.36 of flush, 0.17 of handling and 0.03 of replies. The target of 0.75 of the reference allows 1.2 ms, which is 2.1 such cycles, or 2.5 with half of the handling
+and no checkpoints on the shared disk. Handling during the flush would do that, and the overlapped flush above shows its price in storage CPU.
+
+While other programs ran, the virtual disk stopped for 8-10 ms about once a second, for all five nodes at once. No hedge helps against that, and it alone puts 2% of the commits above 2.5 ms.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
