@@ -157,3 +157,24 @@ tries again after 4 s. That failed `TestDataOfEveryReleaseOpens` on two cores. T
 
 The kernel's table above was compared again with `disk`, `durable`, and the log's manifest and flush, from knowledge of the man pages only. One gap is left:
 `durable.WriteFile` does not sync the parent of a directory that it creates, which concerns the output of `cluster init`.
+
+## The durability calls, against the man pages
+
+A model read fsync(2), fallocate(2), rename(2), write(2), close(2) and the sections of open(2) on synchronized and direct I/O, in man-pages 6.03. It compared them with every call in `disk`, `durable`, `wal`, `shardstore`,
+`node` and the export. No power was cut, and no real flush failed. The gap above is closed: `WriteFile` syncs the parent of a directory that it creates.
+
+| Assumption | The page says | Result |
+|---|---|---|
+| An entry that exists at a start is durable | fsync(2): only after a sync of its directory | **Mismatch.** A start that was killed after the rename of the identity file, or between two nested `mkdir` calls, left an entry in the data directory that the next start did not sync. Every start now syncs it. `TestRestartMakesTheEntriesOfAnInterruptedStartDurable` failed first |
+| A full disk is `ENOSPC` | fsync(2), close(2): or `EDQUOT` | **Mismatch** in the shard store and the VFS. All now use `wire.IsDiskFull`. `statfs` need not show a quota (reasoned), so the space reserved for logs may not exist under one |
+| A replayed entry is durable after `fdatasync` | fsync(2): an error goes to the descriptors that were open at the time | Holds with `O_DIRECT`, which reads the disk. **Mismatch** in the fallback without it: a failed write can leave a clean page in the cache (reasoned), which the next process replays. The fallback now drops the file's cached pages. That has no test |
+| An `O_DSYNC` write flushes the data and the metadata needed to read it | open(2) | Holds. `O_DIRECT` is never used without it |
+| A failed direct write changes nothing | write(2): it may be partial, and the range is inconsistent | Not assumed: the log stops, and the manifest's other copy is valid |
+| Direct I/O aligned to the physical sector is valid | open(2): usually the logical block size; misaligned I/O fails or becomes buffered | Holds up to 4 KiB. Buffered I/O keeps `O_DSYNC`, and a failure stops the log. `STATX_DIOALIGN` is not queried |
+| Direct and buffered I/O are not mixed on a file | open(2) advises against it | Holds: segments and manifests are only opened with `OpenDirect` |
+| `fdatasync` covers a truncation, and flushes the disk's cache | fsync(2) | Holds, except on "lesser used filesystems", which is outside the fault model |
+| A failed flush is not retried | fsync(2) | Holds for data: it stops the node. A new segment whose flush fails for space is deleted, and only `EINTR` is repeated |
+| A flush does not fail for space | fsync(2): it can, where `write` does not allocate, such as NFS | Not assumed for safety. On such a file system a full disk stops the node at a shard file's flush |
+| Writes into an allocated range do not fail for space | fallocate(2) guarantees it for mode 0 | Holds as documented; see the table above for btrfs and ZFS. A file whose allocation fails is deleted |
+| A rename replaces its target atomically | rename(2), for running processes; it says nothing of crashes | Each caller syncs the file before and the directory after, and renames within one directory |
+| An error of `close` can be ignored after a flush | close(2), write(2): only `fsync` is certain | Holds: a shard file is closed unsynced only after a failed fold, which is repeated |

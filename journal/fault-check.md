@@ -268,7 +268,7 @@ The review above missed these. Two runs of 100,000 seeds had four failures, none
 |---|---|---|---|---|
 | 1,066,152 | A commit failed after 41.0 s, against 40 s | Nodes refused another database's batch at once, but answered pings. That counted as overload, so the batch was repeated for 30 s, and kept its slot | A transfer that half of its nodes refuse is not repeated (`637f4f3`) | `TestRefusedTransferIsNotRepeated` |
 | 1,056,495 | The same, after 40.3 s | The same. With the first fix alone the two seeds still had commits of 34 and 39 s: a commit with a full backlog waited 10 s for each other database's failing batch, also before the transfer windows. Eight databases gave 80 s | It fails once the process has written no part of any batch for 20 s (`2a8315a`) | `TestRegressionCommitBehindFailingBatchesHasBoundedTime` |
-| 1,098,245 | A record of a three-node cluster had two copies 140 s after the faults | Its owner closed without a checkpoint. The third member had missed every record, knew of no ownerless log, and so visited the group in every fifth pass, after 150 s in that seed | Every fourth pass (`fd6fc2f`), which is 120 s there and four minutes by default | None. The constant changes the seed's schedule, so the evidence is the arithmetic |
+| 1,098,245 | A record of a three-node cluster had two copies 140 s after the faults | Its owner closed without a checkpoint. The third member had missed every record, knew of no ownerless log, and so visited the group in every fifth pass, after 150 s in that seed | Every fourth pass (`fd6fc2f`), which is 120 s there and four minutes by default | `TestRegressionUnknownOwnerlessLogIsCopiedWithinFourPasses`, added later |
 | 1,208,544 | An open failed after 42.7 s, against 42 s | Its lease had lapsed, so nodes refused the deadline of its large last record. The first fix takes that refusal for overload | A large write is repeated only under a valid lease (`346346a`). The seed's open then fails after 25.9 s | `TestRegressionLargeWriteIsNotRepeatedWithoutLease` |
 
 The first fix alone made both of its seeds pass. I went on because 39 s was so near the limit. The seeds have at most three databases, which is why they had never shown the queue.
@@ -277,6 +277,28 @@ None of the fixes was measured under overload, where a commit can now fail after
 
 **Seed 1,208,544 did not replay at first.** It failed every time on the VM and passed every time here, with the same program. A spill calls `os.Getenv` once more if `TMPDIR` is set, and the lock in that call is a point of
 preemption for the seeded scheduler. The runner now always sets it. I first suspected the number of cores.
+
+### Waits behind failing checkpoints
+
+| Wait | In the simulation, before | Change | After |
+|---|---|---|---|
+| A large commit behind a checkpoint's part that gets no reply | 9.7 s | Records and chunks have windows of their own | Under 0.1 s |
+| A healthy database's close behind 7 others' failing batches | 70 s | Open volumes wait for a batch slot one at a time, and closing ones skip that queue | Under 12 s |
+| 7 failing closes at once | Over 40 s | A close has the deadline of a commit with a full backlog: 20 s, extended by each part that the process writes | Under 23 s |
+
+The tests are in `test/simulation/transfer_test.go`. The second window lets a process have twice the minimum in flight to a node; I did not measure that under overload.
+Failing closes still queue behind each other while other checkpoints of the process succeed. Counting only a volume's own progress would bound that, but would fail the closes of a healthy process after a bulk load.
+
+That deadline replaced the stall counter in `waitForCapacity`. It was also meant to replace `countRefusals` and `isRepetition`, and cannot. Their tests have no progress in any case, and require different
+times: a transfer to silent nodes that answer pings continues for 20 s, while a refused one, or one without a lease, ends after 10 s. So something must classify the failure, and that is all the two do.
+
+### The durations at long leases
+
+`bfeceae` had capped the durations at those of a 4 s lease, because P5's check counts from every kill, also of a contender, and through outages. At a 10 s lease one outage lasts up to 37.5 s, and a paused owner's
+session longer, so the original check demanded an open that nothing promises. The original durations are the default again. Only above a time scale of 4 s does the limit start again after a fault that hit a majority,
+a pause or a successful operation; every other rule is unchanged. `-time-scale 4s` is the capped case, without any exemption. One round at a 10 s lease passed, and needed no exemption: its longest time from a kill to an open was 38.5 s.
+
+The lock store's full-disk test is [unpaced again](log-space.md#full-or-about-to-have-space) too.
 
 ## Does it find bugs
 

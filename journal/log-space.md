@@ -43,8 +43,26 @@ Two first guesses were wrong.
   of half a segment of the reserve starts a pass over the whole log, however little it gains. Only appends trigger it, so
   it ends on an idle node.
 
-A burst of small entries that outruns that pass gets `StatusDiskFull` until the pass ends. The full disk is tested on the
-simulated file system only.
+## Full, or about to have space
+
+Once the log had failed to create a file, every append without prepared space got `StatusDiskFull`, also while its own dead segments were about to be reused.
+The lock store's full-disk test found that, and was at first slowed down instead. Such an append now gets `StatusOverloaded`, for which blocking callers wait, if:
+
+- the oldest segment is dead, or a released file is not reused yet; or
+- compaction is due, the dead bytes without padding cover what the append lacks, and the last two evacuations have not both failed.
+
+The bounds keep a full disk visible. A pass that only restores the reserve can copy gigabytes and gain little, hence the test of the dead bytes. One failed evacuation is normal, since a chunk
+is indexed after its append. After the second, 250 ms later, the status is `StatusDiskFull` again.
+
+| `TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint` without the pause, 8 processes on 4 cores | Failures |
+|---|---|
+| Before | 393 of 1,000 |
+| After | 0 of 4,000 |
+
+The shard log has only the first case. Its writers wait under a shard's write lock, which the evacuating fold needs, so waiting for compaction would deadlock. Compaction's own appends are excluded for the same reason.
+
+My first version woke the maintenance goroutine at each such refusal, as for any other overload. That goroutine then woke the waiter, in a busy loop until compaction ended.
+The lock store's test passed with it. A directed test with a slow evacuation hung, because the simulated clock never advanced.
 
 ## Freeing files in steps
 

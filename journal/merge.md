@@ -35,7 +35,12 @@ message. It marks its empty disk as a source, the monitors record that, and it t
 
 **Ownerless logs are reconciled once a minute.** An owner's next checkpoint repairs a log that is short of a copy. A crashed
 owner's log has nobody to do that, and in a five-node cluster a lost member has no successor to merge it.
-A group in which the node knows of no such log is visited every fifth time ([fleet-scale.md](fleet-scale.md)).
+A group in which the node knows of no such log is visited every fourth time ([fleet-scale.md](fleet-scale.md)).
+
+**A blocked merge does not stop that.** If two of five members are destroyed and one is drained before the monitors know of the other, the removal starts, and its
+merge waits indefinitely for a third source. A group has one maintenance goroutine, so the three voters never reconciled, and an ownerless commit stayed on a single disk.
+A voter now reconciles after a failed merge. Reconciling first would be shorter, but a reconciliation that outlasts its interval would then starve the merge.
+`TestPromiseTwoDestroyedMembersNeedNoReplacement` found it.
 
 ## Silent sources
 

@@ -102,6 +102,10 @@ These steps are intended, but the first runs took them for bugs.
 - A group with two destroyed members and no spare cannot shrink, because a removal needs all other members to merge. The operator starts one of them empty. Seeds 508,167 and 555,243 got
   there when a destroyed node, not yet known to be down, was chosen as a new member. The monitors cannot undo that addition, since they do not know that the newcomer never voted.
 
+That last step made the simulation weaker, since it could hide whatever else such a group fails to do. The design does not promise that the group shrinks, so the step stays, but the operator now takes it only once
+every group is available and every last commit has three copies. `TestPromiseTwoDestroyedMembersNeedNoReplacement` has the case without any replacement, in five variants. It requires takeovers, commits, three copies
+of the log and the stripes, and a degraded status, for six minutes. Two variants failed, by [a fault in the nodes](merge.md#decisions-within-it).
+
 With the final mix of faults, 633 of 20,000 seeds needed such a replacement.
 
 Seed 41,261 seemed to need a third step, a drain after half of the nodes are lost. The monitors were fixed instead, and the operator is unchanged.
@@ -148,6 +152,7 @@ By a model that had not written the simulation.
 | `81a298c`, from seed 1,000,001 | 3 | 1,056,495 and 1,066,152, a commit's time limit; 1,098,245, a late third copy; see [the causes](fault-check.md#time-limits-that-the-seeds-found) |
 | `fd6fc2f`, from seed 1,200,001 | 1 | 1,208,544, an open's time limit. It replays only with `TMPDIR` unset |
 | `346346a` and `b1d96b3`, 20,000 from seed 1,300,001 and 80,000 from 1,400,001 | 0 | |
+| `51e34ec`, only 5,000 from seed 2,000,001 | 0 | |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
