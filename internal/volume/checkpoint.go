@@ -55,7 +55,7 @@ type checkpointer struct {
 	finished chan struct{}
 }
 
-func startCheckpointer(v *Volume) *checkpointer {
+func newCheckpointer(v *Volume) *checkpointer {
 	c := &checkpointer{
 		volume:        v,
 		random:        rand.New(rand.NewPCG(v.checksumSeed, v.overlay.head.LSN)),
@@ -68,7 +68,6 @@ func startCheckpointer(v *Volume) *checkpointer {
 	c.stopCtx, c.stop = context.WithCancel(context.Background())
 	copy(c.shardVersions, v.overlay.checkpoint.ShardVersions)
 	c.scheduleNextLocked()
-	go c.runCheckpoints()
 	return c
 }
 

@@ -89,7 +89,8 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.dirtyBlocks.manager, v.dirtyBlocks.preuploader.volume, v.encoder.volume = m, v, v
 	v.size.Store(int64(v.overlay.head.Size))
 	v.accountBacklog(0, v.overlay.memorySize)
-	v.checkpointer = startCheckpointer(v)
+	v.checkpointer = newCheckpointer(v)
+	go v.checkpointer.runCheckpoints()
 	return v, nil
 }
 
