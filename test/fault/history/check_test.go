@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -162,5 +163,21 @@ func TestLoadFilesMergesHistoriesAndRejectsTruncatedLines(t *testing.T) {
 	}
 	if _, err := LoadFiles(filepath.Join(directory, "truncated")); err == nil {
 		t.Error("LoadFiles accepted a truncated line")
+	}
+}
+
+// The recorder closes after every failed open. No fault of the cluster occurs in these 80 s.
+func TestFailedOpensDoNotExtendTheTakeoverLimit(t *testing.T) {
+	h := createValidHistory()
+	h["kill 1"].End = 20 * time.Second
+	for second := 21; second < 99; second += 2 {
+		h.addEvent(fmt.Sprint("failed open ", second), second, Event{Kind: Open, Session: int64(100 + second), Code: sqlclient.CodeIOError})
+		h.addEvent(fmt.Sprint("close ", second), second+1, Event{Kind: Close, Session: int64(100 + second)})
+	}
+	for _, timeScale := range []time.Duration{MaxShortTimeScale, 10 * time.Second} {
+		_, violations := h.checkEventsAtScale(timeScale)
+		if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == P5 }) {
+			t.Errorf("time scale %v: no P5 violation after 80 s without an open; violations are %v", timeScale, violations)
+		}
 	}
 }

@@ -87,7 +87,7 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 			continue
 		}
 		delay := next.End - kill.End
-		if limit := c.Lease + TakeoverTimeout; delay > limit && (c.TimeScale <= MaxShortTimeScale || c.measureOpenableTime(events, kill.End, next.End) > limit) {
+		if limit := c.Lease + TakeoverTimeout; delay > limit && (c.TimeScale <= MaxShortTimeScale || c.measureOpenableTime(events, owners, kill.End, next.End) > limit) {
 			c.addViolation(P5, fmt.Sprintf("no open succeeded for %v after a writer was killed, expected at most %v", delay, limit), kill, next)
 		}
 		c.summary.MaxKillToOpenTime = max(c.summary.MaxKillToOpenTime, delay)
@@ -96,10 +96,11 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 
 // measureOpenableTime returns the longest interval between start and end in which P5 applies: the cluster
 // has no disruption, no writer of the database is paused, and no operation succeeds, as one of a live owner would.
-func (c *checker) measureOpenableTime(events []*Event, start, end time.Duration) (longest time.Duration) {
+func (c *checker) measureOpenableTime(events []*Event, owners ownerList, start, end time.Duration) (longest time.Duration) {
 	exemptions := slices.DeleteFunc(slices.Concat(c.disruptions, events), func(event *Event) bool {
 		isOverlapping := event.End > start && event.Start < end
-		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill
+		_, isOwner := owners.indexes[event.Session]
+		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Close && !isOwner
 	})
 	slices.SortFunc(exemptions, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
 	for _, exemption := range exemptions {
