@@ -50,8 +50,8 @@ a segment of its commit log fails it with 90 MiB. On a fast machine a round has 
 
 The failed run has no sizes by directory, and I did not repeat these runs on a disk.
 
-The fixed rate was weaker, so the closed loop runs again beside it, with the original limits on memory. Its limit on disk growth is the original 24 MiB, plus 2 KiB for each commit by which
-the largest late benchmark run exceeds the largest early one. No promise makes the log independent of the commit rate. In both cases the idle node must then return to its early peak, with no allowance.
+The fixed rate was weaker, so the closed loop runs again as a second test, with the original limits. It runs before the package's parallel tests, so that its commit rate stays even.
+In both the idle node must also return to its early peak. A first version allowed 2 KiB more for each further commit of a late benchmark run; a review found that weaker by up to 12 MiB.
 One run on a tmpfs had 16,000 to 22,000 commits in its largest benchmark runs, against 4,000, and no disk growth above 1 MiB.
 
 ## One disk limits the parallelism

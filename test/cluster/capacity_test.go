@@ -39,14 +39,13 @@ var smallSegmentPatch = harness.Patch{Path: "internal/node/node.go", Function: "
 
 func TestLongRunGrowsNeitherDiskNorMemory(t *testing.T) {
 	t.Parallel()
-	t.Run("fixed rate", func(t *testing.T) { checkLongRun(t, "--rate 250", 0) })
-	// The commit log holds all commits of one benchmark run, and their number depends on the machine's load.
-	t.Run("closed loop", func(t *testing.T) { checkLongRun(t, "", 2<<10) })
+	checkLongRun(t, "--rate 250")
 }
 
-// checkLongRun allows logBytesPerCommit of disk for each commit by which the largest late benchmark run exceeds the largest early one.
-func checkLongRun(t *testing.T, rateFlags string, logBytesPerCommit int64) {
-	t.Parallel()
+// It is not parallel: the commit log's size follows the commit rate, which would rise as other tests end.
+func TestLongRunInClosedLoopGrowsNeitherDiskNorMemory(t *testing.T) { checkLongRun(t, "") }
+
+func checkLongRun(t *testing.T, rateFlags string) {
 	// With three nodes, each stores everything.
 	cluster := harness.StartClusterWithProgram(t, harness.BuildPatchedProgram(t, "./cmd/picket", smallSegmentPatch), "--nodes", "3", "--monitors", "1")
 	node := cluster.GetNode(0)
@@ -60,13 +59,12 @@ func checkLongRun(t *testing.T, rateFlags string, logBytesPerCommit int64) {
 	benchFlags := "--prefix constant --databases 16 --rows 100 --delete-fraction 1 " + rateFlags
 	runBench(t, cluster, benchFlags+" --keep")
 
-	type usage struct{ DiskBytes, HeapBytes, ClientResidentBytes, RunCommitCount int64 }
+	type usage struct{ DiskBytes, HeapBytes, ClientResidentBytes int64 }
 	// Each round sends about 60 MB to every node, and leaves the size of the databases unchanged.
 	runRounds := func(roundCount int) (peak usage) {
 		for range roundCount {
 			for commitCount := int64(0); commitCount < 4000; {
-				runCommitCount := runBench(t, cluster, benchFlags+" --reuse").CommitCount
-				commitCount, peak.RunCommitCount = commitCount+runCommitCount, max(peak.RunCommitCount, runCommitCount)
+				commitCount += runBench(t, cluster, benchFlags+" --reuse").CommitCount
 			}
 			l.mustCommit(t, client, 5*chunkedTable.period)
 			peak.DiskBytes = max(peak.DiskBytes, node.GetDiskUsage())
@@ -77,8 +75,7 @@ func checkLongRun(t *testing.T, rateFlags string, logBytesPerCommit int64) {
 		return peak
 	}
 	early, late := runRounds(3), runRounds(7)
-	maxDiskGrowth := 24<<20 + max(late.RunCommitCount-early.RunCommitCount, 0)*logBytesPerCommit
-	if late.DiskBytes > early.DiskBytes+maxDiskGrowth || late.HeapBytes > early.HeapBytes+24<<20 || late.ClientResidentBytes > early.ClientResidentBytes*3/2 {
+	if late.DiskBytes > early.DiskBytes+24<<20 || late.HeapBytes > early.HeapBytes+24<<20 || late.ClientResidentBytes > early.ClientResidentBytes*3/2 {
 		t.Errorf("peak usage grew from %+v in the first 3 rounds to %+v in the next 7", early, late)
 	}
 	harness.WaitUntil(t, time.Minute, func() error {
