@@ -17,7 +17,7 @@ const CallTimeout = 10 * time.Second
 const RenewalBatchDelay = 200 * time.Millisecond
 
 // Lane selects one of the connections to a server, so that one kind of traffic
-// does not queue behind another. A new Client may send small requests of any lane
+// does not queue behind another. While a Client postpones a lane's dial it sends that lane's requests
 // on LaneControl, so a Handler must accept them there.
 type Lane uint8
 

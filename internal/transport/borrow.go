@@ -46,7 +46,8 @@ func (b *spinBackoff) allowSpin() bool {
 
 // AwaitReplies is signal.Wait for a signal that the completions of requests to endpoints set.
 // With the signal of a Client it may run other completions of those connections on the caller's
-// goroutine, except on LaneBulk, whose pollers decrypt large replies in parallel.
+// goroutine, except on LaneBulk, whose pollers decrypt large replies in parallel. If a request
+// went on the control connection and its own lane has connected since, the wait can last until timeout.
 func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
 	if futex, isFutex := signal.(*futexSignal); isFutex && lane != LaneBulk {
 		client := futex.client

@@ -112,8 +112,8 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 	return c.connections[key]
 }
 
-// canUseControlLane reports whether request and its reply are small enough not to delay the leases.
-// A page of the log can have 1 MiB, but only an open or a merge reads it, and it is usually short.
+// canUseControlLane excludes LaneBulk, which would delay the leases, except for ReadLog. Its reply
+// can have 1 MiB, but is usually short, and every takeover needs it from each member.
 func canUseControlLane(lane Lane, request wire.Message) bool {
 	_, isLogRead := request.(*wire.ReadLog)
 	return lane != LaneBulk || isLogRead
@@ -134,7 +134,7 @@ func (c *Client) getConnection(key connectionKey, request wire.Message) (*client
 		return connection, nil
 	}
 	control := c.connections[connectionKey{key.Endpoint, LaneControl}]
-	if control != nil && canUseControlLane(key.lane, request) && !c.laneDials.Allow() {
+	if control != nil && canUseControlLane(key.lane, request) && control.hasSpareCapacity() && !c.laneDials.Allow() {
 		return control, nil
 	}
 	connection = newClientConnection(c, key)

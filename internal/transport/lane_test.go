@@ -49,3 +49,40 @@ func TestEveryLaneOfEightServersGetsItsConnectionAtOnce(t *testing.T) {
 		require.EqualValues(t, transport.LaneCount, getCounter(server, "accepted_connections"))
 	}
 }
+
+func TestLogReadsLeaveTheControlConnectionToLeases(t *testing.T) {
+	f := newFixture(t)
+	handler, requests := newHoldingHandler()
+	_, endpoint := f.startServer(handler)
+	client := f.createClient()
+	client.SetLaneDialBudget(0)
+	startCall(client, endpoint, transport.LaneControl, &wire.GetMap{})
+	receiveValue(t, requests).sendEcho()
+	for range transport.GetMaxActiveRequests(transport.LaneControl) {
+		startCall(client, endpoint, transport.LaneBulk, &wire.ReadLog{})
+	}
+	startCall(client, endpoint, transport.LaneControl, &wire.Renew{})
+	for logReadCount := 0; ; logReadCount++ {
+		if _, isRenewal := receiveValue(t, requests).body.(*wire.Renew); isRenewal {
+			require.Less(t, logReadCount, 2*transport.GetMaxActiveRequests(transport.LaneBulk))
+			return
+		}
+	}
+}
+
+func TestStoppedServerLeavesTheDialBudgetToOthers(t *testing.T) {
+	f := newFixture(t)
+	client := f.createClient()
+	client.SetLaneDialBudget(2)
+	listener, stoppedEndpoint := f.openListener()
+	require.NoError(t, listener.Close())
+	for _, lane := range []transport.Lane{transport.LaneCommit, transport.LaneRead} {
+		require.Error(t, f.callServer(client, stoppedEndpoint))
+		require.Error(t, receiveValue(t, startCall(client, stoppedEndpoint, lane, &wire.GetMap{})))
+	}
+	server, endpoint := f.startServer(echoHandler)
+	for _, lane := range []transport.Lane{transport.LaneControl, transport.LaneCommit, transport.LaneRead} {
+		require.NoError(t, receiveValue(t, startCall(client, endpoint, lane, &wire.GetMap{})))
+	}
+	require.EqualValues(t, 3, getCounter(server, "accepted_connections"))
+}
