@@ -238,6 +238,24 @@ and no checkpoints on the shared disk. Handling during the flush would do that, 
 
 While other programs ran, the virtual disk stopped for 8-10 ms about once a second, for all five nodes at once. No hedge helps against that, and it alone puts 2% of the commits above 2.5 ms.
 
+### The fourth pass as a whole
+
+`33d578f` against `a750ce0`, three alternating runs on 32 cores. The reference ran at 65,400-79,600 commits/s beside the old commit and at 66,000-77,100 beside the new.
+The new commit's runs waited longer for the host's CPUs: 11 to 21 s each, against 1 to 21 s.
+
+| | `33d578f` | `a750ce0` |
+|---|---|---|
+| 64 databases, commits/s | 40,600 (36,200-41,200) | 40,500 (34,800-41,800) |
+| Client CPU there | 155 (154-173) | 152 (148-167) |
+| 64 at 400/s: p50, ms | 1.36 (1.35-1.58) | 1.36 (1.25-1.43) |
+| The same: p99, ms | 3.06 (2.91-3.60) | 2.70 (2.48-3.55) |
+| The same: client CPU | 224 (218-239) | 202 (200-221) |
+| The same through the driver: mean, ms | 1.35 (1.31-1.59) | 1.60 (1.29-1.66) |
+| The same through the driver: p99, ms | 3.33 (2.82-4.42) | 5.14 (2.77-5.28) |
+| 133 at 400/s: commits/s | 55,800 (46,500-56,300) | 53,600 (51,300-55,700) |
+
+Only the client's CPU time at the fixed rate fell in every pair. All other ranges overlap, and the driver's medians are worse. The 7% that the switching runs showed is below what three separate runs can resolve.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to

@@ -120,7 +120,7 @@ What remains is the takeover itself: 19 requests and then SQLite's cold reads, a
 
 At the full count, on 29 one-core machines with four nodes each, the last of 4,020 committed after 14.2 s, but the others' p99 went from 73 to 1,435 ms. Wrong guess: that the probes were most of the interference.
 The p99 was above 1 s from 5 s after the failure, when only handshakes and log reads run. Their number is processes times nodes times lanes, so a quarter-size run has a quarter as many per core, and hid them.
-That attribution is from the timeline, not from a profile. The same handshakes time out when all 300 processes start together. Next to try: fewer connections, by sharing one between lanes until it is busy.
+That attribution is from the timeline, not from a profile. The same handshakes time out when all 300 processes start together.
 The rack's old runs had twice the storage cores and a higher baseline, so their ratios of 2.1 and 3.5 do not compare with this one.
 
 At 14,700 commits/s the cluster held a p99 of about 250 ms for 30 s, and collapsed when the age limit began the checkpoints. About 40% of its commits were hedged, although no standby was faster.
@@ -128,6 +128,41 @@ At 14,700 commits/s the cluster held a p99 of about 250 ms for 30 s, and collaps
 - Not built: a probe that the node answers only when the lease changes. It needs no polls, but waiters and timers on the node, and 1,024 held probes would block a connection's control lane.
 - Not built: skipping the last round of probes. A contender could then take a minority's grants from a live owner.
 - On loopback, with 20 nodes on two cores, the old client took 9.3 s and the new one 11.7 s. Packets are cheap there, so it shows only the cost of the random start.
+
+### The handshakes (reduced; the target is still missed)
+
+A local stand-in has 12 nodes on one core that is 75% to 90% busy, on tmpfs. 20 surviving processes commit 2,000 times a second to 1,000 databases, and 30 successors take over 13 each.
+Their poll and dial rates are divided by ten, so that a node sees what it would among 120. Handshakes were 31% of the nodes' samples after the failure, which confirms the attribution above.
+
+Since `7e027fe` a cold process sends small requests on the control connection, and opens the other lanes at 8 a second. Three alternating runs, the survivors' latency in ms:
+
+| Client | p50 before, and in the next 15 s | p99 before, and in the next 15 s | p99 of single seconds, until the expiry |
+|---|---|---|---|
+| Five connections to each node | 2.3, 5.5; 2.0, 4.2; 1.9, 7.1 | 8.9, 275; 10.7, 242; 12.5, 85 | 11 to 117 |
+| Lanes opened gradually | 1.8, 2.2; 2.5, 2.8; 3.2, 3.9 | 11.3, 114; 14.0, 119; 18.0, 323 | 5 to 29 |
+
+The last first commit came after 11.8 to 12.1 s in all. The second old run reported 16 problems, which I did not examine; the others verified every database.
+The median now stays within 1.25x, but the p99 does not move beyond the noise. It comes from the first second, in which every successor opens its control connections (120 to 533 ms with both clients), and from the takeovers (24 to 107 ms).
+
+| Rejected, one run each | p99 before, and in the next 15 s |
+|---|---|
+| TLS session resumption | 7, 203 |
+| A node accepts 33 handshakes a second (`88d6aa4`, removed in `8326daf`), with the old client | 6, 30 |
+| The same with the new client, two runs | 12, 172; 9, 109 |
+
+I expected the pacing to help both clients. With the new one it did not, and it delays every client's first request to a restarted node.
+
+### Starting all processes at once (not fixed)
+
+100 processes open 400 databases on nodes that run at `nice 18` beside a busy loop. Errors in three alternating runs:
+
+| Client | Errors |
+|---|---|
+| `33d578f` | 189, 239, 310 |
+| Lanes opened gradually | 33, 162, 350 |
+| Plus a handshake timeout of 10 s, and 20 s more for an operation whose majority has answered too late | 64, 45, 147 |
+
+Single runs had given 286, 6 and 0, and I nearly kept the last variant on that. It triples the documented time in which a request fails, and does not remove the errors.
 
 ## A checkpoint after every commit (fixed)
 
@@ -198,3 +233,5 @@ What remains lasts 5 s: about 6,000 new members merge at once, mostly over new c
 
 A successor cannot scan a database before its first commit without spoiling the measurement. The digests are sums, so it starts from zero, and at the end subtracts its own
 transactions from the content. The rest must equal its predecessor's digest. A dead process is only stopped, and continues after the load to write that digest, so the commit path needs no extra file.
+
+At first a database that had returned an error was not verified, which left out up to 3,269 of a run, and the most interesting ones. Since `04e3688` it must hold its acknowledged commits, plus at most the one whose outcome is unknown.
