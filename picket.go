@@ -59,12 +59,30 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 	return &connector{driver: d, request: request, uri: uri}, linked.RegisterVFS()
 }
 
-func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, uri string, err error) {
-	name, query, _ := strings.Cut(dataSourceName, "?")
-	if escapedName, isURI := strings.CutPrefix(name, "file:"); isURI {
-		if name, err = url.PathUnescape(escapedName); err != nil {
-			return request, "", err
+// splitDataSourceName finds the same name in a URI as SQLite does, so that the driver and the extension open one database.
+func splitDataSourceName(dataSourceName string) (name, query string, err error) {
+	uri, isURI := strings.CutPrefix(dataSourceName, "file:")
+	if !isURI {
+		name, query, _ = strings.Cut(dataSourceName, "?")
+		return name, query, nil
+	}
+	uri, _, _ = strings.Cut(uri, "#")
+	name, query, _ = strings.Cut(uri, "?")
+	if remainder, hasAuthority := strings.CutPrefix(name, "//"); hasAuthority {
+		authority, _, _ := strings.Cut(remainder, "/")
+		if authority != "" && authority != "localhost" {
+			return "", "", fmt.Errorf(`the URI has the authority %q, expected none or "localhost"`, authority)
 		}
+		name = remainder[len(authority):]
+	}
+	name, err = url.PathUnescape(name)
+	return name, query, err
+}
+
+func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, uri string, err error) {
+	name, query, err := splitDataSourceName(dataSourceName)
+	if err != nil {
+		return request, "", err
 	}
 	parameters, err := url.ParseQuery(query)
 	if err != nil {
@@ -99,8 +117,7 @@ func (c *connector) Driver() driver.Driver { return c.driver }
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	database, err := sqlitevfs.Acquire(ctx, c.request)
 	if err != nil {
-		code := sqlitevfs.GetOpenResultCode(err)
-		return nil, fmt.Errorf("%w: %w", sqlite3.Error{Code: sqlite3.ErrNo(code & int(sqlite3.ErrNoMask)), ExtendedCode: sqlite3.ErrNoExtended(code)}, err)
+		return nil, addResultCode(err, sqlitevfs.GetOpenResultCode(err))
 	}
 	connection, err := c.driver.SQLite.Open(c.uri)
 	if err != nil {
@@ -110,6 +127,12 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 		return nil, errors.Join(err, database.Release())
 	}
 	return &Conn{SQLiteConn: connection.(*sqlite3.SQLiteConn), database: database}, nil
+}
+
+// addResultCode makes cause also match a sqlite3.Error with extendedCode.
+func addResultCode(cause error, extendedCode int) error {
+	code := sqlite3.ErrNo(extendedCode & int(sqlite3.ErrNoMask))
+	return fmt.Errorf("%w: %w", sqlite3.Error{Code: code, ExtendedCode: sqlite3.ErrNoExtended(extendedCode)}, cause)
 }
 
 // Conn is the connection that sql.Conn.Raw provides.
@@ -153,11 +176,16 @@ func (c *Conn) ResetSession(context.Context) error {
 }
 
 // Close implements driver.Conn. Closing the last connection to a database releases its lease.
+// If that fails, the error has the code SQLITE_IOERR, and no commit is lost.
 func (c *Conn) Close() error {
 	database := c.database
 	if database == nil {
 		return nil
 	}
 	c.database = nil
-	return errors.Join(c.SQLiteConn.Close(), database.Release())
+	closeErr := c.SQLiteConn.Close()
+	if err := database.Release(); err != nil {
+		return errors.Join(closeErr, addResultCode(err, int(sqlite3.ErrIoErr)))
+	}
+	return closeErr
 }

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
-	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
@@ -133,7 +132,7 @@ func killReplica(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	nodeName := deployment.GetNodeName(clusterMap.Groups[clusterMap.Layout.GetLockGroup(databaseName)].Members[0].Node)
+	nodeName := clusterMap.Groups[clusterMap.Layout.GetLockGroup(databaseName)].Members[0].Node.GetName()
 	content, err := os.ReadFile(filepath.Join(directory, nodeName+".pid"))
 	if err != nil {
 		return err

@@ -34,6 +34,20 @@ import would leave an empty database. `OpenOptions.DefersCreation` leaves that t
 The first version did not defer for a source of size 0, which has no commit. A test found that a rejected FIFO
 then left a database behind. An empty source now opens a second time, after it has been accepted.
 
+## What a failed import leaves
+
+A walk-through by a model that was new to the project found 1.9 GB of chunks after seven interrupted imports of a 144 MiB file, under names that `list` and `info` did not show.
+Members keep a chunk until a checkpoint passes its LSN, and nobody opens a name that has no database. A refused file had the same effect, because the upload runs beside `quick_check`.
+
+| Option | Verdict |
+|---|---|
+| A failed import opens the name again, whose barrier and checkpoint trim the chunks | Kept. It cannot undo a commit whose outcome is unknown, which a delete could |
+| `list` names the killed imports | Kept, on standard error, so that a script which exports every listed name still works |
+| Nodes drop the chunks of an expired lease | Rejected: a record on a minority may index them, and only a barrier settles that |
+| The monitors open such names | Not built: it would give them a client's right to every database |
+
+The same walk-through found that a skipped `quick_check` was silent. Defining placeholder collations would let it run, but it would then report wrong row orders in valid files, so the import warns.
+
 ## Speed: the 200 MB/s target is not shown
 
 All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 1,010 MiB, five nodes.

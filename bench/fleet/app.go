@@ -115,7 +115,7 @@ func runApp(ctx context.Context, s *scenario, configPath string, processIndex in
 	}
 	for _, d := range a.databases {
 		_ = d.Close() // Only a failing process's databases are still open.
-		d.record.Acknowledged, d.record.Attempted = d.GetExpected()
+		d.record.Acknowledged, d.record.Attempted = d.GetExpectedDigests()
 		record.Databases = append(record.Databases, d.record)
 	}
 	for key, latencies := range a.latencies {

@@ -2,6 +2,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "register.h"
 
@@ -11,6 +12,9 @@ typedef void sql_function(void *context, int argument_count, void **arguments);
 typedef int create_function_routine(sqlite3 *, const char *name, int argument_count, int encoding,
                                     void *user_data, sql_function *, void *step, void *final);
 typedef void result_text_routine(void *context, const char *text, int size, void (*free)(void *));
+typedef int row_callback(void *user_data, int column_count, char **values, char **names);
+typedef int exec_routine(sqlite3 *, const char *sql, row_callback *, void *user_data, char **error);
+typedef const char *db_filename_routine(sqlite3 *, const char *schema);
 
 static sigset_t host_signal_mask;
 
@@ -38,6 +42,26 @@ static void get_last_error(void *context, int argument_count, void **arguments) 
 
 #define LOAD_FIELD(result, name, parameters) .name = (result(*) parameters)slots[SLOT_##name],
 
+static int abort_unless_in_memory(void *user_data, int column_count, char **values, char **names) {
+    return strcmp(values[0], "memory");
+}
+
+// For an empty name SQLite calls no method of the VFS. It creates a temporary database, whose
+// commits would vanish with the connection. This runs for each new connection, and fails that open.
+static int reject_empty_name(sqlite3 *connection, char **message, const abi_function *slots) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    abi_vfs *vfs = NULL;
+    sqlite.file_control(connection, "main", ABI_FCNTL_VFS_POINTER, &vfs);
+    const char *name = ((db_filename_routine *)slots[SLOT_db_filename])(connection, "main");
+    if (vfs != sqlite.vfs_find("picket") || (name != NULL && name[0] != '\0') ||
+        ((exec_routine *)slots[SLOT_exec])(connection, "PRAGMA journal_mode",
+                                           abort_unless_in_memory, NULL, NULL) == ABI_OK) {
+        return ABI_OK;
+    }
+    *message = sqlite.mprintf("picket: invalid database name: it is empty");
+    return ABI_CANTOPEN;
+}
+
 int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function *slots) {
     int version = ((int (*)(void))slots[SLOT_libversion_number])();
     if (version < MIN_SQLITE_VERSION) {
@@ -47,6 +71,9 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
     }
     abi_routines routines = {ABI_ROUTINES(LOAD_FIELD)};
     int code = picket_register_vfs(&routines);
+    if (code == ABI_OK) {
+        code = ((int (*)(abi_function))slots[SLOT_auto_extension])((abi_function)reject_empty_name);
+    }
     if (code != ABI_OK) {
         return code;
     }

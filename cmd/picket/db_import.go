@@ -46,8 +46,8 @@ does not stop the others, and sets exit status 1.`,
 		Args: requireArguments(1, 2),
 		RunE: parent.bindCatalog(flags.runImport),
 	}
-	command.Flags().BoolVar(&flags.options.Overwrites, "overwrite", false, "replace a database that exists")
-	command.Flags().BoolVar(&flags.skipsExisting, "skip-existing", false, "keep a database that exists, without an error")
+	command.Flags().BoolVar(&flags.options.Overwrites, "overwrite", false, "replace a database that has content")
+	command.Flags().BoolVar(&flags.skipsExisting, "skip-existing", false, "keep a database that has content, without an error")
 	command.Flags().BoolVar(&flags.options.SkipsIntegrityCheck, "skip-check", false, "do not run PRAGMA quick_check on the source")
 	command.Flags().StringVar(&flags.pattern, "pattern", "*", "import only the files of DIRECTORY whose base names match this `glob`")
 	command.Flags().IntVar(&flags.options.Parallelism, "parallel", 16, "number of files in flight")
@@ -100,6 +100,9 @@ func (f *importFlags) runImport(command *cobra.Command, databases *catalog.Catal
 		switch err := errs[index]; {
 		case err == nil:
 			importedSize += transfer.Size
+			if transfer.Warning != "" {
+				command.PrintErrf("picket: import %q: warning: %s\n", transfer.Path, escapeText(transfer.Warning))
+			}
 		case f.skipsExisting && errors.Is(err, catalog.ErrExists):
 			results[index].Status = "skipped"
 			skippedCount++

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 func newListCommand(flags *databaseFlags) *cobra.Command {
@@ -18,9 +19,12 @@ func newListCommand(flags *databaseFlags) *cobra.Command {
   picket db list tenants/ --json | jq -r '.[] | select(.lease.state == "held") | .name'`,
 		Args: requireArguments(0, 1),
 		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
-			summaries, err := databases.ListDatabases(command.Context(), strings.Join(arguments, ""))
+			summaries, interruptedNames, err := databases.ListDatabases(command.Context(), strings.Join(arguments, ""))
 			if err != nil {
 				return err
+			}
+			for _, name := range interruptedNames {
+				command.PrintErrf("picket: an import or delete of %q was killed; repeat it, or free its space with `picket db delete`\n", name)
 			}
 			if flags.isJSON {
 				return printJSON(command.OutOrStdout(), summaries)
@@ -82,9 +86,9 @@ func formatOwner(lease catalog.Lease) string {
 }
 
 func formatPlacement(location catalog.Placement) string {
-	text := fmt.Sprintf("group %d on %s", location.Group, joinNodeNames(location.Replicas))
+	text := fmt.Sprintf("group %d on %s", location.Group, placement.JoinNodeNames(location.Replicas))
 	if len(location.Standbys) > 0 {
-		text += "; standbys " + joinNodeNames(location.Standbys)
+		text += "; standbys " + placement.JoinNodeNames(location.Standbys)
 	}
 	return text
 }

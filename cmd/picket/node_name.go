@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
@@ -23,13 +22,5 @@ func parseNodeID(text string) (placement.NodeID, error) {
 }
 
 func describeNode(id placement.NodeID) string {
-	return fmt.Sprintf("%s (ID %d)", deployment.GetNodeName(id), id)
-}
-
-func joinNodeNames(ids []placement.NodeID) string {
-	names := make([]string, len(ids))
-	for index, id := range ids {
-		names[index] = deployment.GetNodeName(id)
-	}
-	return strings.Join(names, ", ")
+	return fmt.Sprintf("%s (ID %d)", id.GetName(), id)
 }

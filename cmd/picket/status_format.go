@@ -8,7 +8,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/pumice-fleetworks/picket/internal/deployment"
 	"github.com/pumice-fleetworks/picket/internal/status"
 )
 
@@ -108,7 +107,7 @@ func formatNodes(cluster *status.Cluster) []string {
 			}
 			measurements = fmt.Sprintf("%d\t%s\t%s", node.StaleShardCount, flushLatency, humanize.IBytes(node.DiskAvailable))
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s", deployment.GetNodeName(node.ID), node.ID, node.Address, cmp.Or(node.Rack, "-"),
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s", node.ID.GetName(), node.ID, node.Address, cmp.Or(node.Rack, "-"),
 			node.State, node.MemberCount, node.ReplicaCount, measurements))
 	}
 	return rows

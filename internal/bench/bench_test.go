@@ -41,8 +41,8 @@ func TestWorkloadsMatchTheirModel(t *testing.T) {
 		options := createOptions()
 		options.Workload, options.DeleteFraction = workload, 0.5
 		d := runLocalWorkload(t, options)
-		if err := d.Verify(); err != nil || d.expected.CounterSum != expectedIncrements {
-			t.Errorf("%s: verify returned %v with %d increments, expected nil and %d", workload, err, d.expected.CounterSum, expectedIncrements)
+		if err := d.Verify(); err != nil || d.attempted.CounterSum != expectedIncrements {
+			t.Errorf("%s: verify returned %v with %d increments, expected nil and %d", workload, err, d.attempted.CounterSum, expectedIncrements)
 		}
 	}
 }

@@ -36,8 +36,8 @@ type Database struct {
 	statements [statementCount]*sql.Stmt
 
 	isCreated bool
-	// expected differs from acknowledged by the commit that is in flight or has failed.
-	expected, acknowledged Digest
+	// attempted differs from acknowledged by the commit that is in flight or has failed.
+	attempted, acknowledged Digest
 	// accountHashes holds hashRow of each account, for a read-only workload.
 	accountHashes []uint64
 }
@@ -58,9 +58,11 @@ func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
 // GetName returns the database's name in the cluster.
 func (d *Database) GetName() string { return d.name }
 
-// GetExpected returns the content that the transactions so far must leave, without and with a last one
+// GetExpectedDigests returns the content that the transactions so far must leave, without and with a last one
 // whose commit failed. After a failure of SetUp, only AccountCount is set.
-func (d *Database) GetExpected() (acknowledged, attempted Digest) { return d.acknowledged, d.expected }
+func (d *Database) GetExpectedDigests() (acknowledged, attempted Digest) {
+	return d.acknowledged, d.attempted
+}
 
 // ReadStatus returns the result of PRAGMA picket_status.
 func (d *Database) ReadStatus() (status volume.Status, err error) {
@@ -127,8 +129,8 @@ func (d *Database) expectResult(query, expected string) error {
 // SetUp opens the database, fills it unless it is reused, and prepares the statements.
 func (d *Database) SetUp() error {
 	if d.options.Reuses {
-		d.expected.AccountCount = uint64(d.options.RowCount)
-		d.acknowledged = d.expected
+		d.attempted.AccountCount = uint64(d.options.RowCount)
+		d.acknowledged = d.attempted
 	}
 	if err := d.openConnection(); err != nil {
 		return err
@@ -148,7 +150,7 @@ func (d *Database) SetUp() error {
 	if err := d.prepareStatements(); err != nil {
 		return err
 	}
-	d.expected, d.acknowledged = content, content
+	d.attempted, d.acknowledged = content, content
 	return nil
 }
 
@@ -164,14 +166,14 @@ func (d *Database) preloadRows() error {
 		CREATE INDEX event_by_account ON event(account_id);`
 	for firstID := 0; firstID < d.options.RowCount; firstID += preloadRowCount {
 		rowCount := min(preloadRowCount, d.options.RowCount-firstID)
-		d.expected.AccountCount += uint64(rowCount)
+		d.attempted.AccountCount += uint64(rowCount)
 		script += fmt.Sprintf(`WITH RECURSIVE series(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM series LIMIT %d)
 			INSERT INTO account SELECT id, %d, hex(randomblob(%d)) FROM series;
 			COMMIT`, firstID, rowCount, counterBase, payloadSize/2)
 		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
 			return fmt.Errorf("preload %d rows, at row %d: %w", d.options.RowCount, firstID, err)
 		}
-		d.acknowledged, script = d.expected, "BEGIN IMMEDIATE;"
+		d.acknowledged, script = d.attempted, "BEGIN IMMEDIATE;"
 	}
 	return d.reopenConnection()
 }
@@ -230,8 +232,8 @@ func (d *Database) ReadContent() (content Digest, err error) {
 // Verify checks all content of a database that SetUp has opened.
 func (d *Database) Verify() error {
 	content, err := d.ReadContent()
-	if err == nil && content != d.expected {
-		return fmt.Errorf("verification failed: the content is %+v, expected %+v", content, d.expected)
+	if err == nil && content != d.attempted {
+		return fmt.Errorf("verification failed: the content is %+v, expected %+v", content, d.attempted)
 	}
 	return err
 }

@@ -64,13 +64,13 @@ func (d *Database) RunTransaction() error {
 		write = d.writeWide
 	}
 	if err := write(); err != nil {
-		d.expected = d.acknowledged
+		d.attempted = d.acknowledged
 		return err
 	}
 	if err := d.executeStatement(commitTransaction); err != nil {
 		return err
 	}
-	d.acknowledged = d.expected
+	d.acknowledged = d.attempted
 	return nil
 }
 
@@ -84,14 +84,14 @@ func (d *Database) writeSmall() error {
 	if err := d.executeStatement(insertEvent, accountID, payload); err != nil {
 		return err
 	}
-	d.expected.EventCount++
-	d.expected.EventHashSum += hashRow(accountID, payload)
+	d.attempted.EventCount++
+	d.attempted.EventHashSum += hashRow(accountID, payload)
 	if d.random.Float64() < d.options.DeleteFraction {
 		if err := d.deleteEvent(); err != nil {
 			return err
 		}
 	}
-	d.expected.addIncrements(accountID, 1)
+	d.attempted.addIncrements(accountID, 1)
 	return d.executeStatement(updateAccount, accountID)
 }
 
@@ -101,8 +101,8 @@ func (d *Database) deleteEvent() error {
 	if err := d.statements[deleteOldestEvent].QueryRow().Scan(&accountID, &payload); err != nil {
 		return fmt.Errorf("delete the oldest event: %w", err)
 	}
-	d.expected.EventCount--
-	d.expected.EventHashSum -= hashRow(accountID, payload)
+	d.attempted.EventCount--
+	d.attempted.EventHashSum -= hashRow(accountID, payload)
 	return nil
 }
 
@@ -110,7 +110,7 @@ func (d *Database) writeWide() error {
 	stride := int64(d.options.RowCount / wideUpdateCount)
 	firstID := d.random.Int64N(stride)
 	for index := range int64(wideUpdateCount) {
-		d.expected.addIncrements(firstID+index*stride, 1)
+		d.attempted.addIncrements(firstID+index*stride, 1)
 	}
 	return d.executeStatement(updateAccountSeries, firstID, stride, wideUpdateCount)
 }

@@ -54,7 +54,6 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	isInterrupted := !state.Last.Exists && state.Last.LSN > state.Checkpoint.LSN
-	options := quorum.OpenOptions{Creates: isInterrupted, DefersCreation: true}
+	options := quorum.OpenOptions{Creates: isIncomplete(state), DefersCreation: true}
 	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }

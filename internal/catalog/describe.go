@@ -53,16 +53,26 @@ type Placement struct {
 	Standbys []placement.NodeID   `json:"standby_ids,omitempty"`
 }
 
-// ListDatabases returns the databases whose names start with prefix, in name order.
-func (c *Catalog) ListDatabases(ctx context.Context, prefix string) ([]Summary, error) {
-	states, err := c.client.ListDatabases(ctx)
-	summaries := make([]Summary, 0, len(states))
+// ListDatabases returns the databases whose names start with prefix, in name order. interruptedNames
+// have no database, but keep the space of a killed import or delete until DeleteDatabase or another import.
+func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries []Summary, interruptedNames []string, err error) {
+	states, err := c.client.ListLockStates(ctx)
+	summaries = make([]Summary, 0, len(states))
 	for _, state := range states {
-		if strings.HasPrefix(state.Name, prefix) {
+		switch {
+		case !strings.HasPrefix(state.Name, prefix):
+		case state.Last.Exists:
 			summaries = append(summaries, summarizeState(state))
+		case isIncomplete(state) && state.RemainingLease == 0:
+			interruptedNames = append(interruptedNames, state.Name)
 		}
 	}
-	return summaries, err
+	return summaries, interruptedNames, err
+}
+
+// isIncomplete reports whether an import of a new database, or a delete, is running or was interrupted.
+func isIncomplete(state wire.LockState) bool {
+	return !state.Last.Exists && state.Last.LSN > state.Checkpoint.LSN
 }
 
 // DescribeDatabase wraps quorum.ErrNotFound if there is no database called name.

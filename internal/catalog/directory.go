@@ -9,6 +9,7 @@ import (
 
 // PlanDirectoryImport returns a transfer for each file below directory whose base name matches the glob
 // pattern, except journals, WALs and WAL indexes. A database's name is namePrefix and the relative path.
+// A directory that cannot be listed yields one transfer, which fails.
 func PlanDirectoryImport(directory, namePrefix, pattern string) ([]Transfer, error) {
 	if _, err := filepath.Match(pattern, ""); err != nil {
 		return nil, fmt.Errorf("pattern %q: %w", pattern, err)
@@ -16,8 +17,11 @@ func PlanDirectoryImport(directory, namePrefix, pattern string) ([]Transfer, err
 	var transfers []Transfer
 	// The separator makes WalkDir follow a directory argument that is a symbolic link.
 	err := filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			transfers = append(transfers, Transfer{Path: path, planErr: err})
+		}
 		if err != nil || entry.IsDir() {
-			return err
+			return nil
 		}
 		isSelected, _ := filepath.Match(pattern, entry.Name()) // The pattern is well-formed.
 		if _, isAuxiliary := findDatabaseOf(path); isAuxiliary || !isSelected {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -35,6 +36,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 		return transfer, fmt.Errorf("create a file in directory %q: %w", directory, err)
 	}
 	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if info, err := os.Stat(path); err == nil {
+		// As with SQLite's journals, only root can keep another user as the owner.
+		owner := info.Sys().(*syscall.Stat_t)
+		_ = file.Chown(int(owner.Uid), int(owner.Gid))
+	}
 	var hash uint64
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
@@ -71,6 +77,11 @@ func checkDestination(path string, overwrites bool) error {
 		return fmt.Errorf("%q has mode %v, expected the path of a regular file", path, info.Mode())
 	case !overwrites:
 		return fmt.Errorf("%w: file %q", ErrExists, path)
+	}
+	if isLocked, err := sqlitefile.IsLocked(path); err != nil {
+		return err
+	} else if isLocked {
+		return fmt.Errorf("another process has a lock on %q; close the database there first", path)
 	}
 	for _, auxiliaryPath := range sqlitefile.ListAuxiliaryPaths(path) {
 		if info, err := os.Stat(auxiliaryPath); err == nil && info.Size() > 0 {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// maxSnapshotCount bounds the attempts on a file that is being modified.
 	maxSnapshotCount   = 5
 	uploadPollInterval = 100 * time.Millisecond
+	// discardTimeout bounds the clean-up after a failed import, whose cause may be an outage.
+	discardTimeout = 3 * time.Second
 )
 
 // Transfer pairs a local file with a database.
@@ -29,6 +32,10 @@ type Transfer struct {
 	Path string `json:"path"`
 	Name string `json:"name"`
 	Size int64  `json:"size_bytes"`
+	// Warning says why an imported file has not been checked.
+	Warning string `json:"warning,omitempty"`
+	// planErr is set if Path is a directory that cannot be listed.
+	planErr error
 }
 
 // ImportOptions configure ImportFiles.
@@ -68,20 +75,35 @@ func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options
 }
 
 func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options ImportOptions, progress *Progress) error {
-	if err := wire.ValidateName(transfer.Name); err != nil {
+	if err := cmp.Or(transfer.planErr, wire.ValidateName(transfer.Name)); err != nil {
 		return err
 	}
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
+	var uploadedSize uint64
 	err := c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
-		return replaceContent(ctx, database, transfer, options, progress)
+		err := replaceContent(ctx, database, transfer, options, progress)
+		uploadedSize = database.GetStatus().ChunkBytes
+		return err
 	})
+	if err != nil && uploadedSize > 0 {
+		c.discardChunks(ctx, transfer.Name)
+	}
 	if err == nil && transfer.Size == 0 {
 		// An empty file causes no commit that would create the database.
 		return c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true}, func(*volume.Volume) error { return nil })
 	}
 	return err
+}
+
+// discardChunks frees the chunks of a transaction that has not committed. The
+// barrier of another open takes their LSN, and its checkpoint then trims them.
+func (c *Catalog) discardChunks(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
+	defer cancel()
+	// The open of a name without a database fails after its checkpoint.
+	_ = c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
 }
 
 func replaceContent(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) error {
@@ -92,7 +114,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	defer transaction.Rollback()
 	hash, err := uint64(0), sqlitefile.ErrModified
 	for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
-		hash, err = writeSnapshot(ctx, transaction, transfer.Path, options, progress)
+		hash, err = writeSnapshot(ctx, transaction, transfer, options, progress)
 	}
 	if err != nil {
 		return err
@@ -119,12 +141,12 @@ func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, err == nil && info.Mode().IsRegular()
 }
 
-// writeSnapshot replaces the content of transaction with that of the database at path, and returns its hash.
-func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path string, options ImportOptions, progress *Progress) (hash uint64, err error) {
+// writeSnapshot replaces the content of transaction with that of the database at transfer.Path, and returns its hash.
+func writeSnapshot(ctx context.Context, transaction *volume.Transaction, transfer *Transfer, options ImportOptions, progress *Progress) (hash uint64, err error) {
 	if err := transaction.Truncate(0); err != nil {
 		return 0, err
 	}
-	snapshot, err := sqlitefile.OpenSnapshot(ctx, path)
+	snapshot, err := sqlitefile.OpenSnapshot(ctx, transfer.Path, volume.FindTemporaryDirectory())
 	if err != nil {
 		return 0, err
 	}
@@ -134,7 +156,13 @@ func writeSnapshot(ctx context.Context, transaction *volume.Transaction, path st
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
-		readers.Go(func() error { return snapshot.CheckIntegrity(ctx) })
+		readers.Go(func() error {
+			err := snapshot.CheckIntegrity(ctx)
+			if errors.Is(err, sqlitefile.ErrUnchecked) {
+				transfer.Warning, err = err.Error(), nil
+			}
+			return err
+		})
 	}
 	readers.Go(func() (err error) {
 		hash, err = copyContent(ctx, io.NewOffsetWriter(transaction, 0), snapshot, snapshot.Size(), progress)

@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/config"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/security"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -37,9 +36,6 @@ type Directory string
 
 // GetServerName returns the name of the node or monitor with index.
 func GetServerName(role transport.Role, index int) string { return fmt.Sprintf("%s-%d", role, index) }
-
-// GetNodeName returns the name of the node with id.
-func GetNodeName(id placement.NodeID) string { return GetServerName(transport.RoleNode, int(id)-1) }
 
 // GetPath returns the path of a file in d.
 func (d Directory) GetPath(elements ...string) string {

@@ -3,6 +3,8 @@ package fanout
 import (
 	"fmt"
 	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 // ShortfallError reports too few successes. It wraps the error of each failure.
@@ -15,22 +17,21 @@ type ShortfallError struct {
 // Error states each cause once, with the nodes that have reported it.
 func (e *ShortfallError) Error() string {
 	var causes []string
-	nodesByCause := map[string][]string{}
+	nodesByCause := map[string][]placement.NodeID{}
 	for _, failure := range e.Failures {
 		cause := fmt.Sprint(failure.Err)
 		if nodesByCause[cause] == nil {
 			causes = append(causes, cause)
 		}
-		nodesByCause[cause] = append(nodesByCause[cause], fmt.Sprint(failure.Node))
+		nodesByCause[cause] = append(nodesByCause[cause], failure.Node)
 	}
 	var message strings.Builder
-	fmt.Fprintf(&message, "%d of %d required nodes succeeded in time", e.SuccessCount, e.RequiredCount)
+	fmt.Fprintf(&message, "%d of %d required nodes succeeded", e.SuccessCount, e.RequiredCount)
 	for _, cause := range causes {
-		nodes, noun := nodesByCause[cause], "node"
-		if len(nodes) > 1 {
-			noun = "nodes"
-		}
-		fmt.Fprintf(&message, "; %s %s: %s", noun, strings.Join(nodes, ", "), cause)
+		fmt.Fprintf(&message, "; %s: %s", placement.JoinNodeNames(nodesByCause[cause]), cause)
+	}
+	if len(causes) == 0 {
+		message.WriteString(" in time")
 	}
 	return message.String()
 }

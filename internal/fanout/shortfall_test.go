@@ -15,7 +15,7 @@ func TestShortfallErrorGroupsEqualCauses(t *testing.T) {
 	err := &ShortfallError{SuccessCount: 1, RequiredCount: 3, Failures: []Response{
 		{Node: 4, Err: createDenial()}, {Node: 2, Err: io.EOF}, {Node: 1, Err: createDenial()},
 	}}
-	require.EqualError(t, err, fmt.Sprintf("1 of 3 required nodes succeeded in time; nodes 4, 1: %v; node 2: EOF", createDenial()))
+	require.EqualError(t, err, fmt.Sprintf("1 of 3 required nodes succeeded; node-3, node-0: %v; node-1: EOF", createDenial()))
 	require.ErrorIs(t, err, wire.StatusDenied)
 	require.ErrorIs(t, err, io.EOF)
 }

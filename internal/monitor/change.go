@@ -114,7 +114,7 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 	m := editor.GetMap()
 	existing := m.GetNode(request.Node)
 	if existing == nil || existing.Address == "" {
-		return fmt.Errorf("%w: the cluster has no node %d", wire.StatusNotFound, request.Node)
+		return fmt.Errorf("%w: the cluster has no node ID %d", wire.StatusNotFound, request.Node)
 	}
 	row := *existing
 	if request.Cancels {
@@ -131,7 +131,7 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 		}
 	}
 	if remainingCount < placement.ReplicaCount {
-		return fmt.Errorf("%w: draining node %d would leave %d active nodes, and a cluster needs %d; add a node first",
+		return fmt.Errorf("%w: draining node ID %d would leave %d active nodes, and a cluster needs %d; add a node first",
 			wire.StatusInvalid, row.ID, remainingCount, placement.ReplicaCount)
 	}
 	row.State = placement.NodeDraining

@@ -126,7 +126,7 @@ func (n *Node) fetchMapFromNode(id placement.NodeID) {
 			err = n.installMap(&body.Update)
 		}
 		if err != nil {
-			n.options.Logger.Debug("cannot fetch the cluster map", "node", id, "error", err)
+			n.options.Logger.Debug("cannot fetch the cluster map", "node", id.GetName(), "error", err)
 		}
 	})
 }

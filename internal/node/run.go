@@ -63,7 +63,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	server.Store(transport.NewServer(tlsConfig, n, logger))
 	defer server.Load().Close()
 	go func() { options.OnFatalError(server.Load().Serve(listener)) }()
-	logger.Info("storage node started", "node", configuration.ID, "address", configuration.Address)
+	logger.Info("storage node started", "node", configuration.ID.GetName(), "address", configuration.Address)
 	select {
 	case <-ctx.Done():
 		return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
@@ -12,6 +13,18 @@ import (
 
 // NodeID identifies a storage node. IDs start at 1 and are never reused.
 type NodeID uint32
+
+// GetName returns the name by which files, commands and messages call the node. It counts from 0.
+func (id NodeID) GetName() string { return fmt.Sprintf("node-%d", int(id)-1) }
+
+// JoinNodeNames returns the names of ids, separated by commas.
+func JoinNodeNames(ids []NodeID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = id.GetName()
+	}
+	return strings.Join(names, ", ")
+}
 
 // NodeState says whether a node may hold data.
 type NodeState uint8

@@ -16,7 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// listConcurrency is the number of groups that ListDatabases reads at a time.
+// listConcurrency is the number of groups that ListLockStates reads at a time.
 const listConcurrency = 64
 
 // DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
@@ -43,8 +43,9 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 	return merged, nil
 }
 
-// ListDatabases returns the state of every existing database that the client's certificate may open, in name order.
-func (c *Client) ListDatabases(ctx context.Context) ([]wire.LockState, error) {
+// ListLockStates returns the state of every name that the client's certificate may open, in name order.
+// That includes the names that have been opened, but whose database does not exist.
+func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 	if err := c.ensureMap(ctx); err != nil {
 		return nil, err
 	}
@@ -68,7 +69,7 @@ func (c *Client) ListDatabases(ctx context.Context) ([]wire.LockState, error) {
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	states := slices.DeleteFunc(slices.Concat(statesByGroup...), func(state wire.LockState) bool { return !state.Last.Exists })
+	states := slices.Concat(statesByGroup...)
 	slices.SortFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
 	return states, nil
 }

@@ -61,8 +61,8 @@ type Client struct {
 	readLatency medianLatency
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
-	// commitTransfers has the large records and chunks, so that a commit never waits for a checkpoint or a read in transfers.
-	transfers, commitTransfers transferLimiter
+	// stripeTransfers limits checkpoints and large reads. commitTransfers limits large records and chunks, so that they never wait for those.
+	stripeTransfers, commitTransfers transferLimiter
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -115,7 +115,7 @@ func NewClient(options Options) *Client {
 		firstMapLock:   semaphore.NewWeighted(1),
 		renewalRequest: make(chan struct{}, 1),
 	}
-	client.transfers.listAnswering, client.commitTransfers.listAnswering = client.listAnsweringNodes, client.listAnsweringNodes
+	client.stripeTransfers.listAnswering, client.commitTransfers.listAnswering = client.listAnsweringNodes, client.listAnsweringNodes
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)

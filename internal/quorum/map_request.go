@@ -43,7 +43,9 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	}
 	cause := context.Cause(ctx)
 	for _, failure := range collector.Failures {
-		if cause == nil || errors.Is(failure.Err, transport.ErrUntrusted) {
+		if errors.Is(failure.Err, transport.ErrUntrusted) {
+			return nil, failure.Err
+		} else if cause == nil {
 			cause = failure.Err
 		}
 	}

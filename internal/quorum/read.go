@@ -54,7 +54,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 	var bulkNodes []placement.NodeID
 	if read.BlockCount > maxReadLaneBlockCount {
 		bulkNodes = s.client.view.Load().getShardGroup(s.name, s.layout.GetShard(read.FirstBlock)).ListShardHolders()
-		lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, s.client.transfers.getHedgeDelay(bulkNodes))
+		lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, s.client.stripeTransfers.getHedgeDelay(bulkNodes))
 	}
 	attempt := func(ctx context.Context, view *clusterView) error {
 		group := view.getShardGroup(s.name, s.layout.GetShard(read.FirstBlock))
@@ -100,7 +100,7 @@ func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byt
 		group := view.Groups[s.groupIndex]
 		nodes := placement.ListNodes(group.Members)
 		return s.client.readFromAny(ctx, view, hedgedRead{
-			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: max(chunkHedgeDelay, s.client.transfers.getHedgeDelay(nodes)),
+			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: max(chunkHedgeDelay, s.client.stripeTransfers.getHedgeDelay(nodes)),
 			buildRequest: func(node placement.NodeID) wire.Message {
 				member, _ := group.FindMember(node)
 				return &wire.ReadChunk{Route: getMemberRoute(s.name, group, member), ID: id}

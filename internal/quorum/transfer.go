@@ -20,10 +20,10 @@ const (
 	// transferResendTimeout is the wait for replies before further copies are sent, which add to the load that has delayed them.
 	transferResendTimeout = operationTimeout / 2
 	// A transfer outlasts a timeout if its nodes answer on the control lane within pingTimeout, and so are overloaded
-	// rather than lost. It ends after maxTransferAttemptCount attempts, or when none has succeeded for maxStallDuration.
-	pingTimeout             = 2 * time.Second
-	maxTransferAttemptCount = 3
-	maxStallDuration        = 2 * operationTimeout
+	// rather than lost. It ends after maxTransferAttemptCount attempts, or when none has succeeded for maxTransferStallDuration.
+	pingTimeout              = 2 * time.Second
+	maxTransferAttemptCount  = 3
+	maxTransferStallDuration = 2 * operationTimeout
 )
 
 // transferWindow limits the bytes of transfers in flight to one node.
@@ -56,7 +56,7 @@ type transferLimiter struct {
 
 // retryTransfer is retryWithLease for an attempt that moves size bytes to or from nodes.
 func (s *Session) retryTransfer(ctx context.Context, nodes []placement.NodeID, size int, attempt func(context.Context, *clusterView) error) error {
-	return s.client.transfers.runTransfer(ctx, nodes, size, func() error {
+	return s.client.stripeTransfers.runTransfer(ctx, nodes, size, func() error {
 		return s.retryWithLease(ctx, func(_ context.Context, view *clusterView) error {
 			attemptCtx, cancel := withLazyTimeout(ctx, transferResendTimeout)
 			defer cancel()
@@ -97,7 +97,7 @@ func (l *transferLimiter) runTransfer(ctx context.Context, nodes []placement.Nod
 	for attemptCount, firstTime := 1, time.Now(); ; attemptCount++ {
 		t := l.enqueueTransfer(nodes, size)
 		if err := l.awaitAdmission(ctx, t, firstTime); err != nil {
-			return fmt.Errorf("%w: %d bytes wait for earlier transfers to nodes %v: %w", ErrUnavailable, size, nodes, err)
+			return fmt.Errorf("%w: %d bytes wait for earlier transfers to %s: %w", ErrUnavailable, size, placement.JoinNodeNames(nodes), err)
 		}
 		start := time.Now()
 		err := operation()
@@ -185,7 +185,7 @@ func (l *transferLimiter) awaitAdmission(ctx context.Context, t *transfer, first
 
 // listUsableNodes returns the nodes with which t may continue after a timeout, or nil if it must fail. It was requested at firstTime.
 func (l *transferLimiter) listUsableNodes(ctx context.Context, t *transfer, firstTime time.Time) []placement.NodeID {
-	if min(time.Since(firstTime), time.Since(l.getProgressTime(t))) >= maxStallDuration {
+	if min(time.Since(firstTime), time.Since(l.getProgressTime(t))) >= maxTransferStallDuration {
 		return nil
 	}
 	if nodes := l.listAnswering(ctx, t.nodes); 2*len(nodes) > len(t.nodes) {

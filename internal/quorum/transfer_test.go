@@ -98,7 +98,7 @@ func TestTransferWithMajorityOvertakesThoseWithout(t *testing.T) {
 }
 
 func TestTimedOutTransferIsRepeatedWhileNodesAnswer(t *testing.T) {
-	for isReachable, expectedCount := range map[bool]int{false: 1, true: int(maxStallDuration / operationTimeout)} {
+	for isReachable, expectedCount := range map[bool]int{false: 1, true: int(maxTransferStallDuration / operationTimeout)} {
 		synctest.Test(t, func(t *testing.T) {
 			attemptCount := 0
 			err := newTestLimiter(isReachable).runTransfer(t.Context(), listTestNodes(), 1, func() error {

@@ -54,7 +54,7 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 	for range maxPassCount {
 		err := r.transferChanges(ctx, key, source, acceptsLostBlocks)
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
-			return fmt.Errorf("pull from node %d: %w", source.ID, err)
+			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
 		}
 		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.Version {
 			return nil

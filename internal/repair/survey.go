@@ -125,7 +125,7 @@ func (r *Repairer) listPeer(
 		r.listPeer(ctx, layout, node, surveys[len(surveys)/2:], listings)
 		return
 	} else if err != nil {
-		r.options.Logger.Debug("listing shards failed", "peer", node.ID, "error", err)
+		r.options.Logger.Debug("listing shards failed", "peer", node.ID.GetName(), "error", err)
 		return
 	}
 	for _, group := range request.Groups {

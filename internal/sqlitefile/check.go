@@ -27,8 +27,13 @@ const (
 	maxPageSize           = 65536
 )
 
-// ErrCorrupt reports a database that fails PRAGMA quick_check.
-var ErrCorrupt = errors.New("the database is corrupt")
+// Errors of CheckIntegrity.
+var (
+	// ErrCorrupt reports a database that fails PRAGMA quick_check.
+	ErrCorrupt = errors.New("the database is corrupt")
+	// ErrUnchecked reports a schema that needs a collation, a function or a tokenizer of the database's application.
+	ErrUnchecked = errors.New("PRAGMA quick_check cannot run without the application")
+)
 
 // validateHeader accepts an empty file, which SQLite treats as an empty database.
 func validateHeader(content *io.SectionReader) error {
@@ -62,14 +67,13 @@ func validateHeader(content *io.SectionReader) error {
 	return nil
 }
 
-// CheckIntegrity runs PRAGMA quick_check. It returns nil if the check needs a
-// collation or a function that only the database's application defines.
+// CheckIntegrity runs PRAGMA quick_check.
 func (s *Snapshot) CheckIntegrity(ctx context.Context) error {
 	result, err := queryDatabase(ctx, s.file.Name(), "mode=ro&immutable=1&_ignore_check_constraints=1", "PRAGMA quick_check(1)")
 	sqliteError, _ := errors.AsType[sqlite3.Error](err)
 	switch {
 	case sqliteError.Code == sqlite3.ErrError:
-		return nil
+		return fmt.Errorf("%w: %w", ErrUnchecked, err)
 	case sqliteError.Code == sqlite3.ErrCorrupt || sqliteError.Code == sqlite3.ErrNotADB:
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err == nil && result != "ok":

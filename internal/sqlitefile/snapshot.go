@@ -26,22 +26,22 @@ type Snapshot struct {
 
 // OpenSnapshot returns the last committed state of the database at path. Until
 // Close it may hold the locks of a SQLite reader. A database with a WAL or a hot
-// journal is copied to $TMPDIR and recovered there.
-func OpenSnapshot(ctx context.Context, path string) (*Snapshot, error) {
+// journal is copied to a new directory in scratchDirectory, and recovered there.
+func OpenSnapshot(ctx context.Context, path, scratchDirectory string) (*Snapshot, error) {
 	source, err := openSource(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{file: source.file, source: source}
-	if err := snapshot.prepareContent(ctx); err != nil {
+	if err := snapshot.prepareContent(ctx, scratchDirectory); err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
 	return snapshot, nil
 }
 
-func (s *Snapshot) prepareContent(ctx context.Context) error {
+func (s *Snapshot) prepareContent(ctx context.Context, scratchDirectory string) error {
 	if suffixes := s.source.listRecoverySuffixes(); len(suffixes) > 0 {
-		if err := s.recoverCopy(ctx, suffixes); err != nil {
+		if err := s.recoverCopy(ctx, scratchDirectory, suffixes); err != nil {
 			return err
 		}
 	}
@@ -56,8 +56,8 @@ func (s *Snapshot) prepareContent(ctx context.Context) error {
 	return nil
 }
 
-func (s *Snapshot) recoverCopy(ctx context.Context, suffixes []string) (err error) {
-	if s.temporaryDirectory, err = os.MkdirTemp("", "picket-import-"); err != nil {
+func (s *Snapshot) recoverCopy(ctx context.Context, scratchDirectory string, suffixes []string) (err error) {
+	if s.temporaryDirectory, err = os.MkdirTemp(scratchDirectory, "picket-import-"); err != nil {
 		return fmt.Errorf("create a directory for recovery (set TMPDIR to move it): %w", err)
 	}
 	copyPath := filepath.Join(s.temporaryDirectory, "database")

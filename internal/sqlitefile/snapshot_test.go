@@ -29,7 +29,7 @@ func createDatabase(t *testing.T, statements string) (writer *sql.DB, path strin
 
 func openSnapshot(t *testing.T, path string) *Snapshot {
 	t.Helper()
-	snapshot, err := OpenSnapshot(t.Context(), path)
+	snapshot, err := OpenSnapshot(t.Context(), path, t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, snapshot.Close()) })
 	return snapshot
@@ -69,7 +69,7 @@ func TestSnapshotWaitsForAWriterThatHasWrittenTheFile(t *testing.T) {
 	_, path := createDatabase(t, "PRAGMA cache_size=2; BEGIN; INSERT INTO item VALUES (randomblob(1000000))")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if _, err := OpenSnapshot(ctx, path); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := OpenSnapshot(ctx, path, t.TempDir()); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("OpenSnapshot returned error %v, expected %q", err, context.DeadlineExceeded)
 	}
 }

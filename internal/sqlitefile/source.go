@@ -55,6 +55,19 @@ func FindMainPath(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, isAuxiliary
 }
 
+// IsLocked reports whether a connection holds one of SQLite's locks on the database at path.
+// In rollback mode a connection holds none between its transactions.
+func IsLocked(path string) (bool, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return false, ignoreMissingFile(err)
+	}
+	// Every lock level includes the shared range.
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: sharedLockOffset, Len: sharedLockSize}
+	err = os.NewSyscallError("fcntl", unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock))
+	return lock.Type != unix.F_UNLCK, errors.Join(err, file.Close())
+}
+
 // source is a database under a reader's locks.
 type source struct {
 	file *os.File

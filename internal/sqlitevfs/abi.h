@@ -47,6 +47,7 @@ enum {
     ABI_FCNTL_PRAGMA = 14,
     ABI_FCNTL_SYNC = 21,
     ABI_FCNTL_COMMIT_PHASETWO = 22,
+    ABI_FCNTL_VFS_POINTER = 27,
     ABI_FCNTL_JOURNAL_POINTER = 28,
     ABI_FCNTL_PDB = 30,
     ABI_FCNTL_CKPT_DONE = 37,
@@ -69,6 +70,7 @@ enum {
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
     SLOT_create_function = 45,
+    SLOT_exec = 55,
     SLOT_libversion_number = 67,
     SLOT_mprintf = 69,
     SLOT_result_text = 85,
@@ -76,7 +78,9 @@ enum {
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
     SLOT_log = 167,
+    SLOT_db_filename = 180,
     SLOT_uri_parameter = 189,
+    SLOT_auto_extension = 192,
     SLOT_database_file_object = 251,
     SLOT_txn_state = 252,
     SLOT_db_name = 264,

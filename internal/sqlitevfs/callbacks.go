@@ -50,7 +50,7 @@ func getResultCode(err error, defaultCode C.int) C.int {
 	switch {
 	case errors.Is(err, quorum.ErrFailed):
 		return defaultCode
-	case wire.IsDiskFull(err), errors.Is(err, volume.ErrTooLarge):
+	case wire.IsDiskFullError(err), errors.Is(err, volume.ErrTooLarge):
 		return C.ABI_FULL
 	case errors.Is(err, volume.ErrCorrupt):
 		return C.ABI_IOERR_DATA

@@ -33,7 +33,7 @@ type ClientOptions struct {
 	AddressOverrides map[string]string
 }
 
-// Client is the Network over TCP. It opens a connection per endpoint and lane on first use, within laneDialRate.
+// Client is the Network over TCP. It opens a connection per endpoint and lane on first use; see getConnection.
 // A panic on one of its goroutines, a Completion's included, closes the connection concerned.
 type Client struct {
 	tlsConfig   *tls.Config
@@ -197,5 +197,5 @@ func (c *Client) getDialAddress(address string) string {
 }
 
 func (c *Client) describeError(key connectionKey, err error) error {
-	return fmt.Errorf("request to %s at %s: %w", key.ServerName, c.getDialAddress(key.Address), err)
+	return fmt.Errorf("request to %s: %w", c.getDialAddress(key.Address), err)
 }

@@ -85,8 +85,8 @@ func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) 
 	return nil
 }
 
-// findTemporaryDirectory prefers /var/tmp, as SQLite does, because /tmp is often in memory.
-func findTemporaryDirectory() string {
+// FindTemporaryDirectory prefers /var/tmp, as SQLite does, because /tmp is often in memory.
+func FindTemporaryDirectory() string {
 	const diskDirectory = "/var/tmp"
 	if os.Getenv("TMPDIR") == "" && unix.Access(diskDirectory, unix.W_OK) == nil {
 		return diskDirectory
@@ -96,7 +96,7 @@ func findTemporaryDirectory() string {
 
 // CreateSpillFile returns an unlinked file in directory, or for "" in the default of Options.TemporaryDirectory.
 func CreateSpillFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(cmp.Or(directory, findTemporaryDirectory()), "picket-spill-")
+	file, err := os.CreateTemp(cmp.Or(directory, FindTemporaryDirectory()), "picket-spill-")
 	if err != nil {
 		return nil, err
 	}

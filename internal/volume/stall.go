@@ -9,10 +9,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
-// maxStallDuration is the time for which a commit or a close waits while the process writes no part of any batch.
-const maxStallDuration = 20 * time.Second
+// maxCheckpointStallDuration is the time for which a commit or a close waits while the process writes no part of any batch.
+const maxCheckpointStallDuration = 20 * time.Second
 
-var errStalled = fmt.Errorf("%w: no checkpoint has made progress for %v", quorum.ErrUnavailable, maxStallDuration)
+var errStalled = fmt.Errorf("%w: no checkpoint has made progress for %v", quorum.ErrUnavailable, maxCheckpointStallDuration)
 
 // checkpointProgress bounds the waits for a checkpoint. Each request has a timeout, but the wait for other volumes' batch slots has none.
 type checkpointProgress struct {
@@ -22,18 +22,18 @@ type checkpointProgress struct {
 
 func (p *checkpointProgress) recordPart() { p.partTime.Store(new(time.Now())) }
 
-// withStallDeadline returns a context that ends with the cause errStalled after maxStallDuration. Each part extends that deadline.
+// withStallDeadline returns a context that ends with the cause errStalled after maxCheckpointStallDuration. Each part extends that deadline.
 func (p *checkpointProgress) withStallDeadline(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	var checkProgress func()
 	checkProgress = func() {
-		if partTime := p.partTime.Load(); ctx.Err() == nil && partTime != nil && time.Since(*partTime) < maxStallDuration {
-			time.AfterFunc(maxStallDuration-time.Since(*partTime), checkProgress)
+		if partTime := p.partTime.Load(); ctx.Err() == nil && partTime != nil && time.Since(*partTime) < maxCheckpointStallDuration {
+			time.AfterFunc(maxCheckpointStallDuration-time.Since(*partTime), checkProgress)
 		} else {
 			cancel(errStalled)
 		}
 	}
-	timer := time.AfterFunc(maxStallDuration, checkProgress)
+	timer := time.AfterFunc(maxCheckpointStallDuration, checkProgress)
 	return ctx, func() {
 		timer.Stop()
 		cancel(nil)

@@ -148,7 +148,7 @@ func GetBody[T Message](reply *Reply) (T, error) {
 	return body, nil
 }
 
-// IsDiskFull reports whether err is StatusDiskFull, or the error of a full file system or an exhausted quota.
-func IsDiskFull(err error) bool {
+// IsDiskFullError reports whether err is StatusDiskFull, or the error of a full file system or an exhausted quota.
+func IsDiskFullError(err error) bool {
 	return errors.Is(err, StatusDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -1,11 +1,14 @@
 package adoption
 
 import (
+	"cmp"
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,9 +35,20 @@ func TestNothingIsOverwrittenWithoutTheFlag(t *testing.T) {
 	writeFile(t, export+"-wal", "frames of another database")
 	expectPicketError(t, cluster, "SQLite would apply it", "db", "export", "orders", export, "--overwrite")
 	require.NoError(t, os.Remove(export+"-wal"))
+	writer, err := sql.Open("sqlite3", export+"?_txlock=immediate")
+	require.NoError(t, err)
+	transaction, err := writer.Begin()
+	require.NoError(t, err)
+	expectPicketError(t, cluster, "another process has a lock", "db", "export", "orders", export, "--overwrite")
+	require.NoError(t, errors.Join(transaction.Rollback(), writer.Close()))
 	expectEqual(t, "equality of the export and the first file", readFile(t, export) == readFile(t, first), true)
 
+	ownerID := cmp.Or(os.Getuid(), 12345) // Root gives the file to another user.
+	require.NoError(t, os.Chown(export, ownerID, -1))
 	cluster.MustRunPicket("db", "export", "orders", export, "--overwrite")
+	info, err := os.Stat(export)
+	require.NoError(t, err)
+	expectEqual(t, "owner of the export", int(info.Sys().(*syscall.Stat_t).Uid), ownerID)
 	expectEqual(t, "equality of the export and the second file", readFile(t, export) == readFile(t, second), true)
 	expectEqual(t, "count of the files and the directory", len(describeDirectory(t, directory)), 4)
 }

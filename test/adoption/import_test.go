@@ -3,6 +3,7 @@ package adoption
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -97,7 +98,7 @@ func TestImportAcceptsSchemaThatNeedsTheApplication(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "custom.db")
 	// The collation uint and the function sha3 exist only in the sqlite3 shell.
 	runSQLite(t, path, createTable, insertRows(1, 10), "CREATE INDEX sorted ON item(text COLLATE uint)", "CREATE INDEX hashed ON item(sha3(text))")
-	cluster.MustRunPicket("db", "import", path)
+	require.Contains(t, queryPicket[[]catalog.Transfer](t, cluster, "import", path)[0].Warning, "quick_check cannot run")
 	cluster.MustRunPicket("db", "export", "custom.db", path+".export")
 	expectEqual(t, "equality of the export and the source", readFile(t, path+".export") == readFile(t, path), true)
 }
@@ -166,7 +167,7 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	runSQLite(t, smallPath, createTable, insertRows(1, 10))
 	runSQLite(t, largePath, createTable, insertRows(1, 30000))
 	cluster.MustRunPicket("db", "import", smallPath, "old")
-	for _, name := range []string{"old", "new"} {
+	for _, name := range []string{"old", "new", "abandoned"} {
 		proxies, configPath := cluster.StartMessageProxies()
 		for _, proxy := range proxies {
 			proxy.Hold(func(request wire.Message) bool {
@@ -184,6 +185,42 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	cluster.StartClient(harness.Driver, "old").ExpectOutput(selectRows, formatRows(10))
 	cluster.MustRunPicket("db", "import", largePath, "new")
 	cluster.StartClient(harness.Driver, "new").ExpectOutput(selectRows, formatRows(30000))
+
+	listDatabases := func() string {
+		output, err := cluster.NewCommand(harness.BuildPicket(t), "db", "list").CombinedOutput()
+		require.NoError(t, err)
+		return string(output)
+	}
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if output := listDatabases(); !strings.Contains(output, `"abandoned" was killed`) {
+			return fmt.Errorf("the list is %q, expected a note about the abandoned import", output)
+		}
+		return nil
+	})
+	cluster.MustRunPicket("db", "delete", "abandoned")
+	require.NotContains(t, listDatabases(), "was killed")
+}
+
+func TestRefusedImportFreesItsChunks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	path := filepath.Join(t.TempDir(), "large")
+	// The check finds the NULL last, so the upload has usually begun.
+	runSQLite(t, path, createTable, insertRows(1, 400000), "INSERT INTO item(text) VALUES (NULL)",
+		".dbconfig defensive off", "PRAGMA writable_schema=ON", "UPDATE sqlite_schema SET sql = replace(sql, 'TEXT', 'TEXT NOT NULL')")
+	node := cluster.GetNode(0)
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if expectPicketError(t, cluster, "use --skip-check", "db", "import", path); node.FetchCounter("chunk_log_written_bytes") == 0 {
+			return errors.New("no import has uploaded a chunk")
+		}
+		return nil
+	})
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if size := node.FetchCounter("chunk_log_live_bytes"); size > 0 {
+			return fmt.Errorf("%s keeps %d bytes of chunks", node.Name, size)
+		}
+		return nil
+	})
 }
 
 func TestDirectoryImportContinuesAfterAFailureAndResumes(t *testing.T) {
@@ -205,6 +242,13 @@ func TestDirectoryImportContinuesAfterAFailureAndResumes(t *testing.T) {
 	expectPicketError(t, cluster, `such as "tenants/"`, "db", "import", directory, "tenants")
 	cluster.MustRunPicket("db", "import", filepath.Join(directory, "eu", "7.db"), "copies/")
 	cluster.StartClient(harness.Driver, "copies/7.db").ExpectOutput(selectRows, formatRows(8))
+
+	// Unlike missing permissions, a path above PATH_MAX also stops root from listing a directory.
+	root, err := os.OpenRoot(directory)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(root.MkdirAll(strings.Repeat(strings.Repeat("d", 250)+"/", 20), 0o755), root.Close()))
+	expectPicketError(t, cluster, "Imported 1, skipped 0, failed 1", "db", "import", directory, "others/", "--pattern", "7.db")
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, strings.Repeat("d", 250))))
 
 	cluster.MustRunPicket("db", "delete", "tenants/eu/3.db")
 	results := queryPicket[[]struct{ Name, Status string }](t, cluster, "import", directory, "tenants/", "--pattern", "[3-4].db", "--skip-existing")

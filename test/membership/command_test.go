@@ -105,7 +105,7 @@ func TestInvalidCommandsReportTheirCause(t *testing.T) {
 		"--lease is 3s, but the cluster":    {"cluster", "up", "--dir", cluster.Directory, "--lease", "3s"},
 		"client.json already exists":        {"cluster", "add-client", "--dir", cluster.Directory, "client"},
 		`name is "../outside"`:              {"cluster", "add-client", "--dir", cluster.Directory, "../outside"},
-		"the cluster has no node 9":         {"node", "drain", "9"},
+		"the cluster has no node ID 9":      {"node", "drain", "9"},
 		`node is "0", expected an ID`:       {"node", "drain", "0"},
 		"needs an admin certificate":        {"node", "drain", "1", "--config", cluster.ClientConfigPath},
 		"not older than the nodes' version": {"monitor", "restore-map"},

@@ -33,6 +33,36 @@ func TestNamesAreOpaque(t *testing.T) {
 	expectStored(cluster, "a%3Fb", countItems, "0")
 }
 
+func TestDriverAndExtensionFindTheSameNameInAURI(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for path, name := range map[string]string{"///data/a": "/data/a", "//localhost/data/b": "/data/b", "/data/c": "/data/c", "%2F/d": "//d"} {
+		writer := cluster.StartClient(harness.Extension, path)
+		writer.MustExecute(createItems)
+		writer.MustClose()
+		for _, database := range []string{"file:" + path, name} {
+			openConnection(t, cluster, database+"?mode=rw").expectOutput(countItems, "0")
+		}
+	}
+	pool, err := sql.Open("picket", "file:/data/a?mode=rw&config="+url.QueryEscape(cluster.ClientConfigPath)+"#fragment")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(pool.Ping(), pool.Close()))
+	_, err = sql.Open("picket", "file://host/data/a")
+	require.ErrorContains(t, err, `authority "host"`)
+}
+
+func TestFailedCloseIsAnIOError(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	pool := openPool(t, cluster, "orders")
+	_, err := pool.Exec(createItems)
+	require.NoError(t, err)
+	for index := range 2 {
+		cluster.GetNode(index).Kill()
+	}
+	require.Equal(t, sqlite3.ErrIoErr, getCode(pool.Close()))
+}
+
 func TestDataSourceParameters(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

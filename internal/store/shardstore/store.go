@@ -270,7 +270,7 @@ func (s *Store) validateKey(key Key) error {
 
 // wrapDiskError adds wire.StatusDiskFull to an error that reports a full disk.
 func wrapDiskError(err error) error {
-	if wire.IsDiskFull(err) {
+	if wire.IsDiskFullError(err) {
 		return fmt.Errorf("%w: %w", wire.StatusDiskFull, err)
 	}
 	return err

@@ -111,7 +111,7 @@ func (l *Log) maintainSegments() error {
 			return err
 		}
 		if missingCount > 0 && len(l.pool.files) == 0 {
-			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !wire.IsDiskFull(err) {
+			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !wire.IsDiskFullError(err) {
 				return err
 			}
 		}
@@ -143,6 +143,7 @@ func (l *Log) growPool(count, existingCount int) error {
 	return err
 }
 
+// setDiskFull records the result of preparing segments, which has used the files that were released before it.
 func (l *Log) setDiskFull(isDiskFull bool) {
 	l.mutex.Lock()
 	isChanged := l.isDiskFull != isDiskFull

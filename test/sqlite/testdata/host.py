@@ -150,6 +150,16 @@ def explain_failed_open() -> None:
     assert "/missing/client.json" in load_extension().execute("SELECT picket_last_error()").fetchone()[0]
 
 
+def reject_empty_name() -> None:
+    open_database(100)
+    expect_error(lambda: connect("file:?vfs=picket"), sqlite3.SQLITE_CANTOPEN)
+    for uri in ["", "file::memory:?vfs=picket", "file:cache?mode=memory&vfs=picket"]:
+        connection = connect(uri)
+        connection.execute("PRAGMA encoding='UTF-16le'")
+        insert_rows(connection, 1)
+        assert connection.execute("PRAGMA encoding").fetchone() == ("UTF-16le",)
+
+
 def undo_commit() -> None:
     """Shrinks the Picket database in a transaction whose later, local half fails.
 
