@@ -256,6 +256,16 @@ The new commit's runs waited longer for the host's CPUs: 11 to 21 s each, agains
 
 Only the client's CPU time at the fixed rate fell in every pair. All other ranges overlap, and the driver's medians are worse. The 7% that the switching runs showed is below what three separate runs can resolve.
 
+With 192 processes the new commit had a p99 of 11 to 25 ms there, where `81a298c` had had 6.4 on another day, so I suspected the second read. It is not the cause. 128 processes at 100/s, alternating on 16 cores of a busy machine:
+
+| | `33d578f` | `041c0d9` |
+|---|---|---|
+| p50, ms | 4.4, 4.2, 3.5 | 3.9, 3.1, 2.6 |
+| p99, ms | 16.9, 18.7, 13.8 | 21.5, 10.4, 8.2 |
+| Storage CPU | 193, 184, 174 | 187, 186, 184 |
+
+In that case 65% of a node's samples are in the kernel: 31% in `sendto`, which on loopback includes the client's receive path and its wake-up, and 22% in the durable write. Handling the requests is 12%, and reading with decryption another 11%.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
