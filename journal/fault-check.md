@@ -388,3 +388,54 @@ A further 30 s without delay had a p99 of 16 ms and a maximum of 41 ms, while tw
 
 The renewal schedule began to read a session's last position, which an open wrote without the lock. The simulation had been run without `-race`, so nothing showed it
 until `.ci/run`. The value only selects a renewal interval. The write now takes the lock; the fault runs above predate that change.
+
+## The check of `a750ce0`
+
+By a model that wrote none of the product. Two runs at a time had 8 cores each of a 32-core VM, whose other cores ran the simulation. This section lists every run.
+
+| `fault.test` | Acknowledged commits | Takeovers | Longest time from a kill to an open | From an owner's kill | Violations |
+|---|---|---|---|---|---|
+| `-databases 8 -duration 240s` | 155,625 | 639 | 7.4 s | 7.4 s | 0 |
+| The same at `60f5bea` | 150,015 | 651 | 8.2 s | | 0 |
+| The same with `-nodes 3` | 169,774 | 620 | 7.3 s | 7.6 s | 0 |
+| The same with `-stripe-size 256KiB` | 154,569 | 580 | 7.2 s | 7.2 s | 0 |
+| `-databases 8 -duration 120s -nodes 16` | 85,562 | 368 | 7.7 s | | 0 |
+| `-databases 8 -lease 10s` | 561,690 | 137 | 24.6 s | 47.7 s | 0 |
+| `-databases 8 -lease 10s -time-scale 4s` | 341,170 | 130 | 25.4 s | 25.4 s | 0 |
+| `-databases 40 -duration 240s` | 102,842 | 1,715 | 30.9 s | 8.2 s | 0 |
+
+The scenarios below aim at the changes since `33d578f`. They use the same recorder and checker, with a 2 s lease unless stated, and are not in the repository.
+The first two used builds with counters in `internal/transport`, to show that the new paths ran: in one of the two cold processes, and in the nodes and the Go process.
+
+| Scenario | Acknowledged commits | Takeovers | Longest time from a kill to an open | Result |
+|---|---|---|---|---|
+| 20 nodes that are killed and paused; two cold processes share 16 databases. On a control connection: 3,737 reads, 136 commit requests, 2 log reads, no renewal | 157,944 | 405 | 4.9 s | Passed |
+| The same with 12 databases of 16 rows and a 1 s lease: 141, 106, 16 and none | 229,715 | 397 | 3.0 s | Passed |
+| One Go driver process with 128 databases of 16 rows in a closed loop, under kills and pauses: 471,868 deferred sends, 76,177 frames in second reads | 578,766 | 1,738 | 7.8 s | **8 violations of P4** |
+| The same at `60f5bea`, without counters | 688,147 | 1,442 | 10.3 s | Passed |
+| A rolling upgrade from `33d578f` with pauses between the steps; old and new clients compete | 136,403 | 164 | 7.4 s | Passed |
+| `picket bench` of both versions, 64 databases each, default settings, through a rolling upgrade, a renewal of certificates, an added node and a drain | 2,313,979 | | | No error, every row verified, slowest commit 86 ms |
+| Two nodes added and two drained under faults, then two of five lost for good, with a drain that waits | 123,929 | 131 | 10.8 s | Passed |
+| 12 nodes, 10 s lease: all monitors and two, then three nodes paused for 75 s. The longest operation took 22.4 s | 173,598 | 64 | 82.5 s, across an outage | Passed |
+| The link faults at the same time as the faults of servers and disks, 1 s lease | 128,777 | 415 | 9.9 s | Passed |
+| Five disks of 300 MiB are filled and freed | | | | **Not healthy after 120 s**, so the history was not checked |
+| Diagnosis: those disks without a filler | 207,559 | 115 | 3.6 s | Passed |
+| Diagnosis: those disks filled and freed, and the load stops 45 s later | 51,861 | 76 | 12.3 s | No violation; degraded until the load stopped |
+| Five disks of 2 GiB are filled and freed twice | 111,507 | 91 | 17.4 s | Passed |
+
+The runs with full disks accept `SQLITE_FULL`. None of the 92 commits that returned it was read or built on afterwards.
+
+### Findings
+
+None lost a commit or returned wrong data.
+
+- **A failed `Close` of the Go driver had no result code.** After a lost lease or without a cluster it returned the bare cause, where P4 promises `SQLITE_IOERR`. No history had used the driver.
+  `041c0d9` adds the code. A directed test fails before it and passes after it, and the repeated scenario has 13 such closes.
+- **For 50 ms after `SQLITE_FULL`, a read on that connection gets `SQLITE_IOERR`.** The error of a full backlog wraps `ErrUnavailable`, so `checkLease` takes the next statement for the rollback after an outage.
+  The documents say that reads work on full disks. A directed test fails at `a750ce0` and `60f5bea`; its second read, 2 s later, succeeds.
+- **On a disk of 300 MiB the logs take the space that is freed.** Under this load they hold 190 to 240 MiB for under 30 MiB of stripes, and up to 280 MiB once checkpoints have failed. The free space then stays below the
+  reserve, so shards cannot grow, and the backlogs keep the logs large. The cluster was healthy 10 s after the load stopped. With 2 GiB it was healthy 0.2 s after the filler's deletion. No document named a minimum disk size.
+- **P5's rule can hide a late open.** It times only the last kill before an open, so the kill of a contender restarts the limit for a dead owner. The column "From an owner's kill" is a separate pass over the histories.
+  Its 47.7 s include 30 s in which every server was down, and the lease that follows a restart. The rule also came within 0.1 s of a false violation with 40 databases, where a live owner read for 27 s.
+
+Not covered: power loss, clock jumps and slow disks, which need separate machines; quotas; 4,000 takeovers; a renewal on a control connection.
