@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/mattn/go-sqlite3"
@@ -92,11 +93,15 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 	if name == ":memory:" || mode == "memory" {
 		return request, "", errors.New("an in-memory database is not stored in the cluster; use the sqlite3 driver")
 	}
-	request = sqlitevfs.OpenRequest{
-		Name:        name,
-		ConfigPath:  parameters.Get("config"),
-		LockTimeout: parameters.Get("lock_timeout"),
-		Creates:     mode == "" || mode == "rwc",
+	if vfs := parameters.Get("vfs"); vfs != "" && vfs != "picket" {
+		return request, "", fmt.Errorf("vfs is %q, expected picket or none; use the sqlite3 driver for a local file", vfs)
+	}
+	if !slices.Contains([]string{"", "ro", "rw", "rwc"}, mode) {
+		return request, "", fmt.Errorf("mode is %q, expected ro, rw or rwc", mode)
+	}
+	request = sqlitevfs.OpenRequest{Name: name, LockTimeout: parameters.Get("lock_timeout"), Creates: mode == "" || mode == "rwc"}
+	if parameters.Has("config") {
+		request.ConfigPath = new(parameters.Get("config"))
 	}
 	parameters.Set("vfs", "picket")
 	// SQLite shares a cache by name alone, so a new connection would join a failed one, or one to another cluster.

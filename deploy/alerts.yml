@@ -34,11 +34,17 @@ groups:
         annotations:
           summary: "{{ $value }} groups lack a member or a copy."
       - alert: PicketNodeDown
-        expr: max(picket_monitor_nodes{state="down"}) > 0
+        expr: max(sum without (state) (picket_monitor_nodes{state=~"down|lost"})) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes are down."
+      - alert: PicketMonitorDown
+        expr: up == 0 and on (job, instance) last_over_time(picket_monitor_healthy[7d])
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The monitor {{ $labels.instance }} does not answer."
       - alert: PicketServerUnhealthy
         expr: picket_node_healthy == 0 or picket_monitor_healthy == 0
         for: 5m

@@ -432,9 +432,9 @@ None lost a commit or returned wrong data.
 - **A failed `Close` of the Go driver had no result code.** After a lost lease or without a cluster it returned the bare cause, where P4 promises `SQLITE_IOERR`. No history had used the driver.
   `041c0d9` adds the code. A directed test fails before it and passes after it, and the repeated scenario has 13 such closes.
 - **For 50 ms after `SQLITE_FULL`, a read on that connection gets `SQLITE_IOERR`.** The error of a full backlog wraps `ErrUnavailable`, so `checkLease` takes the next statement for the rollback after an outage.
-  The documents say that reads work on full disks. A directed test fails at `a750ce0` and `60f5bea`; its second read, 2 s later, succeeds.
+  The documents say that reads work on full disks. A directed test fails at `a750ce0` and `60f5bea`; its second read, 2 s later, succeeds. `checkLease` now exempts that error.
 - **On a disk of 300 MiB the logs take the space that is freed.** Under this load they hold 187 to 231 MiB for under 30 MiB of stripes, and about 280 MiB once checkpoints have failed. The free space then stays below the
-  reserve, so shards cannot grow, and the backlogs keep the logs large. The cluster was healthy 10 s after the load stopped. With 2 GiB it was healthy 0.2 s after the filler's deletion. No document named a minimum disk size.
+  reserve, so shards cannot grow, and the backlogs keep the logs large. The cluster was healthy 10 s after the load stopped. With 2 GiB it was healthy 0.2 s after the filler's deletion. The operations page now asks for 2 GiB.
 - **P5's rule can hide a late open.** It times only the last kill before an open, so the kill of a contender restarts the limit for a dead owner. The column "From an owner's kill" is a separate pass over the histories.
   Its 47.7 s include 30 s in which every server was down, and the lease that follows a restart. The rule also came within 0.1 s of a false violation with 40 databases, where a live owner read for 27 s.
 

@@ -44,3 +44,8 @@ round trips, two of them with a flush.
 
 **A contender watches renewal counts, not expiry times.** A restarted node assumes a full lease, so its expiry moves
 without any live owner. An open returns `SQLITE_BUSY` when the count has risen on a majority.
+
+That was wrong once renewals had their own lane, which a node reads up to 200 ms late: a dead owner's last renewal could be counted after the contender's first probe.
+An open directly after `SIGKILL` then failed in 17 of 20 trials if the owner had just opened, and in 6 of 150 at random times; with renewals on the control lane, in 0 of 170.
+No fault test saw it, since `SQLITE_BUSY` is an allowed answer there. A renewal now counts only if the member took it more than 1/25 of a lease after that probe.
+Requiring two renewals would have doubled the time until `SQLITE_BUSY`.

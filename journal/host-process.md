@@ -19,3 +19,14 @@ below, but adds two process switches to each commit and a second thing to run. I
 - A Go program has no exit hook, so it releases a lease only on `Close`.
 - A fatal error of the Go runtime, such as running out of memory, is not a panic and ends the host.
 - A handler without `SA_ONSTACK` that is installed after the last open is unprotected.
+
+## Two ways to commit to the wrong place
+
+Both came from walk-throughs by models that were new to the project, after all fault tests had passed.
+
+**The environment.** Go's `os.Getenv` reads a copy that it takes from the process's initial array. A Python program that set `PICKET_CONFIG` itself was ignored, unless it
+only replaced an inherited value before the load. Every test had passed the variable to a child process. The extension now calls the C library's `getenv`, which Go's `os.Setenv` also updates.
+
+**An empty name.** For `file:?vfs=picket` SQLite creates a temporary database without calling the VFS. The only hook is an automatic extension, which runs for each new connection.
+A temporary and an in-memory database both have an empty file name, so it tells them apart by `PRAGMA journal_mode`. My first version rejected every error of that statement, which
+includes a shared in-memory database with a locked schema. The check ends with `sqlite3_shutdown`, and `ATTACH ''` cannot have one, because `VACUUM` uses it.

@@ -53,10 +53,13 @@ static int reject_empty_name(sqlite3 *connection, char **message, const abi_func
     abi_vfs *vfs = NULL;
     sqlite.file_control(connection, "main", ABI_FCNTL_VFS_POINTER, &vfs);
     const char *name = ((db_filename_routine *)slots[SLOT_db_filename])(connection, "main");
-    if (vfs != sqlite.vfs_find("picket") || (name != NULL && name[0] != '\0') ||
-        ((exec_routine *)slots[SLOT_exec])(connection, "PRAGMA journal_mode",
-                                           abort_unless_in_memory, NULL, NULL) == ABI_OK) {
+    if (vfs != sqlite.vfs_find("picket") || (name != NULL && name[0] != '\0')) {
         return ABI_OK;
+    }
+    exec_routine *exec = (exec_routine *)slots[SLOT_exec];
+    if (exec(connection, "PRAGMA journal_mode", abort_unless_in_memory, NULL, NULL) != ABI_ABORT) {
+        // This clears the error of a shared in-memory database whose schema is locked.
+        return exec(connection, "", NULL, NULL, NULL);
     }
     *message = sqlite.mprintf("picket: invalid database name: it is empty");
     return ABI_CANTOPEN;

@@ -38,7 +38,8 @@ brought back. Without --force the command changes nothing, and counts the groups
 				case err != nil:
 					return err
 				case len(list.Groups) == 0:
-					return errors.New("no group is blocked by the disks of these nodes; `picket status` shows for which nodes groups wait")
+					return errors.New("giving up these disks would let no group continue. Name every node for which `picket status` says that groups wait, " +
+						"and first start those nodes on empty directories")
 				case !request.IsForced:
 					return fmt.Errorf("%d groups wait for these disks. Continuing without them can LOSE ACKNOWLEDGED COMMITS "+
 						"of the databases in those groups. If the disks are gone for good, add --force", len(list.Groups))

@@ -76,7 +76,11 @@ func explainDecodingError(content []byte, err error) error {
 		return fmt.Errorf("line %d: %w (expected plain UTF-8 JSON, without comments, trailing commas or a byte order mark)", getLineNumber(syntaxError.Offset), err)
 	}
 	if typeError, isType := errors.AsType[*json.UnmarshalTypeError](err); isType {
-		return fmt.Errorf("line %d: %s is a JSON %s, expected type %s", getLineNumber(typeError.Offset), cmp.Or(typeError.Field, "the file"), typeError.Value, typeError.Type.Kind())
+		expected := "type " + typeError.Type.Kind().String()
+		if typeError.Type == reflect.TypeFor[Duration]() {
+			expected = `a duration such as "3s"`
+		}
+		return fmt.Errorf("line %d: %s is a JSON %s, expected %s", getLineNumber(typeError.Offset), cmp.Or(typeError.Field, "the file"), typeError.Value, expected)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("the file is empty or truncated: it ends after %d bytes", len(content))

@@ -69,9 +69,14 @@ func (s *server) isRunBy(pid int) bool {
 	if !filepath.IsAbs(configPath) {
 		configPath = fmt.Sprintf("/proc/%d/cwd/%s", pid, configPath)
 	}
-	actual, actualErr := os.Stat(configPath)
-	expected, expectedErr := os.Stat(s.getPath(".json"))
-	return actualErr == nil && expectedErr == nil && os.SameFile(actual, expected)
+	// After a move of the directory, only the open log still leads to it.
+	return isSameFile(configPath, s.getPath(".json")) || isSameFile(fmt.Sprintf("/proc/%d/fd/2", pid), s.getPath(".log"))
+}
+
+func isSameFile(leftPath, rightPath string) bool {
+	left, leftErr := os.Stat(leftPath)
+	right, rightErr := os.Stat(rightPath)
+	return leftErr == nil && rightErr == nil && os.SameFile(left, right)
 }
 
 func (s *server) startProcess(executable string, isDetached bool) error {

@@ -89,6 +89,10 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 		return false, errMapObsolete
 	}
 	row := l.current.GetNode(report.Node)
+	// Two processes would register in turn, and every registration suspends the node's votes.
+	if row != nil && row.IsUp && row.Address != heartbeat.Address && l.detector.hasRecentHeartbeat(row.ID, now) {
+		return false, fmt.Errorf("%w: another process runs as %s, at %s", wire.StatusDenied, row.ID.GetName(), row.Address)
+	}
 	if !report.IsInitialized {
 		// A node that reads IsInitialized=false votes with an empty disk, so a deposed leader must not say so.
 		return row == nil || !row.IsInitialized, nil

@@ -321,3 +321,17 @@ func BenchmarkHeartbeat(b *testing.B) {
 		})
 	}
 }
+
+func TestSecondProcessOfANodeRegistersOnlyAfterTheFirstIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startMonitor(t, 8, 64)
+		f.runFor(2 * heartbeatInterval)
+		second := f.createHeartbeat(1)
+		second.Address, second.Report.BootID = "other:1", f.bootIDs[1]+1
+		f.expectStatus(getNodePeer(1), second, wire.StatusDenied)
+		delete(f.bootIDs, 1)
+		f.runFor(4 * time.Second)
+		f.expectStatus(getNodePeer(1), second, wire.StatusOK)
+		f.expectStatus(getNodePeer(1), f.createHeartbeat(1), wire.StatusDenied)
+	})
+}

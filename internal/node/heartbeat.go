@@ -29,6 +29,7 @@ func (n *Node) runHeartbeats() {
 	monitorIndex, failureCount := 0, 0
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
 	silentIndex := -1
+	var cause error
 	updates := make(chan *placement.Update, maxQueuedUpdateCount)
 	for n.handleMonitorUpdates(updates) {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
@@ -47,8 +48,12 @@ func (n *Node) runHeartbeats() {
 				silentIndex = monitorIndex
 			}
 			monitorIndex = (monitorIndex + 1) % len(n.options.Monitors)
+			// Only the leader's refusal has a reason.
+			if failureCount == 0 || !errors.Is(err, wire.StatusNotLeader) {
+				cause = err
+			}
 			if failureCount++; failureCount == 2*len(n.options.Monitors) {
-				n.options.Logger.Warn("no monitor accepts heartbeats", "error", err)
+				n.options.Logger.Warn("no monitor accepts heartbeats", "error", cause)
 			}
 			if failureCount%len(n.options.Monitors) != 0 {
 				channels.Notify(n.heartbeatRequest)

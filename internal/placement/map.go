@@ -145,6 +145,9 @@ func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
 	if update.Since > m.GetVersion() {
 		return nil, fmt.Errorf("%w: it follows version %d, not %d", ErrInvalidUpdate, update.Since, m.GetVersion())
 	}
+	if m != nil && update.Layout != m.Layout {
+		return nil, fmt.Errorf("%w: it has the layout %+v of another cluster, expected %+v", ErrInvalidUpdate, update.Layout, m.Layout)
+	}
 	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)

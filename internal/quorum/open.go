@@ -103,7 +103,7 @@ func (s *Session) takeLease(ctx context.Context, creates bool, watcher *ownerWat
 		majority := view.Groups[s.groupIndex].CountMajority()
 		probes := s.probeLock(view)
 		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
-			return watcher.explainRefusal(ctx, probes, majority, err)
+			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
 		}
 		epoch, sendTime := max(chooseEpoch(probes), s.epoch.Load()+1), s.client.options.Clock()
 		if epoch == 1 && !creates {

@@ -20,12 +20,17 @@ const (
 	pollsPerLease = 40
 	// processPollsPerLease is shared by the contenders of a process, but each has at least renewalsPerLease.
 	processPollsPerLease = 640
+	// A renewal within one renewalDelaysPerLease-th of a lease after the first probe may have been
+	// sent before it, by an owner that has died since: a member reads transport.LaneRenewal late.
+	renewalDelaysPerLease = 25
 )
 
 // ownerObservation is what a contender has seen of the lease on one member.
 type ownerObservation struct {
 	bootID, token, renewalCount uint64
 	hasRenewed                  bool
+	// firstTime is the member's clock when it first reported this owner.
+	firstTime time.Duration
 }
 
 func observeOwner(reply *wire.Reply, state *wire.LockState) ownerObservation {
@@ -51,7 +56,7 @@ func newOwnerWatcher() *ownerWatcher {
 }
 
 // explainRefusal returns ErrLocked if a majority answered the probes, and otherwise cause.
-func (w *ownerWatcher) explainRefusal(ctx context.Context, probes *fanout.Collector, majority int, cause error) error {
+func (w *ownerWatcher) explainRefusal(ctx context.Context, probes *fanout.Collector, majority int, leaseDuration time.Duration, cause error) error {
 	for len(listStates(probes.Successes, probes.Failures)) < majority {
 		if probes.CountPending() == 0 || probes.ReceiveResponse(ctx) != nil {
 			return cause
@@ -68,8 +73,12 @@ func (w *ownerWatcher) explainRefusal(ctx context.Context, probes *fanout.Collec
 		holder = commitlog.MergeLocks(holder, state.Lock)
 		holders, remainingLeases = append(holders, response), append(remainingLeases, state.RemainingLease)
 		observation := observeOwner(&response.Reply, state)
+		observation.firstTime = response.Reply.Clock.Time
 		if previous := w.observations[response.Node]; previous.bootID == observation.bootID && previous.token == observation.token {
-			observation.hasRenewed = previous.hasRenewed || observation.renewalCount > previous.renewalCount
+			renewalTime := response.Reply.Clock.Time + state.RemainingLease - leaseDuration
+			observation.firstTime = previous.firstTime
+			observation.hasRenewed = previous.hasRenewed ||
+				observation.renewalCount > previous.renewalCount && renewalTime > previous.firstTime+leaseDuration/renewalDelaysPerLease
 		}
 		w.observations[response.Node] = observation
 	}

@@ -7,6 +7,7 @@
 enum {
     ABI_OK = 0,
     ABI_ERROR = 1,
+    ABI_ABORT = 4,
     ABI_BUSY = 5,
     ABI_IOERR = 10,
     ABI_NOTFOUND = 12,

@@ -127,12 +127,11 @@ func picketOpen(vfs *C.picket_vfs, name, configPath, lockTimeout *C.char, create
 		code = C.ABI_IOERR
 		logError(vfs, code, err)
 	})
-	database, err := Acquire(context.Background(), OpenRequest{
-		Name:        C.GoString(name),
-		ConfigPath:  C.GoString(configPath),
-		LockTimeout: C.GoString(lockTimeout),
-		Creates:     bool(creates),
-	})
+	request := OpenRequest{Name: C.GoString(name), LockTimeout: C.GoString(lockTimeout), Creates: bool(creates)}
+	if configPath != nil {
+		request.ConfigPath = new(C.GoString(configPath))
+	}
+	database, err := Acquire(context.Background(), request)
 	if err != nil {
 		code = C.int(GetOpenResultCode(err))
 		logError(vfs, code, err)

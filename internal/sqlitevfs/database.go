@@ -24,6 +24,8 @@ type Database struct {
 	opened    chan struct{} // Closed once volume or openError is set.
 	volume    *volume.Volume
 	openError error
+	// isOpenCanceled means that the opener's context has ended, which says nothing about the cluster.
+	isOpenCanceled bool
 
 	failure   atomic.Pointer[error]
 	lastError atomic.Pointer[error]
@@ -51,6 +53,9 @@ func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, opti
 	}()
 	defer panics.Capture(&d.openError)
 	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
+	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
+		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
+	}
 }
 
 // waitForOpen waits for another connection's open. If d is unusable and the error is
@@ -61,7 +66,7 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	if errors.Is(d.openError, quorum.ErrUnavailable) || errors.Is(d.openError, quorum.ErrLocked) {
+	if !d.isOpenCanceled && (errors.Is(d.openError, quorum.ErrUnavailable) || errors.Is(d.openError, quorum.ErrLocked)) {
 		return false, d.openError // Retrying in turn would multiply the timeout.
 	}
 	if d.openError != nil {

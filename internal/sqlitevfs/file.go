@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
@@ -42,9 +43,9 @@ type file struct {
 }
 
 // checkLease fails at once for the rollback that follows an ErrUnavailable,
-// which would otherwise wait for the cluster a second time.
+// which would otherwise wait for the cluster a second time. A cluster that is only full still serves reads.
 func (f *file) checkLease() error {
-	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) {
+	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
 		return errRecentOutage
 	}
 	if f.wal != nil {

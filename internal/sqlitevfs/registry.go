@@ -31,8 +31,8 @@ var errExiting = fmt.Errorf("%w: the process is exiting", quorum.ErrFailed)
 // OpenRequest holds a database name and the URI parameters that concern Picket.
 type OpenRequest struct {
 	Name string
-	// ConfigPath is the path of client.json. Empty means $PICKET_CONFIG.
-	ConfigPath string
+	// ConfigPath is the path of client.json. Nil means $PICKET_CONFIG.
+	ConfigPath *string
 	// LockTimeout is a duration such as "30s". Empty means the default policy.
 	LockTimeout string
 	Creates     bool
@@ -103,7 +103,13 @@ func (request OpenRequest) parseOptions() (databaseKey, quorum.OpenOptions, erro
 		}
 		options.LockTimeout = &timeout
 	}
-	path := cmp.Or(request.ConfigPath, os.Getenv(config.EnvironmentVariable))
+	path := getHostVariable(config.EnvironmentVariable)
+	if request.ConfigPath != nil {
+		// An unset variable in a URI must not select the default cluster.
+		if path = *request.ConfigPath; path == "" {
+			return databaseKey{}, options, errors.New("the URI parameter config is empty, expected the path of client.json")
+		}
+	}
 	if path == "" {
 		return databaseKey{}, options, errors.New("no configuration: set PICKET_CONFIG or the URI parameter config to the path of client.json")
 	}
@@ -120,6 +126,10 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if err != nil {
 		return nil, err
 	}
+	var lockDeadline time.Time
+	if options.LockTimeout != nil {
+		lockDeadline = time.Now().Add(*options.LockTimeout)
+	}
 	for {
 		database, isNew := r.addReference(key)
 		if isNew {
@@ -132,6 +142,10 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		isUsable, err := database.waitForOpen(ctx)
 		if isUsable {
 			return database, nil
+		}
+		// The other connection may have had a shorter timeout.
+		if remaining := time.Until(lockDeadline); remaining > 0 && errors.Is(err, quorum.ErrLocked) {
+			options.LockTimeout, err = &remaining, nil
 		}
 		if err = errors.Join(err, database.Release()); err != nil {
 			return nil, err
@@ -156,7 +170,7 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	}
 	budget := int64(clientConfig.MemoryBudgetMiB) << 20
 	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
-	manager := volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger})
+	manager := volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")})
 	r.managers[configPath] = manager
 	return manager, nil
 }
@@ -164,7 +178,7 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 // createLogger logs to stderr only if $PICKET_LOG names a level, because the streams belong to the host.
 func createLogger() *slog.Logger {
 	var level slog.Level
-	if level.UnmarshalText([]byte(os.Getenv("PICKET_LOG"))) != nil {
+	if level.UnmarshalText([]byte(getHostVariable("PICKET_LOG"))) != nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))

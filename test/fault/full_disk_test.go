@@ -95,3 +95,21 @@ func TestDeleteRestoresServiceWhenEveryDiskIsFull(t *testing.T) {
 	waitUntilHealthy(t, cluster)
 	smallData.verifyRows()
 }
+
+func TestReadWorksDirectlyAfterSQLiteFull(t *testing.T) {
+	t.Parallel()
+	cluster := startDiskTestCluster(t, 5)
+	mountSmallDisks(t, cluster, cluster.ListNodes(), diskMegabytes)
+	data := createDataset(t, cluster, "orders", 1)
+	for _, node := range cluster.ListNodes() {
+		fillDisk(t, node)
+	}
+	writer := data.startClient()
+	var err error
+	for err == nil && data.rowCount < diskMegabytes*rowsPerMegabyte {
+		err = data.appendRows(writer, rowsPerMegabyte)
+	}
+	require.Equal(t, sqlclient.CodeFull, sqlclient.GetCode(err), "error: %v", err)
+
+	writer.MustExecute("SELECT count(*) FROM item")
+}

@@ -60,6 +60,18 @@ func TestForegroundClusterStopsOnInterrupt(t *testing.T) {
 	}
 }
 
+func TestClusterStopsAfterItsDirectoryHasMoved(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
+	addresses, movedDirectory := cluster.LoadClientConfig().Nodes, cluster.Directory+"-moved"
+	require.NoError(t, os.Rename(cluster.Directory, movedDirectory))
+	defer func() { require.NoError(t, os.Rename(movedDirectory, cluster.Directory)) }()
+	mustRunPicket(t, "cluster", "down", "--dir", movedDirectory)
+	listener, err := net.Listen("tcp", addresses[0])
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+}
+
 func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")

@@ -120,3 +120,14 @@ func TestMapIsRestoredAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[5].ReplicaCount > 0 })
 	workload.stopAndVerify()
 }
+
+func TestMonitorRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	cluster, other := startCluster(t, "--nodes", "3", "--monitors", "1"), startCluster(t, "--nodes", "3", "--monitors", "1")
+	cluster.Stop()
+	other.Stop()
+	monitor := cluster.GetMonitor(0)
+	require.NoError(t, os.RemoveAll(monitor.GetPath("")))
+	require.NoError(t, os.Rename(other.GetMonitor(0).GetPath(""), monitor.GetPath("")))
+	expectFailure(t, cluster, 1, "belongs to another cluster", "cluster", "up", "--detach", "--dir", cluster.Directory)
+}

@@ -116,7 +116,7 @@ func TestOperatorAbandonsDisksThatAreGone(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "3", "--lease", "2s")
 	workload := fillDatabases(t, cluster)
 	waitForThreeCopies(t, cluster)
-	expectFailure(t, cluster, 1, "no group is blocked", "node", "abandon", "2", "3", "--force")
+	expectFailure(t, cluster, 1, "would let no group continue", "node", "abandon", "2", "3", "--force")
 	for _, node := range cluster.ListNodes() {
 		node.Kill()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
@@ -87,6 +88,23 @@ func TestContendersNoticeRenewalAndRelease(t *testing.T) {
 			s.requireAtMost("milliseconds to open", time.Since(start).Milliseconds(), test.maxDelay.Milliseconds())
 		})
 	}
+}
+
+// A node reads the renewal lane late, so it can count a dead owner's last renewal after a contender's first probe.
+func TestLateRenewalOfDeadOwnerIsNotASignOfLife(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		sessions := s.openDatabases(1)
+		deliverRenewals, renewalCount := s.addFilter(simnet.Hold, selectTypes("", &wire.Renew{}))
+		for renewalCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(10 * time.Millisecond)
+		s.blockMessages(selector{client: sessions[0].client.name})
+		wait := s.startContenders(sessions, quorum.OpenOptions{})
+		time.Sleep(transport.RenewalBatchDelay)
+		deliverRenewals()
+		s.requireSuccess("open", wait())
+	})
 }
 
 // The databases are open, closed and abandoned. The quiet period includes renewals, reconciliations and scrubs.

@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"context"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -49,6 +51,62 @@ func TestDriverAndExtensionFindTheSameNameInAURI(t *testing.T) {
 	require.NoError(t, errors.Join(pool.Ping(), pool.Close()))
 	_, err = sql.Open("picket", "file://host/data/a")
 	require.ErrorContains(t, err, `authority "host"`)
+	_, err = sql.Open("picket", "file:/data/a?vfs=unix")
+	require.ErrorContains(t, err, `vfs is "unix"`)
+}
+
+func TestCanceledOpenDoesNotFailOtherCallers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartMessageProxies()
+	isProbe := func(request wire.Message) bool { _, isProbe := request.(*wire.Probe); return isProbe }
+	for _, proxy := range proxies {
+		proxy.Hold(isProbe)
+	}
+	pool, err := sql.Open("picket", "orders?config="+url.QueryEscape(configPath))
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var canceled, others errgroup.Group
+	canceled.Go(func() error { return pool.PingContext(ctx) })
+	proxies[0].WaitUntilHeld(t, isProbe)
+	others.Go(pool.Ping)
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if count := pool.Stats().OpenConnections; count < 2 {
+			return fmt.Errorf("%d connections are opening, expected 2", count)
+		}
+		return nil
+	})
+	cancel()
+	require.ErrorIs(t, canceled.Wait(), context.Canceled)
+	for _, proxy := range proxies {
+		proxy.Release(t.Context())
+	}
+	require.NoError(t, errors.Join(others.Wait(), pool.Close()))
+}
+
+func TestOpenKeepsItsOwnLockTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner := cluster.StartClient(harness.Driver, "orders")
+	owner.MustExecute(createItems)
+	proxies, configPath := cluster.StartMessageProxies()
+	isProbe := func(request wire.Message) bool { _, isProbe := request.(*wire.Probe); return isProbe }
+	proxies[0].Hold(isProbe)
+	openWithTimeout := func(lockTimeout string) error {
+		pool, err := sql.Open("picket", "orders?lock_timeout="+lockTimeout+"&config="+url.QueryEscape(configPath))
+		if err != nil {
+			return err
+		}
+		return errors.Join(pool.Ping(), pool.Close())
+	}
+	var short, long errgroup.Group
+	short.Go(func() error { return openWithTimeout("1s") })
+	proxies[0].WaitUntilHeld(t, isProbe)
+	proxies[0].Release(t.Context())
+	long.Go(func() error { return openWithTimeout("2m") })
+	require.Equal(t, sqlite3.ErrBusy, getCode(short.Wait()))
+	owner.MustClose()
+	require.NoError(t, long.Wait())
 }
 
 func TestFailedCloseIsAnIOError(t *testing.T) {

@@ -48,6 +48,9 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 	if peer, err := settings.LoadPeer(); err != nil || peer.Role != transport.RoleMonitor {
 		return errors.Join(fmt.Errorf("%s is not a monitor's certificate", settings.CertificateFile), err)
 	}
+	if err := claimDirectory(settings); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", cmp.Or(settings.ListenAddress, settings.GetSelf().Address))
 	if err != nil {
 		return err

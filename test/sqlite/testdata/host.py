@@ -158,6 +158,20 @@ def reject_empty_name() -> None:
         connection.execute("PRAGMA encoding='UTF-16le'")
         insert_rows(connection, 1)
         assert connection.execute("PRAGMA encoding").fetchone() == ("UTF-16le",)
+    shared_uri = "file:shared?mode=memory&cache=shared&vfs=picket"
+    writer = connect(shared_uri)
+    writer.executescript("BEGIN; CREATE TABLE item(value)")
+    connect(shared_uri).close()
+
+
+def set_environment() -> None:
+    config_path = os.environ["PICKET_CONFIG"]
+    load_extension().close()
+    os.environ["PICKET_CONFIG"] = "/missing/client.json"
+    expect_error(connect, sqlite3.SQLITE_CANTOPEN)
+    os.environ["PICKET_CONFIG"] = config_path
+    expect_error(lambda: connect(URI + "&config="), sqlite3.SQLITE_CANTOPEN)
+    open_database(100)
 
 
 def undo_commit() -> None:
