@@ -26,7 +26,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Commits continue, but failed nodes are not replaced and restarted nodes cannot rejoin."
+          summary: "Commits continue, but failed nodes are not replaced and restarted nodes cannot rejoin. `picket status` says why."
       - alert: PicketGroupsDegraded
         expr: max(picket_monitor_groups{health="degraded"}) > 0
         for: 30m

@@ -65,3 +65,15 @@ joined meanwhile counted as not voting. `TestRegressionStatusDuringMemberChanges
 
 Random ports on 127.0.0.1 can be taken by another test's cluster while a node is down. Each server instead gets
 a random address in 127.0.0.0/8, and a port below the ephemeral range.
+
+## Operators' mistakes
+
+A model that was new to the project operated a cluster from the manual, and made mistakes on purpose. No commit was lost, but three had bad effects.
+
+| Mistake | Effect | Now |
+|---|---|---|
+| Monitors start on the directories of an earlier trial cluster | With a higher map version the nodes adopted that map: 73 of 256 groups unavailable, even after the right directories were back. With another group count every node panicked | A monitor's directory holds the cluster's ID, as a node's always did. A map update cannot change the layout |
+| A replaced machine boots again | The two processes registered in turn, four map versions a second, and a drain stalled | The leader refuses a second address while the first has sent a heartbeat within the down timeout. Refusing a superseded boot ID would need history, and a new leader has none |
+| `node abandon --force` of three disks of five | `status` said healthy while 5 of 30 databases were unreadable, and their delete failed | `picket db check`, and a delete's batch has base 0 |
+
+A wiped replica does not know that it lacks a shard: only the checkpoint in another group does. `status` would have to list every database and shard for that, so it is a separate command.

@@ -19,13 +19,14 @@ type databaseFlags struct {
 }
 
 func newDatabaseCommand(global *globalFlags) *cobra.Command {
-	command := newParentCommand("db", "List, import, export and delete databases")
+	command := newParentCommand("db", "List, import, export, delete and check databases")
 	command.Example = `  picket db import orders.db orders
   picket db list
   picket db export orders copy.db`
 	flags := &databaseFlags{globalFlags: global}
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
-	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags))
+	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags),
+		newCheckCommand(flags))
 	return command
 }
 

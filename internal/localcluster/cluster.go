@@ -165,6 +165,10 @@ func (c *Cluster) checkReadiness(cluster *status.Cluster) error {
 		if node == nil || !node.IsReachable || !cluster.Map.GetNode(id).IsUp {
 			return fmt.Errorf("%s has not registered", server.getName())
 		}
+		// The servers of a copied directory cannot bind their addresses while the original runs.
+		if node.Uptime > time.Since(server.startTime) {
+			return fmt.Errorf("an older process answers at the address of %s", server.getName())
+		}
 		if node.UnmergedCount > 0 {
 			return fmt.Errorf("%s does not vote in %d of its %d groups", server.getName(), node.UnmergedCount, node.MemberCount)
 		}

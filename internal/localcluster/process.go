@@ -30,7 +30,8 @@ type server struct {
 	role      transport.Role
 	index     int
 	// exited is nil unless this process has started the server.
-	exited chan struct{}
+	exited    chan struct{}
+	startTime time.Time
 }
 
 func (s *server) getName() string { return deployment.GetServerName(s.role, s.index) }
@@ -90,6 +91,7 @@ func (s *server) startProcess(executable string, isDetached bool) error {
 	if !isDetached {
 		command.SysProcAttr.Pdeathsig = syscall.SIGTERM
 	}
+	s.startTime = time.Now()
 	if err := errors.Join(command.Start(), log.Close()); err != nil {
 		return fmt.Errorf("start %s: %w", s.getName(), err)
 	}

@@ -104,10 +104,10 @@ func (m *Monitor) getReportLocked() wire.MonitorReport {
 	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version}
 }
 
-// GetStatus returns the cluster's status according to the heartbeats, or nil if this monitor does not lead.
+// GetStatus returns the cluster's status according to the heartbeats, or nil if this monitor does not lead or its map is obsolete.
 func (m *Monitor) GetStatus() *status.Cluster {
 	m.mutex.Lock()
-	if m.leader == nil {
+	if m.leader == nil || m.leader.isMapObsolete {
 		m.mutex.Unlock()
 		return nil
 	}

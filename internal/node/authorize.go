@@ -14,7 +14,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		return authorizeName(peer, request.GetRoute().Name)
 	case *wire.ListShards, *wire.ReadChanges:
 		if peer.Role == transport.RoleClient {
-			return fmt.Errorf("%w: a client certificate cannot send %T", wire.StatusDenied, request)
+			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a client certificate", wire.StatusDenied, request)
 		}
 	}
 	return nil

@@ -40,6 +40,7 @@ func (i identity) computeChecksum() uint64 {
 func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logger) error {
 	content, err := readFile(fileSystem, identityPath, maxIdentitySize)
 	if errors.Is(err, fs.ErrNotExist) {
+		logger.Info("starting with an empty data directory")
 		return writeIdentity(fileSystem, expected)
 	}
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// listConcurrency is the number of groups that ListLockStates reads at a time.
+// listConcurrency is the number of groups that readGroups reads at a time.
 const listConcurrency = 64
 
 // DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
@@ -46,30 +46,51 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 // ListLockStates returns the state of every name that the client's certificate may open, in name order.
 // That includes the names that have been opened, but whose database does not exist.
 func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
+	states, err := readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) ([]wire.LockState, error) {
+		request := wire.ListLocks{Group: group.Index}
+		collector := c.sendToNodes(view, placement.ListNodes(group.Members), &request)
+		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+			return nil, err
+		}
+		return commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+	})
+	slices.SortFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
+	return states, err
+}
+
+// ListShardStates returns the state of each shard on each of its holders, which must all answer. It needs an admin certificate.
+func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
+	return readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) (states []wire.ShardState, err error) {
+		collector := c.sendToNodes(view, group.ListShardHolders(), &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
+		collector.Check = fanout.RequireBody[*wire.ShardList]
+		err = collector.AwaitSuccesses(ctx, collector.CountPending())
+		for _, success := range collector.Successes {
+			states = append(states, success.Reply.Body.(*wire.ShardList).Shards...)
+		}
+		return states, err
+	})
+}
+
+// readGroups returns the concatenated results of read for all groups. It repeats a call that fails.
+func readGroups[T any](ctx context.Context, c *Client, read func(context.Context, *clusterView, *placement.Group) ([]T, error)) ([]T, error) {
 	if err := c.ensureMap(ctx); err != nil {
 		return nil, err
 	}
-	statesByGroup := make([][]wire.LockState, c.view.Load().Layout.GroupCount)
+	results := make([][]T, c.view.Load().Layout.GroupCount)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(listConcurrency)
-	for index := range statesByGroup {
+	for index := range results {
 		readers.Go(func() error {
 			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
-				group := view.Groups[index]
-				request := wire.ListLocks{Group: group.Index}
-				collector := c.sendToNodes(view, placement.ListNodes(group.Members), &request)
-				if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+				if results[index], err = read(ctx, view, view.Groups[index]); err != nil {
 					return fmt.Errorf("list group %d: %w", index, err)
 				}
-				statesByGroup[index], err = commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
-				return err
+				return nil
 			})
 		})
 	}
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	states := slices.Concat(statesByGroup...)
-	slices.SortFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
-	return states, nil
+	return slices.Concat(results...), nil
 }

@@ -72,6 +72,16 @@ func TestClusterStopsAfterItsDirectoryHasMoved(t *testing.T) {
 	require.NoError(t, listener.Close())
 }
 
+func TestCopyOfARunningClusterDoesNotStart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
+	directory := t.TempDir()
+	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "*.json"))
+	require.NoError(t, err)
+	harness.MustRunCommand(t, harness.NewCommand(t, "cp", append(paths, "-r", filepath.Join(cluster.Directory, "certificates"), directory)...))
+	expectFailure(t, cluster, 1, "address already in use", "cluster", "up", "--detach", "--dir", directory)
+}
+
 func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -133,6 +135,40 @@ func TestOperatorAbandonsDisksThatAreGone(t *testing.T) {
 	waitForStatus(t, cluster, isHealthy)
 	waitForThreeCopies(t, cluster)
 	workload.verifyDatabases()
+}
+
+func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--lease", "2s")
+	createDatabase := func() {
+		client := cluster.StartClient(harness.Driver, "orders")
+		client.MustExecute("CREATE TABLE item(value)")
+		client.MustClose()
+	}
+	createDatabase()
+	// The merges of a restart give every member the checkpoint.
+	cluster.Stop()
+	cluster.Start()
+	waitForStatus(t, cluster, isHealthy)
+	cluster.MustRunPicket("db", "check")
+	var details catalog.Details
+	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", "orders", "--json"), &details))
+	cluster.Stop()
+	abandonArguments := []string{"node", "abandon", "--force"}
+	for _, id := range details.Shards[0].Replicas {
+		cluster.GetNode(int(id) - 1).Wipe()
+		abandonArguments = append(abandonArguments, id.GetName())
+	}
+	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, _ = cluster.RunPicket(abandonArguments...) // It affects only the groups that the heartbeats have reported so far.
+		_, err := cluster.RunPicket("status")
+		return err
+	})
+	expectFailure(t, cluster, 1, `"orders" has lost the shards [0]`, "db", "check")
+	cluster.MustRunPicket("db", "delete", "orders")
+	createDatabase()
+	cluster.MustRunPicket("db", "check")
 }
 
 // waitForAbandonPreview waits until the heartbeats have told the leader that every group waits.

@@ -112,6 +112,10 @@ func (w etcdLogWriter) Write(line []byte) (int, error) {
 	if strings.Contains(message, "cannot detect storage schema version: missing term information") {
 		level = slog.LevelInfo
 	}
+	// Raft panics after this error.
+	if strings.Contains(message, "tocommit(") {
+		message += " This data directory is older than the other monitors expect. Empty it, and the monitor joins again."
+	}
 	w.logger.Log(context.Background(), level, message)
 	return len(line), nil
 }
