@@ -77,3 +77,12 @@ A model that was new to the project operated a cluster from the manual, and made
 | `node abandon --force` of three disks of five | `status` said healthy while 5 of 30 databases were unreadable, and their delete failed | `picket db check`, and a delete's batch has base 0 |
 
 A wiped replica does not know that it lacks a shard: only the checkpoint in another group does. `status` would have to list every database and shard for that, so it is a separate command.
+
+A review of these fixes found that my first versions were too narrow:
+
+- The refusal of a second process used only heartbeats of the current term, so the second won 1 of 8 elections. Silence now counts from the start of the term.
+- `check` listed 8 intact databases of 12, whose lost shards a shrink had emptied, and the manual said to delete them. It also missed 5 of 30 databases with killed owners, whose logs had gaps.
+  My test had one database, which was closed cleanly.
+- Base 0 for a delete did not reach shards that were empty already, so the name's next database could never checkpoint. Every batch that starts from or ends in an empty shard now has base 0.
+
+A delete still cannot pass a gap in the log. That would need an open that skips the chain's verification, which I did not want to add for a case outside the fault model.

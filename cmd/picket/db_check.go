@@ -9,12 +9,12 @@ import (
 func newCheckCommand(flags *databaseFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "check",
-		Short: "List the databases that have lost every copy of a shard",
-		Long: `Compare each database's checkpoint with the versions of its replicas, as is needed after
+		Short: "List the databases that have lost every copy of a shard or of a commit",
+		Long: `Check each database's log and the versions of its replicas, as is needed after
 ` + "`picket node abandon`" + `. It reads no blocks, so it finds neither bad blocks nor lost last commits.
 It needs admin.json, and an answer from every replica.
 
-Exit status: 0 if no shard is lost, otherwise 1.`,
+Exit status: 0 if no database is damaged, otherwise 1.`,
 		Example: "  picket db check --config admin.json",
 		Args:    requireArguments(0, 0),
 		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, _ []string) error {
@@ -26,9 +26,13 @@ Exit status: 0 if no shard is lost, otherwise 1.`,
 				err = printJSON(command.OutOrStdout(), damages)
 			} else {
 				for _, damage := range damages {
-					command.Printf("%q has lost the shards %v\n", damage.Name, damage.LostShards)
+					if damage.HasBrokenLog {
+						command.Printf("%q has a gap in its commit log\n", damage.Name)
+					} else {
+						command.Printf("%q has lost the shards %v\n", damage.Name, damage.LostShards)
+					}
 				}
-				command.Printf("%d databases have lost shards\n", len(damages))
+				command.Printf("%d databases are damaged\n", len(damages))
 			}
 			if err == nil && len(damages) > 0 {
 				return exitCode(1)

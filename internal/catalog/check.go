@@ -2,19 +2,33 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
-// Damage is a database that has lost shards.
+// Damage is a database that has lost data.
 type Damage struct {
 	Name string `json:"name"`
-	// LostShards have no replica that is as recent as the database's checkpoint.
+	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint.
 	LostShards []int `json:"lost_shards"`
+	// HasBrokenLog means that a commit is missing from the middle of the log, so that no open succeeds.
+	HasBrokenLog bool `json:"has_broken_log"`
 }
 
-// FindDamage returns the databases that have lost shards, in name order. It reads no block and takes no lease.
+// logCheckConcurrency is the number of logs that FindDamage reads at a time.
+const logCheckConcurrency = 16
+
+// FindDamage returns the damaged databases in name order. It reads no block and takes no lease.
 func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
+	clusterMap, err := c.client.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// The checkpoints are read first, because a running owner raises them after the replicas' versions.
 	lockStates, err := c.client.ListLockStates(ctx)
 	if err != nil {
@@ -33,17 +47,29 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 		key := shardKey{state.Name, state.Shard}
 		highestVersions[key] = max(highestVersions[key], state.Version)
 	}
-	damages := []Damage{}
-	for _, state := range lockStates {
-		damage := Damage{Name: state.Name}
-		for index, version := range state.Checkpoint.ShardVersions {
-			if state.Last.Exists && highestVersions[shardKey{state.Name, placement.ShardIndex(index)}] < version {
-				damage.LostShards = append(damage.LostShards, index)
+	damages := make([]Damage, len(lockStates))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(logCheckConcurrency)
+	for index, state := range lockStates {
+		damage := &damages[index]
+		damage.Name = state.Name
+		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(state.Checkpoint.Size, state.Last.Size))) {
+			if highestVersions[shardKey{state.Name, shard}] < state.Checkpoint.GetShardVersion(shard) {
+				damage.LostShards = append(damage.LostShards, int(shard))
 			}
 		}
-		if len(damage.LostShards) > 0 {
-			damages = append(damages, damage)
+		if state.Last.LSN > state.Checkpoint.LSN && state.RemainingLease == 0 {
+			readers.Go(func() error {
+				err := c.client.VerifyLog(ctx, state.Name)
+				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
+					return nil
+				}
+				return err
+			})
 		}
 	}
-	return damages, nil
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(damages, func(damage Damage) bool { return len(damage.LostShards) == 0 && !damage.HasBrokenLog }), nil
 }

@@ -38,11 +38,6 @@ func (d *detector) recordHeartbeat(node placement.NodeID, now time.Time) {
 	d.heartbeatTimes[node] = now
 }
 
-// hasRecentHeartbeat reports whether this term has heard from node within Timeouts.Down.
-func (d *detector) hasRecentHeartbeat(node placement.NodeID, now time.Time) bool {
-	return now.Sub(d.heartbeatTimes[node]) < d.timeouts.Down
-}
-
 func (d *detector) measureSilence(node placement.NodeID, now time.Time) time.Duration {
 	return min(now.Sub(d.heartbeatTimes[node]), now.Sub(d.listenTime))
 }

@@ -90,7 +90,7 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 	}
 	row := l.current.GetNode(report.Node)
 	// Two processes would register in turn, and every registration suspends the node's votes.
-	if row != nil && row.IsUp && row.Address != heartbeat.Address && l.detector.hasRecentHeartbeat(row.ID, now) {
+	if row != nil && row.IsUp && row.Address != heartbeat.Address && l.detector.measureSilence(row.ID, now) < l.detector.timeouts.Down {
 		return false, fmt.Errorf("%w: another process runs as %s, at %s", wire.StatusDenied, row.ID.GetName(), row.Address)
 	}
 	if !report.IsInitialized {

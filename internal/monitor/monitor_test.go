@@ -329,6 +329,9 @@ func TestSecondProcessOfANodeRegistersOnlyAfterTheFirstIsSilent(t *testing.T) {
 		second := f.createHeartbeat(1)
 		second.Address, second.Report.BootID = "other:1", f.bootIDs[1]+1
 		f.expectStatus(getNodePeer(1), second, wire.StatusDenied)
+		f.store.term.Add(1)
+		time.Sleep(4 * monitor.TickInterval)
+		f.expectStatus(getNodePeer(1), second, wire.StatusDenied)
 		delete(f.bootIDs, 1)
 		f.runFor(4 * time.Second)
 		f.expectStatus(getNodePeer(1), second, wire.StatusOK)

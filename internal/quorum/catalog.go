@@ -58,6 +58,24 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 	return states, err
 }
 
+// VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
+func (c *Client) VerifyLog(ctx context.Context, name string) error {
+	s := c.newSession(name)
+	return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		probes := s.probeLock(view)
+		err := probes.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
+		if err == nil {
+			_, err = s.readLog(ctx, probes.Successes, chooseEpoch(probes)-1)
+		}
+		if probes.HasFailure(wire.StatusLeaseHeld) {
+			return nil
+		} else if errors.Is(err, commitlog.ErrBrokenChain) {
+			return permanentError{err}
+		}
+		return err
+	})
+}
+
 // ListShardStates returns the state of each shard on each of its holders, which must all answer. It needs an admin certificate.
 func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
 	return readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) (states []wire.ShardState, err error) {

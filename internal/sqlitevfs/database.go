@@ -20,6 +20,8 @@ var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
 type Database struct {
 	key            databaseKey
 	referenceCount int // Guarded by the registry's mutex.
+	// hasLockTimeout is false if the first connection's open has the default policy.
+	hasLockTimeout bool
 
 	opened    chan struct{} // Closed once volume or openError is set.
 	volume    *volume.Volume

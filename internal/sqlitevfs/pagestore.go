@@ -42,7 +42,7 @@ func (s *pageStore) write(data []byte, offset int64) error {
 		return nil
 	}
 	if s.spill == nil {
-		spill, err := volume.CreateSpillFile("")
+		spill, err := volume.CreateSpillFile(getHostVariable("TMPDIR"))
 		if err != nil {
 			return fmt.Errorf("spill WAL pages: %w", err)
 		}

@@ -103,12 +103,12 @@ func (request OpenRequest) parseOptions() (databaseKey, quorum.OpenOptions, erro
 		}
 		options.LockTimeout = &timeout
 	}
-	path := getHostVariable(config.EnvironmentVariable)
-	if request.ConfigPath != nil {
+	var path string
+	if request.ConfigPath == nil {
+		path = getHostVariable(config.EnvironmentVariable)
+	} else if path = *request.ConfigPath; path == "" {
 		// An unset variable in a URI must not select the default cluster.
-		if path = *request.ConfigPath; path == "" {
-			return databaseKey{}, options, errors.New("the URI parameter config is empty, expected the path of client.json")
-		}
+		return databaseKey{}, options, errors.New("the URI parameter config is empty, expected the path of client.json")
 	}
 	if path == "" {
 		return databaseKey{}, options, errors.New("no configuration: set PICKET_CONFIG or the URI parameter config to the path of client.json")
@@ -126,12 +126,9 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	var lockDeadline time.Time
-	if options.LockTimeout != nil {
-		lockDeadline = time.Now().Add(*options.LockTimeout)
-	}
 	for {
-		database, isNew := r.addReference(key)
+		startTime := time.Now()
+		database, isNew := r.addReference(key, options.LockTimeout != nil)
 		if isNew {
 			database.openVolume(ctx, manager, options)
 			if database.openError != nil {
@@ -143,9 +140,14 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		if isUsable {
 			return database, nil
 		}
-		// The other connection may have had a shorter timeout.
-		if remaining := time.Until(lockDeadline); remaining > 0 && errors.Is(err, quorum.ErrLocked) {
-			options.LockTimeout, err = &remaining, nil
+		// The other connection may have given up on the owner sooner than this one would.
+		waitsLonger := database.hasLockTimeout
+		if options.LockTimeout != nil {
+			options.LockTimeout = new(max(*options.LockTimeout-time.Since(startTime), 0))
+			waitsLonger = *options.LockTimeout > 0
+		}
+		if waitsLonger && errors.Is(err, quorum.ErrLocked) {
+			err = nil
 		}
 		if err = errors.Join(err, database.Release()); err != nil {
 			return nil, err
@@ -184,12 +186,13 @@ func createLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 }
 
-func (r *registry) addReference(key databaseKey) (database *Database, isNew bool) {
+func (r *registry) addReference(key databaseKey, hasLockTimeout bool) (database *Database, isNew bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	database = r.databases[key]
 	if isNew = database == nil; isNew {
 		database = newDatabase(key)
+		database.hasLockTimeout = hasLockTimeout
 		r.databases[key] = database
 	}
 	database.referenceCount++

@@ -54,10 +54,10 @@ func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint6
 			}
 			if plans[shard] == nil {
 				plans[shard] = &batchPlan{shard: shard, base: shardVersions[shard], target: target}
-				if blockCount == 0 {
-					// An empty shard depends on no content, so a delete also works on replicas that have lost theirs.
-					plans[shard].base = 0
-				}
+			}
+			// A shard that is or was empty depends on no earlier content, so replicas that have lost it can take the batch.
+			if !hasShardBlocks(layout, shard, blockRange{0, min(blockCount, placement.CountBlocks(source.initialSize))}) {
+				plans[shard].base = 0
 			}
 			plans[shard].cursors = append(plans[shard].cursors, shardCursor)
 		}

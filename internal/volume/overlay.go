@@ -19,9 +19,9 @@ const (
 type layer struct {
 	// position is that of the last record.
 	position wire.Position
-	// maxSize is the largest volume size before, between and after the records.
-	maxSize uint64
-	chunks  *chunkIndex
+	// initialSize is the volume size before the records, and maxSize the largest before, between and after them.
+	initialSize, maxSize uint64
+	chunks               *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
 	spill      *os.File
 	memorySize int64
@@ -76,7 +76,7 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 		o.sealLayers()
 	}
 	if o.activeLayer == nil {
-		o.activeLayer = &layer{maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
+		o.activeLayer = &layer{initialSize: o.head.Size, maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
 	}
 	active := o.activeLayer
 	for index := range content.changes {

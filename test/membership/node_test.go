@@ -142,10 +142,15 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	cluster := startCluster(t, "--lease", "2s")
 	createDatabase := func() {
 		client := cluster.StartClient(harness.Driver, "orders")
-		client.MustExecute("CREATE TABLE item(value)")
+		client.MustExecute("CREATE TABLE item AS SELECT randomblob(200000)")
 		client.MustClose()
 	}
 	createDatabase()
+	// The other shards become empty. Their loss is no damage, and must not keep the next database from filling them.
+	client := cluster.StartClient(harness.Driver, "orders")
+	client.MustExecute("DELETE FROM item")
+	client.MustExecute("VACUUM")
+	client.MustClose()
 	// The merges of a restart give every member the checkpoint.
 	cluster.Stop()
 	cluster.Start()

@@ -68,6 +68,8 @@ func TestRuleGapFailsOpen(t *testing.T) {
 		contender := s.startLimitedClient("ABC")
 		_, err = contender.manager.Open(contender.ctx, s.model.name, quorum.OpenOptions{})
 		s.requireError("open", err, commitlog.ErrBrokenChain)
+		time.Sleep(s.Lease)
+		s.requireError("verify the log", contender.quorumClient.VerifyLog(contender.ctx, s.model.name), commitlog.ErrBrokenChain)
 	})
 }
 

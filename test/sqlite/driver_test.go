@@ -109,6 +109,25 @@ func TestOpenKeepsItsOwnLockTimeout(t *testing.T) {
 	require.NoError(t, long.Wait())
 }
 
+func TestDefaultOpenOutlastsAConcurrentLockTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner := cluster.StartClient(harness.Driver, "orders")
+	owner.MustExecute(createItems)
+	owner.Kill()
+	var opens errgroup.Group
+	short := openPool(t, cluster, "orders?lock_timeout=500ms")
+	// Its result depends on which open is first.
+	opens.Go(func() error { _ = short.Ping(); return nil })
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if short.Stats().OpenConnections == 0 && picket.GetLastError() == nil {
+			return errors.New("the first open has not started")
+		}
+		return nil
+	})
+	require.NoError(t, errors.Join(openPool(t, cluster, "orders").Ping(), opens.Wait()))
+}
+
 func TestFailedCloseIsAnIOError(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
