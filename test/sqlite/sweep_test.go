@@ -17,7 +17,7 @@ func buildFailingExtension(t *testing.T) string {
 	t.Helper()
 	const transactionPath = "internal/volume/transaction.go"
 	return harness.BuildPatchedExtension(t,
-		harness.Patch{Path: "internal/volume/spill.go", Function: "findTemporaryDirectory", Declarations: `
+		harness.Patch{Path: "internal/volume/spill.go", Function: "FindTemporaryDirectory", Declarations: `
 			var failureKind, successesLeft, failuresLeft = "", 1 << 30, 0
 			func ArmFailures(pragma string) string {
 				hasFailed := successesLeft < 0
