@@ -439,3 +439,44 @@ None lost a commit or returned wrong data.
   Its 47.7 s include 30 s in which every server was down, and the lease that follows a restart. The rule also came within 0.1 s of a false violation with 40 databases, where a live owner read for 27 s.
 
 Not covered: power loss, clock jumps and slow disks, which need separate machines; quotas; 4,000 takeovers; a renewal on a control connection.
+
+## The check of `15080db`
+
+By a model that wrote none of the product. Two runs at a time had 8 cores each of a busy 32-core VM. This section lists every run.
+
+| `fault.test` | Acknowledged commits | Takeovers | Longest time from a kill to an open | From an owner's kill | Violations |
+|---|---|---|---|---|---|
+| `-databases 8 -duration 240s` | 116,394 | 620 | 7.7 s | 7.7 s | **1** |
+| The same with `-nodes 3` | 122,363 | 604 | 7.4 s | 7.3 s | 0 |
+| The same with `-stripe-size 256KiB` | 139,009 | 641 | 6.9 s | 7.0 s | 0 |
+| `-databases 8 -lease 10s -time-scale 4s` | 295,070 | 164 | 35.5 s | 35.5 s | 0 |
+| `-databases 8 -lease 10s` | 341,706 | 144 | 45.2 s | 45.2 s | 0 |
+| `-databases 40 -duration 240s` | 89,237 | 1,908 | 14.5 s | 8.5 s | 0 |
+
+The 35.5 s and 45.2 s include 17.7 s and 35.4 s in which every server was down, and the lease after the restart.
+
+The scenarios aim at `bd8a769` and `5852379`, and are not in the repository.
+
+| Scenario | Figures | Result |
+|---|---|---|
+| 8 databases shrink, regrow and are deleted, while a replica is paused, killed, rolled back, wiped, or receives only batches with base 0. After each of 10 faults every block of every replica is compared with an export. 5 nodes | 2,132 commits, 459 shrinks, 169 deletes, 203,832 blocks. 14 parts with base 0 were sent to a replica that had missed a batch. 174 concurrent `db check` listed nothing | Passed |
+| The same with 3 nodes | 2,315 commits, 460 shrinks, 159 deletes, 222,273 blocks, 18 such parts, 188 `db check` | Passed |
+| Three disks of five are abandoned under 36 databases, and the manual is followed | `db check` listed exactly the 7 whose export fails. Each was deleted and created again | Passed |
+| The same with 12 databases, and a gap forced into each log | `db check` listed 4 once the cluster was healthy, and 12 one lease later | **Failed** |
+| A default open among 32 connections with a `lock_timeout` of 0, 50 and 500 ms; a live owner, a 2 s lease | At most 0.7 s, 2.8 s and 47.6 s. With a dead owner it succeeded within 2 s | **Failed** |
+| The same for 25 s with 1, 2, 4, 8 and 32 connections at 500 ms | 6.5, 9.6, 13.6, 19.9 and over 25 s | **Failed** |
+| The same with the driver of `bd8a769` | 0.4 s each | Passed |
+| Diagnosis: writers are stopped directly after a commit | 38,077 pauses of 377 processes, none of which ended | Passed |
+
+### Findings
+
+None lost a commit or returned wrong data.
+
+- **A default open has no time bound while its process keeps opening with a `lock_timeout`**, against P4. Since `5852379`, `acquireDatabase` retries whenever the open that it joined had a timeout.
+  It has no deadline of its own, and ends only when it is the first in the registry. The 47.6 s ended because the other connections stopped.
+- **`db check` silently skips the log of a database whose lease still runs**, also that of a dead owner. The check that missed 8 of 12 ran within a lease of the owners' kill. A restart of the nodes renews leases too.
+- **The one violation is very probably the launch's fault.** A writer was dead after its first pause, with no recorded kill and no error output. The recorder stopped it 3.02 s after the launch,
+  and the launching shell exited after a sleep of 3 s. On this VM a stopped `sleep` in the background dies of `SIGHUP` at that exit while its parent survives, and it survives if the shell stays.
+  The recorder does not keep a writer's exit status, so the signal is inferred. The run was not repeated.
+
+Not covered: power loss, clock jumps, slow and full disks, more than five nodes, 4,000 takeovers, histories of the Go driver, and the monitors' refusal of a second process or of another cluster's directory.
