@@ -473,8 +473,9 @@ The scenarios aim at `bd8a769` and `5852379`, and are not in the repository.
 None lost a commit or returned wrong data.
 
 - **A default open has no time bound while its process keeps opening with a `lock_timeout`**, against P4. Since `5852379`, `acquireDatabase` retries whenever the open that it joined had a timeout.
-  It has no deadline of its own, and ends only when it is the first in the registry. The 47.6 s ended because the other connections stopped.
+  It has no deadline of its own, and ends only when it is the first in the registry. The 47.6 s ended because the other connections stopped. It now gives up after the lease plus 10 s, as it does alone.
 - **`db check` silently skips the log of a database whose lease still runs**, also that of a dead owner. The check that missed 8 of 12 ran within a lease of the owners' kill. A restart of the nodes renews leases too.
+  The command now waits one lease for such logs. Both fixes have directed tests.
 - **The one violation is very probably the launch's fault.** A writer was dead after its first pause, with no recorded kill and no error output. The recorder stopped it 3.02 s after the launch,
   and the launching shell exited after a sleep of 3 s. On this VM a stopped `sleep` in the background dies of `SIGHUP` at that exit while its parent survives, and it survives if the shell stays.
   The recorder does not keep a writer's exit status, so the signal is inferred. The run was not repeated.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // Damage is a database that has lost data.
@@ -24,11 +27,13 @@ type Damage struct {
 const logCheckConcurrency = 16
 
 // FindDamage returns the damaged databases in name order. It reads no block and takes no lease.
+// If a log has an owner, it waits for one lease to tell whether that owner is alive.
 func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	clusterMap, err := c.client.FetchMap(ctx)
 	if err != nil {
 		return nil, err
 	}
+	expiry := time.Now().Add(clusterMap.LeaseDuration + 2*transport.RenewalBatchDelay)
 	// The checkpoints are read first, because a running owner raises them after the replicas' versions.
 	lockStates, err := c.client.ListLockStates(ctx)
 	if err != nil {
@@ -58,8 +63,11 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 				damage.LostShards = append(damage.LostShards, int(shard))
 			}
 		}
-		if state.Last.LSN > state.Checkpoint.LSN && state.RemainingLease == 0 {
+		if state.Last.LSN > state.Checkpoint.LSN {
 			readers.Go(func() error {
+				if state.RemainingLease > 0 {
+					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
+				}
 				err := c.client.VerifyLog(ctx, state.Name)
 				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
 					return nil

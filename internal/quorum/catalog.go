@@ -67,10 +67,10 @@ func (c *Client) VerifyLog(ctx context.Context, name string) error {
 		if err == nil {
 			_, err = s.readLog(ctx, probes.Successes, chooseEpoch(probes)-1)
 		}
-		if probes.HasFailure(wire.StatusLeaseHeld) {
-			return nil
-		} else if errors.Is(err, commitlog.ErrBrokenChain) {
+		if errors.Is(err, commitlog.ErrBrokenChain) {
 			return permanentError{err}
+		} else if probes.HasFailure(wire.StatusLeaseHeld) {
+			return nil
 		}
 		return err
 	})

@@ -39,8 +39,13 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	return session, recovery, nil
 }
 
+// GetDefaultLockTimeout returns the longest wait of an open without a LockTimeout. The client must have a map.
+func (c *Client) GetDefaultLockTimeout() time.Duration {
+	return c.view.Load().LeaseDuration + operationTimeout
+}
+
 func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
-	deadline := time.Now().Add(c.view.Load().LeaseDuration + operationTimeout)
+	deadline := time.Now().Add(c.GetDefaultLockTimeout())
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}

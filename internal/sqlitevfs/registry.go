@@ -126,7 +126,7 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	for {
+	for firstTime := time.Now(); ; {
 		startTime := time.Now()
 		database, isNew := r.addReference(key, options.LockTimeout != nil)
 		if isNew {
@@ -141,12 +141,13 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			return database, nil
 		}
 		// The other connection may have given up on the owner sooner than this one would.
-		waitsLonger := database.hasLockTimeout
+		isLocked := errors.Is(err, quorum.ErrLocked)
+		waitsLonger := isLocked && database.hasLockTimeout && time.Since(firstTime) < manager.GetDefaultLockTimeout()
 		if options.LockTimeout != nil {
 			options.LockTimeout = new(max(*options.LockTimeout-time.Since(startTime), 0))
-			waitsLonger = *options.LockTimeout > 0
+			waitsLonger = isLocked && *options.LockTimeout > 0
 		}
-		if waitsLonger && errors.Is(err, quorum.ErrLocked) {
+		if waitsLonger {
 			err = nil
 		}
 		if err = errors.Join(err, database.Release()); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -113,6 +114,9 @@ func (m *Manager) Open(ctx context.Context, name string, options quorum.OpenOpti
 	}
 	return m.openSession(ctx, quorumSession{opened}, recovery)
 }
+
+// GetDefaultLockTimeout is that of the manager's client.
+func (m *Manager) GetDefaultLockTimeout() time.Duration { return m.client.GetDefaultLockTimeout() }
 
 // Close frees the block cache. The caller closes the volumes before, and the client after.
 func (m *Manager) Close() {

@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -158,9 +159,40 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	cluster.MustRunPicket("db", "check")
 	var details catalog.Details
 	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", "orders", "--json"), &details))
-	cluster.Stop()
+	abandonNodes(t, cluster, details.Shards[0].Replicas...)
+	expectFailure(t, cluster, 1, `"orders" has lost the shards [0]`, "db", "check")
+	cluster.MustRunPicket("db", "delete", "orders")
+	createDatabase()
+	cluster.MustRunPicket("db", "check")
+}
+
+func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartMessageProxies()
+	owner := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Extension, Database: "orders", ConfigPath: configPath})
+	owner.MustExecute("CREATE TABLE item(value)")
+	// The first commit is only on the nodes that are lost, and the second also on the others.
+	for _, heldIndexes := range [][]int{{3, 4}, {0, 1}} {
+		for index, proxy := range proxies {
+			proxy.Hold(func(request wire.Message) bool {
+				_, isAppend := request.(*wire.Append)
+				return isAppend && slices.Contains(heldIndexes, index)
+			})
+		}
+		owner.MustExecute("INSERT INTO item VALUES (1)")
+	}
+	owner.Kill()
+	abandonNodes(t, cluster, 1, 2, 3)
+	expectFailure(t, cluster, 1, `"orders" has a gap`, "db", "check")
+}
+
+// abandonNodes destroys the disks of ids, and follows the manual until the cluster is healthy.
+func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeID) {
+	t.Helper()
 	abandonArguments := []string{"node", "abandon", "--force"}
-	for _, id := range details.Shards[0].Replicas {
+	for _, id := range ids {
+		cluster.GetNode(int(id) - 1).Kill()
 		cluster.GetNode(int(id) - 1).Wipe()
 		abandonArguments = append(abandonArguments, id.GetName())
 	}
@@ -170,10 +202,6 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 		_, err := cluster.RunPicket("status")
 		return err
 	})
-	expectFailure(t, cluster, 1, `"orders" has lost the shards [0]`, "db", "check")
-	cluster.MustRunPicket("db", "delete", "orders")
-	createDatabase()
-	cluster.MustRunPicket("db", "check")
 }
 
 // waitForAbandonPreview waits until the heartbeats have told the leader that every group waits.

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/require"
@@ -126,6 +127,28 @@ func TestDefaultOpenOutlastsAConcurrentLockTimeout(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, errors.Join(openPool(t, cluster, "orders").Ping(), opens.Wait()))
+}
+
+func TestDefaultOpenEndsAlthoughOthersKeepWaiting(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.StartClient(harness.Driver, "orders").MustExecute(createItems)
+	others := openPool(t, cluster, "orders?lock_timeout=500ms")
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	var opens errgroup.Group
+	for range 200 {
+		opens.Go(func() error {
+			for ctx.Err() == nil {
+				_ = others.PingContext(ctx)
+			}
+			return nil
+		})
+	}
+	err := openPool(t, cluster, "orders").PingContext(ctx)
+	require.NoError(t, ctx.Err())
+	cancel()
+	require.NoError(t, opens.Wait())
+	require.Equal(t, sqlite3.ErrBusy, getCode(err))
 }
 
 func TestFailedCloseIsAnIOError(t *testing.T) {
