@@ -478,6 +478,18 @@ None lost a commit or returned wrong data.
   The command now waits one lease for such logs. Both fixes have directed tests.
 - **The one violation is very probably the launch's fault.** A writer was dead after its first pause, with no recorded kill and no error output. The recorder stopped it 3.02 s after the launch,
   and the launching shell exited after a sleep of 3 s. On this VM a stopped `sleep` in the background dies of `SIGHUP` at that exit while its parent survives, and it survives if the shell stays.
-  The recorder does not keep a writer's exit status, so the signal is inferred. The run was not repeated.
+  The recorder does not keep a writer's exit status, so the signal is inferred. The run was not repeated on that commit.
 
 Not covered: power loss, clock jumps, slow and full disks, more than five nodes, 4,000 takeovers, histories of the Go driver, and the monitors' refusal of a second process or of another cluster's directory.
+
+### After those two fixes
+
+At `15ef9cf`, by the author of the fixes. Both directed tests fail on `15080db`.
+
+| Run | Acknowledged commits | Takeovers | Longest time from a kill to an open | Violations |
+|---|---|---|---|---|
+| `-databases 8 -duration 240s`, twice, detached from the launching shell before the first pause | 208,369; 201,603 | 580; 665 | 7.9; 9.0 s | 0 |
+| Separate machines, 465 s, 4 s lease | 420,386 | 555 | 22.9 s | 0 |
+| The same, default settings | 236,461 | 227 | 27.8 s | 0 |
+
+The four power losses of all servers were declared as outages. No server logged an error.
