@@ -266,6 +266,13 @@ With 192 processes the new commit had a p99 of 11 to 25 ms there, where `81a298c
 
 In that case 65% of a node's samples are in the kernel: 31% in `sendto`, which on loopback includes the client's receive path and its wake-up, and 22% in the durable write. Handling the requests is 12%, and reading with decryption another 11%.
 
+### Against the baseline again
+
+At `15ef9cf`, on a VM without priority on its host, the closed loop was *slower* than that of `af6e79f` in all three pairs: 38,500, 30,700 and 40,300 against 40,300, 34,900 and 41,300 commits/s. At `81a298c` it had been 17% faster on another VM.
+Storage CPU was 54 against 87. The passes therefore bought CPU time and latency, and no throughput that holds on every host. I did not find out why the baseline gains here; it uses all five nodes, where the ranking uses three.
+
+The wide commit took 2.2 ms there, against 1.5 before. That is the machine: alternating with `33d578f`, it took 2.70, 2.12 and 2.50 ms against 2.41, 2.56 and 2.24.
+
 ## Not tried
 
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to

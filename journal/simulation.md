@@ -153,6 +153,8 @@ By a model that had not written the simulation.
 | `fd6fc2f`, from seed 1,200,001 | 1 | 1,208,544, an open's time limit. It replays only with `TMPDIR` unset |
 | `346346a` and `b1d96b3`, 20,000 from seed 1,300,001 and 80,000 from 1,400,001 | 0 | |
 | `51e34ec`, only 5,000 from seed 2,000,001 | 0 | |
+| `a750ce0`, from seed 1,500,001 | 0 | |
+| `15080db`, from seed 1,600,001 | 0 | |
 
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
