@@ -473,7 +473,7 @@ The scenarios aim at `bd8a769` and `5852379`, and are not in the repository.
 None lost a commit or returned wrong data.
 
 - **A default open has no time bound while its process keeps opening with a `lock_timeout`**, against P4. Since `5852379`, `acquireDatabase` retries whenever the open that it joined had a timeout.
-  It has no deadline of its own, and ends only when it is the first in the registry. The 47.6 s ended because the other connections stopped. It now gives up after the lease plus 10 s, as it does alone.
+  It has no deadline of its own, and ends only when it is the first in the registry. The 47.6 s ended because the other connections stopped. It now gives up after the lease plus 10 s, once the open that it has joined ends.
 - **`db check` silently skips the log of a database whose lease still runs**, also that of a dead owner. The check that missed 8 of 12 ran within a lease of the owners' kill. A restart of the nodes renews leases too.
   The command now waits one lease for such logs. Both fixes have directed tests.
 - **The one violation is very probably the launch's fault.** A writer was dead after its first pause, with no recorded kill and no error output. The recorder stopped it 3.02 s after the launch,
@@ -493,3 +493,7 @@ At `15ef9cf`, by the author of the fixes. Both directed tests fail on `15080db`.
 | The same, default settings | 236,461 | 227 | 27.8 s | 0 |
 
 The four power losses of all servers were declared as outages. No server logged an error.
+
+A model that wrote none of the product then repeated the check on `15ef9cf`, and no run failed. `-databases 8 -duration 180s` had 88,128 commits, 433 takeovers and at most 8.3 s from a kill to an open.
+The three scenarios that had failed passed unchanged: a default open took at most 12.4 s at a 2 s lease, and `db check` listed 12 of 12. The scenario of shrinking databases passed again.
+Two limits remain. A default open waits out the `lock_timeout` of an open that it joins, which took 29.8 s for 30 s. By reading, a node's restart during the wait of `db check` can make it skip a dead owner's log.
