@@ -34,7 +34,7 @@ groups:
         annotations:
           summary: "{{ $value }} groups lack a member or a copy."
       - alert: PicketNodeDown
-        expr: max(sum without (state) (picket_monitor_nodes{state=~"down|lost"})) > 0
+        expr: max(picket_monitor_nodes{state="down"}) + max(picket_monitor_nodes{state="lost"}) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:

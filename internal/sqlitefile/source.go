@@ -63,9 +63,14 @@ func IsLocked(path string) (bool, error) {
 		return false, ignoreMissingFile(err)
 	}
 	// Every lock level includes the shared range.
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: sharedLockOffset, Len: sharedLockSize}
-	err = os.NewSyscallError("fcntl", unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock))
-	return lock.Type != unix.F_UNLCK, errors.Join(err, file.Close())
+	isLocked, err := hasConflictingLock(file, unix.Flock_t{Type: unix.F_WRLCK, Start: sharedLockOffset, Len: sharedLockSize})
+	return isLocked, errors.Join(err, file.Close())
+}
+
+// hasConflictingLock reports whether another descriptor's lock on file would block lock.
+func hasConflictingLock(file *os.File, lock unix.Flock_t) (bool, error) {
+	err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock)
+	return lock.Type != unix.F_UNLCK, os.NewSyscallError("fcntl", err)
 }
 
 // source is a database under a reader's locks.
@@ -166,9 +171,8 @@ func (s *source) findHotJournal() (fileVersion, error) {
 	if err != nil {
 		return fileVersion{}, ignoreMissingFile(err)
 	}
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: reservedLockOffset, Len: 1}
-	if err := unix.FcntlFlock(s.file.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type != unix.F_UNLCK {
-		return fileVersion{}, os.NewSyscallError("fcntl", err)
+	if isReserved, err := hasConflictingLock(s.file, unix.Flock_t{Type: unix.F_RDLCK, Start: reservedLockOffset, Len: 1}); err != nil || isReserved {
+		return fileVersion{}, err
 	}
 	if prefix, err := readPrefix(path, 1); err != nil || prefix == "" || prefix[0] == 0 {
 		return fileVersion{}, err

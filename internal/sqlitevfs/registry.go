@@ -126,8 +126,8 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	for firstTime := time.Now(); ; {
-		startTime := time.Now()
+	startTime, lockTimeout := time.Now(), options.LockTimeout
+	for {
 		database, isNew := r.addReference(key, options.LockTimeout != nil)
 		if isNew {
 			database.openVolume(ctx, manager, options)
@@ -142,9 +142,9 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		}
 		// The other connection may have given up on the owner sooner than this one would.
 		isLocked := errors.Is(err, quorum.ErrLocked)
-		waitsLonger := isLocked && database.hasLockTimeout && time.Since(firstTime) < manager.GetDefaultLockTimeout()
-		if options.LockTimeout != nil {
-			options.LockTimeout = new(max(*options.LockTimeout-time.Since(startTime), 0))
+		waitsLonger := isLocked && database.hasLockTimeout && time.Since(startTime) < manager.GetDefaultLockTimeout()
+		if lockTimeout != nil {
+			options.LockTimeout = new(max(*lockTimeout-time.Since(startTime), 0))
 			waitsLonger = isLocked && *options.LockTimeout > 0
 		}
 		if waitsLonger {
