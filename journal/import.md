@@ -72,6 +72,9 @@ All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 
 A later comparison, alternating, with other work on 11 other cores: `408b33b` gave 152, 179 and 155 MiB/s, and `905cdf9` gave 138, 188 and 154.
 `dd oflag=direct` wrote 1.1 to 1.2 GB/s after each pair, and a sixth of that is 175 to 190 MiB/s. With five nodes on this one disk, the target needs fewer writes.
 
+An idle VM once gave 209 (201-218) MiB/s. On another, `ff23f51` gave 171, 176 and 146 MiB/s in new clusters, alternating with `33d578f` at 172, 166 and 171, while `dd` wrote 0.96 to 1.1 GB/s.
+Three imports into one cluster gave 173, 164 and 142, and their exports 236, 209 and 190 MiB/s. So the disk decides, and the target still needs fewer writes.
+
 ## Testing the locks
 
 The end-to-end test with a live writer still passed with the locks and the state comparison removed: its file is
