@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -21,8 +20,7 @@ const (
 	// importPassCount covers reading, uploading and reading back.
 	importPassCount = 3
 	// maxSnapshotCount bounds the attempts on a file that is being modified.
-	maxSnapshotCount   = 5
-	uploadPollInterval = 100 * time.Millisecond
+	maxSnapshotCount = 5
 	// discardTimeout bounds the clean-up after a failed import, whose cause may be an outage.
 	discardTimeout = 3 * time.Second
 )
@@ -81,14 +79,15 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
-	var uploadedSize uint64
+	hasUploaded := false
 	err := c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
 		err := replaceContent(ctx, database, transfer, options, progress)
-		uploadedSize = database.GetStatus().ChunkBytes
+		status := database.GetStatus()
+		hasUploaded = status.ChunkBytes > 0 || status.CommitCount > 0
 		return err
 	})
-	if err != nil && uploadedSize > 0 {
-		c.discardChunks(ctx, transfer.Name)
+	if err != nil && hasUploaded {
+		c.discardUpload(ctx, transfer.Name)
 	}
 	if err == nil && transfer.Size == 0 {
 		// An empty file causes no commit that would create the database.
@@ -97,36 +96,33 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	return err
 }
 
-// discardChunks frees the chunks of a transaction that has not committed. The
-// barrier of another open takes their LSN, and its checkpoint then trims them.
-func (c *Catalog) discardChunks(ctx context.Context, name string) {
+// discardUpload frees the space of a transaction or a load that has not committed. The
+// barrier of another open takes the LSN of the commit, and its checkpoint then removes the data.
+func (c *Catalog) discardUpload(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
 	defer cancel()
-	// The open of a name without a database fails after its checkpoint.
-	_ = c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
+	options := quorum.OpenOptions{Creates: true, DefersCreation: true, LockTimeout: new(time.Duration(0))}
+	// After a failure, the list names the import as interrupted.
+	_ = c.runWithVolume(ctx, name, options, func(*volume.Volume) error { return nil })
 }
 
 func replaceContent(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) error {
 	if size := database.GetSize(); size > 0 && !options.Overwrites {
 		return fmt.Errorf("%w: database %q has %d bytes", ErrExists, transfer.Name, size)
 	}
-	transaction := database.Begin()
-	defer transaction.Rollback()
-	hash, err := uint64(0), sqlitefile.ErrModified
+	defer database.AbortTransaction()
+	staged, err := stagedContent{}, sqlitefile.ErrModified
 	for count := 0; count < maxSnapshotCount && errors.Is(err, sqlitefile.ErrModified); count++ {
-		hash, err = writeSnapshot(ctx, transaction, transfer, options, progress)
+		staged, err = stageSnapshot(ctx, database, transfer, options, progress)
 	}
 	if err != nil {
 		return err
 	}
-	size := transaction.GetSize()
-	progress.totalCount.Add(importPassCount * (size - transfer.Size))
-	transfer.Size = size
-	if err := commitWithProgress(database, transaction, progress); err != nil {
+	if err := staged.commit(); err != nil {
 		return err
 	}
 	database.DropCache() // The verification must not read the blocks that the commit has cached.
-	if err := verifyContent(ctx, database, size, hash, progress); err != nil {
+	if err := verifyContent(ctx, database, transfer.Size, staged.hash, progress); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
 	return nil
@@ -141,19 +137,15 @@ func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, err == nil && info.Mode().IsRegular()
 }
 
-// writeSnapshot replaces the content of transaction with that of the database at transfer.Path, and returns its hash.
-func writeSnapshot(ctx context.Context, transaction *volume.Transaction, transfer *Transfer, options ImportOptions, progress *Progress) (hash uint64, err error) {
-	if err := transaction.Truncate(0); err != nil {
-		return 0, err
-	}
+// stageSnapshot prepares the database at transfer.Path as the next content of database.
+func stageSnapshot(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) (staged stagedContent, err error) {
 	snapshot, err := sqlitefile.OpenSnapshot(ctx, transfer.Path, volume.FindTemporaryDirectory())
 	if err != nil {
-		return 0, err
+		return staged, err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	if snapshot.Size() > volume.MaxTransactionSize {
-		return 0, fmt.Errorf("%w: the file has %d bytes, expected at most %d", volume.ErrTooLarge, snapshot.Size(), int64(volume.MaxTransactionSize))
-	}
+	progress.totalCount.Add(importPassCount * (snapshot.Size() - transfer.Size))
+	transfer.Size = snapshot.Size()
 	readers, ctx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
 		readers.Go(func() error {
@@ -165,32 +157,10 @@ func writeSnapshot(ctx context.Context, transaction *volume.Transaction, transfe
 		})
 	}
 	readers.Go(func() (err error) {
-		hash, err = copyContent(ctx, io.NewOffsetWriter(transaction, 0), snapshot, snapshot.Size(), progress)
+		staged, err = stageContent(ctx, database, snapshot.SectionReader, progress)
 		return err
 	})
 	err = readers.Wait()
 	// A modification explains any other error.
-	if modificationErr := snapshot.CheckUnmodified(); modificationErr != nil {
-		return 0, modificationErr
-	}
-	return hash, err
-}
-
-func commitWithProgress(database *volume.Volume, transaction *volume.Transaction, progress *Progress) error {
-	size, reportedSize := transaction.GetSize(), int64(0)
-	reportUpload := func(uploadedSize int64) {
-		progress.completedCount.Add(uploadedSize - reportedSize)
-		reportedSize = uploadedSize
-	}
-	result := make(chan error)
-	go func() { result <- transaction.Commit() }()
-	for {
-		select {
-		case err := <-result:
-			reportUpload(size)
-			return err
-		case <-time.After(uploadPollInterval):
-			reportUpload(min(size, int64(database.GetStatus().ChunkBytes)))
-		}
-	}
+	return staged, cmp.Or(snapshot.CheckUnmodified(), err)
 }

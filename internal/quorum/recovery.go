@@ -128,10 +128,14 @@ func (s *Session) appendBarrier(recovery *Recovery, creates bool) error {
 }
 
 // countUsedShards returns how many shards an earlier owner can have written.
-// Batches hold only committed blocks, so the largest committed size bounds them.
+// The largest committed size bounds them, unless a record has announced a load.
 func (s *Session) countUsedShards(recovery *Recovery) int {
 	size := recovery.Checkpoint.Size
 	for _, record := range recovery.Records {
+		if record.Size == 0 && len(record.Payload) > 0 {
+			// An empty database has no block to change, so this is the announcement.
+			return int(s.layout.ShardCount)
+		}
 		size = max(size, record.Size)
 	}
 	count := s.layout.CountShards(size)

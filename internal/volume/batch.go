@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
@@ -26,6 +27,8 @@ type batchPlan struct {
 	target wire.Position
 	// cursors has one element for each layer that changes the shard, newest first.
 	cursors []cursor
+	// hasProgressed is set once a part has been written.
+	hasProgressed bool
 }
 
 // cursor iterates over the blocks that one layer changes in one shard, in ascending order.
@@ -35,8 +38,10 @@ type cursor struct {
 	size int
 	// chunks supplies further changes.
 	chunks []chunkReference
-	// spill is that of the layer, and buffer holds the chunk last rebuilt from it.
+	// spill is that of the layer. source is set instead for a load, whose chunks exist only there and have no id.
 	spill  *os.File
+	source io.ReaderAt
+	// buffer holds the chunk last built from spill or source.
 	buffer *[]byte
 }
 
@@ -152,6 +157,7 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 				return err
 			}
 			manager.progress.recordPart()
+			plan.hasProgressed = true
 			if isLast {
 				return nil
 			}
@@ -196,12 +202,9 @@ func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes his
 	for index := range plan.cursors {
 		current := &plan.cursors[index]
 		for len(current.changes) == 0 && len(current.chunks) > 0 {
-			loaded := v.rebuildChunk(current, current.chunks[0])
-			if loaded == nil {
-				var err error
-				if loaded, err = v.downloadChunk(ctx, current.chunks[0]); err != nil {
-					return nil, err
-				}
+			loaded, err := v.readNextChunk(ctx, current)
+			if err != nil {
+				return nil, err
 			}
 			current.chunks, current.changes = current.chunks[1:], make([]*change, len(loaded))
 			for offset := range loaded {

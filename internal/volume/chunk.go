@@ -4,29 +4,37 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// rebuildChunk is downloadChunk from the spill file that source may still have. It returns nil unless
-// the chunk is one run of blocks, and the file's copy has the chunk's checksum. The result aliases source.buffer.
-func (v *Volume) rebuildChunk(source *cursor, reference chunkReference) []change {
+// readNextChunk returns the blocks of current.chunks[0], which may alias current.buffer. It takes them
+// from the spill file if the chunk is one run of blocks, and the file's copy has the chunk's checksum.
+func (v *Volume) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
+	reference := current.chunks[0]
 	blocks := blockRange{reference.firstBlock, reference.lastBlock + 1}
-	if source.spill == nil || blocks.getCount() > v.manager.limits.TransferBlockCount {
-		return nil
+	buildChunk := func(file io.ReaderAt) ([]byte, error) {
+		if current.buffer == nil {
+			current.buffer = v.manager.acquireBuffer()
+		}
+		return v.encodeChunk(*current.buffer, func(visit blockVisitor) error { return v.manager.visitFileBlocks(file, blocks, visit) })
 	}
-	if source.buffer == nil {
-		source.buffer = v.manager.acquireBuffer()
+	if current.source != nil {
+		payload, err := buildChunk(current.source)
+		if err != nil {
+			return nil, err
+		}
+		return decodeDeltas(payload, nil)
 	}
-	payload, err := v.encodeChunk(*source.buffer,
-		func(visit blockVisitor) error { return v.manager.visitFileBlocks(source.spill, blocks, visit) })
-	if err != nil || wire.ComputeChunkChecksum(payload) != reference.id.Checksum {
-		return nil
+	if current.spill != nil && blocks.getCount() <= v.manager.limits.TransferBlockCount {
+		if payload, err := buildChunk(current.spill); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
+			return decodeDeltas(payload, nil)
+		}
 	}
-	changes, _ := decodeDeltas(payload, nil) // After an error changes is nil, and the download reports it.
-	return changes
+	return v.downloadChunk(ctx, reference)
 }
 
 // downloadChunk returns the blocks of a chunk in ascending order.

@@ -39,7 +39,7 @@ func (d *dirtyBlocks) readSegment(part segment) (isFound bool, err error) {
 		return true, nil
 	}
 	if d.spill.hasBlock(part.block) {
-		return true, readSpilledBytes(d.spill.file, part.data, part.block, part.offset)
+		return true, readFileBytes(d.spill.file, part.data, part.block, part.offset)
 	}
 	return false, nil
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 
@@ -19,6 +20,11 @@ const (
 	formatDeltas = 1
 	// formatChunkIndex is followed by a chunkIndex (package codec).
 	formatChunkIndex = 2
+	// formatReservation is followed by a size in bytes, as a uvarint. The volume
+	// is empty, but a load may have written blocks below that size to its shards.
+	formatReservation = 3
+	// formatLoad stands alone. The shards hold the whole content, at the version of the preceding reservation.
+	formatLoad = 4
 )
 
 // chunkReference says that a chunk holds some of the blocks in [firstBlock, lastBlock].
@@ -55,10 +61,12 @@ type change struct {
 	previous *change
 }
 
-// commit is a decoded payload. At most one of changes and chunks is set.
+// commit is a decoded payload. At most one of changes, chunks, reservedSize and isLoad is set.
 type commit struct {
-	changes []change
-	chunks  *chunkIndex
+	changes      []change
+	chunks       *chunkIndex
+	reservedSize uint64
+	isLoad       bool
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *os.File
 	// payloadSize is the number of bytes in changes.
@@ -70,12 +78,30 @@ func decodePayload(payload []byte, layout placement.Layout, scratch []change) (c
 	if len(payload) == 0 {
 		return commit{}, nil
 	}
-	if payload[0] != formatChunkIndex {
+	switch payload[0] {
+	case formatChunkIndex:
+		return decodeChunkIndex(payload[1:], layout)
+	case formatReservation:
+		size, length := binary.Uvarint(payload[1:])
+		if size == 0 || 1+length != len(payload) {
+			return commit{}, fmt.Errorf("%w: reservation of %d bytes, expected a positive size", ErrCorrupt, len(payload))
+		}
+		return commit{reservedSize: size}, nil
+	case formatLoad:
+		return commit{isLoad: true}, nil
+	default:
 		changes, err := decodeDeltas(payload, scratch)
 		return commit{changes: changes, payloadSize: len(payload)}, err
 	}
+}
+
+func encodeReservation(size uint64) []byte {
+	return binary.AppendUvarint([]byte{formatReservation}, size)
+}
+
+func decodeChunkIndex(data []byte, layout placement.Layout) (commit, error) {
 	var index chunkIndex
-	if err := codec.DecodeValue(payload[1:], &index); err != nil {
+	if err := codec.DecodeValue(data, &index); err != nil {
 		return commit{}, fmt.Errorf("%w: chunk index: %w", ErrCorrupt, err)
 	}
 	if len(index.chunksByShard) != int(layout.ShardCount) {

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"iter"
 	"math/bits"
 	"os"
@@ -112,21 +113,21 @@ func CreateSpillFile(directory string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), file.Name()), nil
 }
 
-// readSpilledBytes fills p from offset bytes into the block at first.
-func readSpilledBytes(file *os.File, p []byte, first uint64, offset int) error {
+// readFileBytes fills p from offset bytes into the block at first.
+func readFileBytes(file io.ReaderAt, p []byte, first uint64, offset int) error {
 	if _, err := file.ReadAt(p, int64(first*blockSize)+int64(offset)); err != nil {
-		return fmt.Errorf("read %d spilled bytes at block %d: %w", len(p), first, err)
+		return fmt.Errorf("read %d bytes at block %d: %w", len(p), first, err)
 	}
 	return nil
 }
 
-// visitFileBlocks reads blocks from a spill file.
-func (m *Manager) visitFileBlocks(file *os.File, blocks blockRange, visit blockVisitor) error {
+// visitFileBlocks reads blocks from a spill file, or from the source of a load.
+func (m *Manager) visitFileBlocks(file io.ReaderAt, blocks blockRange, visit blockVisitor) error {
 	buffer := m.runPool.Get().(*spillRun)
 	defer m.runPool.Put(buffer)
 	for index := blocks.first; index < blocks.end; {
 		run := buffer[:min((blocks.end-index)*blockSize, uint64(len(buffer)))]
-		if err := readSpilledBytes(file, run, index, 0); err != nil {
+		if err := readFileBytes(file, run, index, 0); err != nil {
 			return err
 		}
 		for content := range slices.Chunk(run, blockSize) {

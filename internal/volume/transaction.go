@@ -22,13 +22,14 @@ type Transaction struct {
 
 // Begin starts a transaction. It rolls back the previous one if that is still open.
 func (v *Volume) Begin() *Transaction {
-	v.abortTransaction()
+	v.AbortTransaction()
 	v.encoder.startPayload()
 	v.transaction = &Transaction{volume: v, size: v.GetSize(), inheritedBlockCount: v.countBlocks()}
 	return v.transaction
 }
 
-func (v *Volume) abortTransaction() {
+// AbortTransaction rolls back the open transaction, if there is one.
+func (v *Volume) AbortTransaction() {
 	if v.transaction != nil {
 		v.transaction.Rollback()
 	}

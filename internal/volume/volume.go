@@ -39,7 +39,7 @@ var (
 )
 
 // Volume is an open database. It is safe for concurrent use, except that the
-// caller serializes transactions and Delete.
+// caller serializes transactions, loads and Delete.
 type Volume struct {
 	manager      *Manager
 	session      session
@@ -95,7 +95,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 }
 
 func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
-	recovered := overlay{pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+	recovered := overlay{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
 	records := recovery.Records
 	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.IsCheckpointOnMinority {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
@@ -136,11 +136,12 @@ func (v *Volume) GetSize() int64 { return v.size.Load() }
 
 // DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
 func (v *Volume) DropCache() {
-	namespace := v.manager.lastNamespace.Add(1)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.namespace.Store(namespace)
+	v.dropCacheLocked()
 }
+
+func (v *Volume) dropCacheLocked() { v.namespace.Store(v.manager.lastNamespace.Add(1)) }
 
 // CheckLease returns nil if this volume owns the database, so that its reads are current.
 func (v *Volume) CheckLease() error {
@@ -156,7 +157,7 @@ func (v *Volume) Delete(ctx context.Context) error {
 	if err := v.checkOpen(); err != nil {
 		return err
 	}
-	v.abortTransaction()
+	v.AbortTransaction()
 	if err := v.appendRecord(quorum.Commit{}); err != nil {
 		return fmt.Errorf("delete database %q: %w", v.name, err)
 	}
@@ -248,6 +249,9 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 
 // updateCacheLocked gives each block that content changes its new bytes in the cache, or removes it.
 func (v *Volume) updateCacheLocked(content commit) {
+	if content.isLoad {
+		v.dropCacheLocked()
+	}
 	if content.chunks != nil {
 		for index := range v.dirtyBlocks.listBlocks() {
 			v.replaceCachedBlock(index, blockcache.UsedOnce)
