@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/durable"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -45,7 +46,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
-		if hash, err = copyContent(ctx, file, database, transfer.Size, progress); err != nil {
+		if hash, err = copyContent(ctx, uncachedFile{file.File}, database, transfer.Size, progress); err != nil {
 			return err
 		}
 		return database.CheckLease()
@@ -53,7 +54,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err != nil {
 		return transfer, err
 	}
-	if err := errors.Join(file.Sync(), verifyContent(ctx, file, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
+	if err := errors.Join(file.Sync(), verifyContent(ctx, uncachedFile{file.File}, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
 	if overwrites {
@@ -89,4 +90,18 @@ func checkDestination(path string, overwrites bool) error {
 		}
 	}
 	return nil
+}
+
+type uncachedFile struct{ *os.File }
+
+func (f uncachedFile) Write(p []byte) (int, error) {
+	count, err := f.File.Write(p)
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+	return count, err
+}
+
+func (f uncachedFile) ReadAt(p []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(p, offset)
+	_ = unix.Fadvise(int(f.Fd()), offset, int64(count), unix.FADV_DONTNEED)
+	return count, err
 }
