@@ -4,16 +4,25 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
 const (
 	copyBufferSize = 1 << 20
-	// verificationReaderCount is the number of scans that a volume can read ahead for.
-	verificationReaderCount = 4
+	// maxCopyBufferCount caps the buffers in use in the process. One copy can span 8 stripes of the default size.
+	maxCopyBufferCount = 32
+)
+
+var (
+	copyBuffers     = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+	copyBufferSlots = semaphore.NewWeighted(maxCopyBufferCount)
 )
 
 // Progress counts the work of imports and exports, in bytes times passes. Another goroutine may read it.
@@ -26,45 +35,63 @@ func (p *Progress) GetFraction() float64 {
 	return min(1, float64(p.completedCount.Load())/float64(max(1, p.totalCount.Load())))
 }
 
-// copyContent writes the first size bytes of source to destination, and returns their hash.
-func copyContent(ctx context.Context, destination io.Writer, source io.ReaderAt, size int64, progress *Progress) (uint64, error) {
-	return copyRange(ctx, destination, source, 0, size, progress)
+// copyPass is one read of the first size bytes of source.
+type copyPass struct {
+	source io.ReaderAt
+	size   int64
+	// destination may be nil.
+	destination io.WriterAt
+	// isSequential forbids concurrent calls of source and destination.
+	isSequential bool
 }
 
-// copyRange returns the sum of the hashes of its buffers, so the results of adjacent ranges add up. start is a multiple of copyBufferSize.
-func copyRange(ctx context.Context, destination io.Writer, source io.ReaderAt, start, end int64, progress *Progress) (hash uint64, err error) {
-	buffer := make([]byte, min(end-start, copyBufferSize))
-	for offset := start; offset < end; offset += copyBufferSize {
-		if err := context.Cause(ctx); err != nil {
-			return 0, err
-		}
-		data := buffer[:min(end-offset, copyBufferSize)]
-		if _, err := source.ReadAt(data, offset); err != nil {
-			return 0, fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
-		}
-		if _, err := destination.Write(data); err != nil {
-			return 0, err
-		}
-		hash += xxh3.HashSeed(data, uint64(offset))
-		progress.completedCount.Add(int64(len(data)))
+// copyContent returns the hash of the content, which is the sum of those of its buffers.
+func copyContent(ctx context.Context, pass copyPass, progress *Progress) (uint64, error) {
+	var hash atomic.Uint64
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxCopyBufferCount)
+	if pass.isSequential {
+		workers.SetLimit(1)
 	}
-	return hash, nil
+	for offset := int64(0); offset < pass.size; offset += copyBufferSize {
+		workers.Go(func() error {
+			if err := copyBufferSlots.Acquire(ctx, 1); err != nil {
+				return context.Cause(ctx)
+			}
+			defer copyBufferSlots.Release(1)
+			buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+			defer copyBuffers.Put(buffer)
+			data := buffer[:min(pass.size-offset, copyBufferSize)]
+			if _, err := pass.source.ReadAt(data, offset); err != nil {
+				return fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
+			}
+			if pass.destination != nil {
+				if _, err := pass.destination.WriteAt(data, offset); err != nil {
+					return err
+				}
+			}
+			hash.Add(xxh3.HashSeed(data, uint64(offset)))
+			progress.completedCount.Add(int64(len(data)))
+			return nil
+		})
+		if ctx.Err() != nil {
+			_ = workers.Wait() // The cause of ctx is the first error.
+			return 0, context.Cause(ctx)
+		}
+	}
+	err := workers.Wait()
+	return hash.Load(), err
 }
 
 func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash uint64, progress *Progress) error {
-	var actualHash atomic.Uint64
-	readers, ctx := errgroup.WithContext(ctx)
-	rangeSize := (size/copyBufferSize/verificationReaderCount + 1) * copyBufferSize
-	for start := int64(0); start < size; start += rangeSize {
-		readers.Go(func() error {
-			hash, err := copyRange(ctx, io.Discard, content, start, min(start+rangeSize, size), progress)
-			actualHash.Add(hash)
-			return err
-		})
-	}
-	err := readers.Wait()
-	if err == nil && actualHash.Load() != expectedHash {
-		return fmt.Errorf("the copy has hash %016x, expected %016x", actualHash.Load(), expectedHash)
+	actualHash, err := copyContent(ctx, copyPass{source: content, size: size}, progress)
+	if err == nil && actualHash != expectedHash {
+		return fmt.Errorf("the copy has hash %016x, expected %016x", actualHash, expectedHash)
 	}
 	return err
 }
+
+// uncachedVolume reads a database from the cluster.
+type uncachedVolume struct{ *volume.Volume }
+
+func (v uncachedVolume) ReadAt(p []byte, offset int64) (int, error) { return v.ReadUncached(p, offset) }

@@ -7,12 +7,11 @@ import (
 
 func TestVerificationAcceptsOnlyAnEqualCopy(t *testing.T) {
 	const size = 2*copyBufferSize + 512
-	var destination bytes.Buffer
-	hash, err := copyContent(t.Context(), &destination, bytes.NewReader(make([]byte, size)), size, &Progress{})
+	content := make([]byte, size)
+	hash, err := copyContent(t.Context(), copyPass{source: bytes.NewReader(content), size: size}, &Progress{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	content := destination.Bytes()
 	verifyCopy := func() error { return verifyContent(t.Context(), bytes.NewReader(content), size, hash, &Progress{}) }
 	if err := verifyCopy(); err != nil {
 		t.Errorf("an equal copy has error %v", err)

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/durable"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -46,7 +45,8 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
-		if hash, err = copyContent(ctx, uncachedFile{file.File}, database, transfer.Size, progress); err != nil {
+		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: uncachedFile{file.File}}
+		if hash, err = copyContent(ctx, pass, progress); err != nil {
 			return err
 		}
 		return database.CheckLease()
@@ -90,18 +90,4 @@ func checkDestination(path string, overwrites bool) error {
 		}
 	}
 	return nil
-}
-
-type uncachedFile struct{ *os.File }
-
-func (f uncachedFile) Write(p []byte) (int, error) {
-	count, err := f.File.Write(p)
-	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	return count, err
-}
-
-func (f uncachedFile) ReadAt(p []byte, offset int64) (int, error) {
-	count, err := f.File.ReadAt(p, offset)
-	_ = unix.Fadvise(int(f.Fd()), offset, int64(count), unix.FADV_DONTNEED)
-	return count, err
 }

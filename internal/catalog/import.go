@@ -121,8 +121,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err := staged.commit(); err != nil {
 		return err
 	}
-	database.DropCache() // The verification must not read the blocks that the commit has cached.
-	if err := verifyContent(ctx, database, transfer.Size, staged.hash, progress); err != nil {
+	if err := verifyContent(ctx, uncachedVolume{database}, transfer.Size, staged.hash, progress); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
 	return nil

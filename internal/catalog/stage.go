@@ -34,7 +34,7 @@ func stageContent(ctx context.Context, database *volume.Volume, source *io.Secti
 func stageLoad(ctx context.Context, database *volume.Volume, source *io.SectionReader, progress *Progress) (staged stagedContent, err error) {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.Go(func() (err error) {
-		staged.hash, err = copyContent(ctx, io.Discard, source, source.Size(), progress)
+		staged.hash, err = copyContent(ctx, copyPass{source: source, size: source.Size(), isSequential: true}, progress)
 		return err
 	})
 	readers.Go(func() error {
@@ -58,7 +58,7 @@ func stageTransaction(ctx context.Context, database *volume.Volume, source *io.S
 	if err := transaction.Truncate(0); err != nil {
 		return stagedContent{}, err
 	}
-	hash, err := copyContent(ctx, io.NewOffsetWriter(transaction, 0), source, size, progress)
+	hash, err := copyContent(ctx, copyPass{source: source, size: size, destination: transaction, isSequential: true}, progress)
 	return stagedContent{hash, func() error { return runUpload(database, size, progress, transaction.Commit) }}, err
 }
 

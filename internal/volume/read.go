@@ -77,18 +77,34 @@ func (v *Volume) readCommitted(p []byte, offset int64) error {
 			missing = append(missing, part)
 		}
 	}
+	return v.fetchSegments(missing, blockcache.UsedOnce)
+}
+
+// fetchSegments fills the ascending segments in missing, one request after another.
+func (v *Volume) fetchSegments(missing []segment, priority blockcache.Priority) error {
 	for len(missing) > 0 {
 		limit := v.findTransfer(missing[0].block).end
 		count := 1
 		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
 			count++
 		}
-		if err := v.readMissing(missing[:count]); err != nil {
+		if err := v.readMissing(missing[:count], priority); err != nil {
 			return fmt.Errorf("read database %q at block %d: %w", v.name, missing[0].block, err)
 		}
 		missing = missing[count:]
 	}
 	return nil
+}
+
+// ReadUncached is ReadAt for a reader of the whole volume. It fetches each block
+// from the cluster, and neither reads ahead nor caches, so the caller should overlap its calls.
+func (v *Volume) ReadUncached(p []byte, offset int64) (int, error) {
+	return readBelowSize(p, offset, v.GetSize(), func(p []byte, offset int64) error {
+		if err := v.checkOpen(); err != nil {
+			return err
+		}
+		return v.fetchSegments(slices.Collect(splitSegments(p, offset)), blockcache.Uncached)
+	})
 }
 
 // readCached fills part from the cache, or from a read-ahead request in flight.
@@ -110,16 +126,18 @@ func (v *Volume) readCached(part segment) bool {
 }
 
 // readMissing fills the segments of consecutive blocks that one request can fetch.
-func (v *Volume) readMissing(parts []segment) error {
+func (v *Volume) readMissing(parts []segment, priority blockcache.Priority) error {
 	blocks := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
-	v.advanceReadAhead(blocks, true)
+	if priority != blockcache.Uncached {
+		v.advanceReadAhead(blocks, true)
+	}
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.
 	}
 	if blocks.first == 0 {
 		blocks.end = max(blocks.end, min(headBlockCount, v.findTransfer(0).end))
 	}
-	err := v.fetchBlocks(blocks, blockcache.UsedOnce, func(block uint64, content []byte) {
+	err := v.fetchBlocks(blocks, priority, func(block uint64, content []byte) {
 		if index := int(block - blocks.first); index < len(parts) {
 			parts[index].copyFrom(content)
 			parts[index].data = nil
@@ -212,7 +230,7 @@ func (f *fetch) readReplicas() error {
 		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
 		MinVersion: f.checkpoint.GetShardVersion(v.layout.GetShard(first)),
 		MaxVersion: f.head.LSN,
-		IsPrefetch: f.priority == blockcache.Prefetched,
+		IsPrefetch: f.priority <= blockcache.Prefetched,
 	}
 	v.counters.fetchedBlocks.Add(uint64(read.BlockCount))
 	err := v.session.ReadBlocks(v.ctx, read, func(reply *wire.BlockRange) error {
@@ -246,6 +264,9 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 		return false
 	}
 	f.receive(block.index, content)
+	if f.priority == blockcache.Uncached {
+		return true
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.isClosed.Load() && v.overlay.isUnchangedSince(block.index, f.head.LSN) {
