@@ -72,6 +72,8 @@ func runModel(t *testing.T, seed uint64) {
 	defer r.readers.Wait()
 	for range 80 {
 		switch choice := random.IntN(20); {
+		case choice < 2:
+			r.runLoad()
 		case choice < 13:
 			r.runTransaction()
 		case choice < 16:
@@ -97,6 +99,7 @@ func (r *modelRun) checkFinalState() {
 	r.volume = r.cluster.openVolume(startManager(r.t, ComputeLimits(0)))
 	expected := r.versions[r.committedIndex]
 	checkContent(r.t, r.volume, expected)
+	r.isSuccess(r.checkRead(uncachedReader{r.volume}, expected, r.random.IntN(blockSize), maxModelSize))
 	if count := r.cluster.takeCallCounts()["ReportCorruption"]; count > 0 {
 		r.t.Errorf("%d intact replicas were reported as corrupt", count)
 	}
@@ -182,7 +185,25 @@ func (r *modelRun) runTransaction() {
 		r.t.Errorf("transaction has size %d, expected %d", size, len(content))
 	}
 	if r.random.IntN(8) > 0 {
-		r.commitTransaction(transaction, content)
+		r.commitContent(transaction.Commit, content)
+	}
+}
+
+// runLoad empties the volume first, and abandons a third of its loads.
+func (r *modelRun) runLoad() {
+	transaction := r.volume.Begin()
+	defer transaction.Rollback()
+	if r.isSuccess(transaction.Truncate(0)) {
+		r.commitContent(transaction.Commit, nil)
+	}
+	if r.volume.GetSize() > 0 {
+		return
+	}
+	content := generateBytes(r.random.Uint64(), 1+r.random.IntN(maxModelSize))
+	load, err := r.volume.StartLoad(r.t.Context(), bytes.NewReader(content), int64(len(content)))
+	time.Sleep(time.Millisecond << r.random.IntN(18))
+	if r.isSuccess(err) && r.random.IntN(3) > 0 {
+		r.commitContent(load.Commit, content)
 	}
 }
 
@@ -199,13 +220,13 @@ func (r *modelRun) checkRead(reader io.ReaderAt, content []byte, offset, length 
 	return nil
 }
 
-func (r *modelRun) commitTransaction(transaction *Transaction, content []byte) {
+func (r *modelRun) commitContent(commit func() error, content []byte) {
 	r.mutex.Lock()
 	r.versions = append(r.versions, content)
 	r.mutex.Unlock()
-	err := transaction.Commit()
+	err := commit()
 	if !r.isSuccess(err) && r.random.IntN(2) == 0 && !errors.Is(err, quorum.ErrFailed) {
-		err = transaction.Commit()
+		err = commit()
 	}
 	if errors.Is(err, quorum.ErrFailed) {
 		r.reopenVolume(true)

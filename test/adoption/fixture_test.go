@@ -116,6 +116,13 @@ func TestWriteFixture(t *testing.T) {
 	cluster.MustRunPicket("db", "delete", "deleted")
 	commitWithoutCheckpoint(t, cluster, "log", insertRows(201, 215), insertRows(216, manifest.RowCounts["log"]))
 	commitWithoutCheckpoint(t, cluster, "chunks", insertRows(201, manifest.RowCounts["chunks"]))
+	sourcePath := filepath.Join(t.TempDir(), "loaded")
+	manifest.RowCounts["loaded"] = 6000
+	runSQLite(t, sourcePath, createTable, insertRows(1, manifest.RowCounts["loaded"]))
+	killImport(t, cluster, sourcePath, "loaded", func(request wire.Message) bool {
+		checkpointRequest, isCheckpoint := request.(*wire.SetCheckpoint)
+		return isCheckpoint && checkpointRequest.Checkpoint.Size > 0
+	})
 	for _, node := range cluster.ListNodes() {
 		for _, counter := range []string{"shard_unfolded_bytes", "shard_file_written_bytes", "chunk_log_written_bytes"} {
 			if node.FetchCounter(counter) == 0 {

@@ -160,6 +160,20 @@ func TestImportOfALiveSourceIsConsistent(t *testing.T) {
 	}
 }
 
+// killImport kills an import at its first request for which shouldHold returns true. No node receives that.
+func killImport(t *testing.T, cluster *harness.Cluster, path, name string, shouldHold func(wire.Message) bool) {
+	t.Helper()
+	proxies, configPath := cluster.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.Hold(shouldHold)
+	}
+	command := cluster.NewCommand(harness.BuildPicket(t), "db", "import", path, name, "--overwrite", "--config", configPath)
+	require.NoError(t, command.Start())
+	proxies[0].WaitUntilHeld(t, shouldHold)
+	require.NoError(t, command.Process.Kill())
+	expectError(t, command.Wait(), "killed")
+}
+
 func TestKilledImportChangesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--nodes", "3", "--monitors", "1", "--groups", "8", "--lease", "2s")
@@ -168,18 +182,10 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	runSQLite(t, largePath, createTable, insertRows(1, 30000))
 	cluster.MustRunPicket("db", "import", smallPath, "old")
 	for _, name := range []string{"old", "new", "abandoned"} {
-		proxies, configPath := cluster.StartMessageProxies()
-		for _, proxy := range proxies {
-			proxy.Hold(func(request wire.Message) bool {
-				appendRequest, isAppend := request.(*wire.Append)
-				return isAppend && len(appendRequest.Record.Payload) > 0
-			})
-		}
-		command := cluster.NewCommand(harness.BuildPicket(t), "db", "import", largePath, name, "--overwrite", "--config", configPath)
-		require.NoError(t, command.Start())
-		proxies[0].WaitUntilHeld(t, func(wire.Message) bool { return true })
-		require.NoError(t, command.Process.Kill())
-		expectError(t, command.Wait(), "killed")
+		killImport(t, cluster, largePath, name, func(request wire.Message) bool {
+			appendRequest, isAppend := request.(*wire.Append)
+			return isAppend && len(appendRequest.Record.Payload) > 0 && appendRequest.Record.Size > 0
+		})
 	}
 	expectPicketError(t, cluster, "does not exist", "db", "info", "new")
 	cluster.StartClient(harness.Driver, "old").ExpectOutput(selectRows, formatRows(10))
@@ -197,24 +203,65 @@ func TestKilledImportChangesNothing(t *testing.T) {
 		}
 		return nil
 	})
+	fileCount := countShardFiles(t, cluster)
 	cluster.MustRunPicket("db", "delete", "abandoned")
 	require.NotContains(t, listDatabases(), "was killed")
-}
-
-func TestRefusedImportFreesItsChunks(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	path := filepath.Join(t.TempDir(), "large")
-	// The check finds the NULL last, so the upload has usually begun.
-	runSQLite(t, path, createTable, insertRows(1, 400000), "INSERT INTO item(text) VALUES (NULL)",
-		".dbconfig defensive off", "PRAGMA writable_schema=ON", "UPDATE sqlite_schema SET sql = replace(sql, 'TEXT', 'TEXT NOT NULL')")
-	node := cluster.GetNode(0)
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if expectPicketError(t, cluster, "use --skip-check", "db", "import", path); node.FetchCounter("chunk_log_written_bytes") == 0 {
-			return errors.New("no import has uploaded a chunk")
+		if count := countShardFiles(t, cluster); count >= fileCount {
+			return fmt.Errorf("the nodes have %d shard files, expected fewer than %d", count, fileCount)
 		}
 		return nil
 	})
+}
+
+func countShardFiles(t *testing.T, cluster *harness.Cluster) int {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "node-*", "shards", "files", "*"))
+	require.NoError(t, err)
+	return len(paths)
+}
+
+// createLateCorruptSource returns a file in which the check finds the error last, so the upload has usually begun.
+func createLateCorruptSource(t *testing.T) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "large")
+	runSQLite(t, path, createTable, insertRows(1, 400000), "INSERT INTO item(text) VALUES (NULL)",
+		".dbconfig defensive off", "PRAGMA writable_schema=ON", "UPDATE sqlite_schema SET sql = replace(sql, 'TEXT', 'TEXT NOT NULL')")
+	return path
+}
+
+func repeatRefusedImport(t *testing.T, cluster *harness.Cluster, uploadCounter string) {
+	t.Helper()
+	path := createLateCorruptSource(t)
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		expectPicketError(t, cluster, "use --skip-check", "db", "import", path, "--overwrite")
+		if cluster.GetNode(0).FetchCounter(uploadCounter) == 0 {
+			return errors.New("no import has uploaded anything")
+		}
+		return nil
+	})
+}
+
+func TestRefusedImportFreesItsShards(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	repeatRefusedImport(t, cluster, "shard_file_written_bytes")
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if count := countShardFiles(t, cluster); count > 0 {
+			return fmt.Errorf("the nodes keep %d shard files", count)
+		}
+		return nil
+	})
+}
+
+func TestRefusedOverwriteFreesItsChunks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	client := cluster.StartClient(harness.Driver, "large")
+	client.MustExecute(createTable)
+	client.MustClose()
+	repeatRefusedImport(t, cluster, "chunk_log_written_bytes")
+	node := cluster.GetNode(0)
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		if size := node.FetchCounter("chunk_log_live_bytes"); size > 0 {
 			return fmt.Errorf("%s keeps %d bytes of chunks", node.Name, size)

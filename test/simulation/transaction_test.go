@@ -53,7 +53,7 @@ func (t *transaction) verifyRange(offset, size int) {
 // is not nil, runs during the commit and receives the new content.
 func (t *transaction) commitWrites(readConcurrently func(content []byte)) error {
 	defer t.actual.Rollback()
-	s, c := t.session, t.session.client.cluster
+	s := t.session
 	t.content = resizeContent(t.content, max(len(t.content), headerSize))
 	state := s.model.addState(t.content)
 	if t.writeBytes(t.content[:headerSize], 0); t.err != nil {
@@ -68,15 +68,21 @@ func (t *transaction) commitWrites(readConcurrently func(content []byte)) error 
 			readConcurrently(t.content)
 		}()
 	}
+	return s.commitState(state, t.content, t.actual.Commit)
+}
+
+// commitState records the outcome of runCommit, which gives the database the content of state.
+func (s *session) commitState(state history.State, content []byte, runCommit func() error) error {
+	c := s.client.cluster
 	commit := history.Commit{Start: c.takeInstant(), State: state}
-	err := s.runOperation("commit", t.actual.Commit)
+	err := s.runOperation("commit", runCommit)
 	switch {
 	case err == nil:
 		commit.Outcome = history.Acknowledged
-		if s.state != s.record.Initial {
+		if s.state != s.record.Initial && s.state != history.Empty {
 			s.model.removeState(s.state)
 		}
-		s.state, s.content = state, t.content
+		s.state, s.content = state, content
 		lsn := s.volume.GetStatus().LSN
 		s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
 		c.addCount("commits", 1)

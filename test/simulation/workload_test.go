@@ -24,6 +24,7 @@ type workload struct {
 	maxIdleTime time.Duration
 	// maxOperationCount bounds the length of a session.
 	maxOperationCount int
+	hasLoads          bool
 	workers           sync.WaitGroup
 
 	mutex      sync.Mutex
@@ -32,11 +33,11 @@ type workload struct {
 	startCount int
 }
 
-func startWorkload(ctx context.Context, c *cluster, random generator) *workload {
+func startWorkload(ctx context.Context, c *cluster, random generator, hasLoads bool) *workload {
 	w := &workload{
 		cluster: c, ctx: ctx, isRecovered: make(chan struct{}), random: random, clients: make([]*client, 2+random.IntN(3)),
 		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
-		maxOperationCount: drawElement(random, 20, 120, 120),
+		maxOperationCount: drawElement(random, 20, 120, 120), hasLoads: hasLoads,
 	}
 	for index := range 1 + random.IntN(3) {
 		c.addDatabase(fmt.Sprintf("db-%d", index))
@@ -134,6 +135,8 @@ func (w *worker) runSession(s *session) {
 			err = s.verifyContent()
 		case choice < 60:
 			err = s.verifyRange(w.random.IntN(len(s.content)+1), 1+w.random.drawSkewed(8*blockSize, 4), s.content)
+		case choice < 80 && w.hasLoads:
+			err = w.runLoad(s)
 		default:
 			err = w.runTransaction(s)
 		}
@@ -181,6 +184,18 @@ func (w *worker) runTransaction(s *session) error {
 			_ = s.verifyRange(offset, 1+random.IntN(size-offset), before, after) // It reports wrong content itself.
 		}
 	})
+}
+
+// runLoad abandons a quarter of its loads.
+func (w *worker) runLoad(s *session) error {
+	if err := s.removeContent(); err != nil {
+		return err
+	}
+	commit, err := s.startLoad(w.createBytes(headerSize + w.random.IntN(w.maxSize-headerSize)))
+	if err != nil || w.random.drawBool(0.25) || !w.sleepRandomly(w.maxIdleTime, 8) {
+		return err
+	}
+	return commit()
 }
 
 func (w *worker) changeRandomly(t *transaction) {

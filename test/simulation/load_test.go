@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/volume"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/history"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// removeContent makes the database empty, as a load requires.
+func (s *session) removeContent() error {
+	if len(s.content) == 0 {
+		return nil
+	}
+	t := s.beginTransaction()
+	defer t.actual.Rollback()
+	if t.truncateContent(0); t.err != nil {
+		return t.err
+	}
+	return s.commitState(history.Empty, nil, t.actual.Commit)
+}
+
+// startLoad writes the header of a new state into content, and stores that on the shards.
+func (s *session) startLoad(content []byte) (commit func() error, err error) {
+	state := s.model.addState(content)
+	var load *volume.Load
+	// A load is a checkpoint, a record and the batches, each of which has the bound of P4.
+	err = s.client.runOperation(s.model.name+": load", 2*operationTimeout, func() (err error) {
+		load, err = s.volume.StartLoad(s.client.ctx, bytes.NewReader(content), int64(len(content)))
+		return err
+	})
+	s.client.cluster.addCount("loads", 1)
+	return func() error { return s.commitState(state, content, load.Commit) }, err
+}
+
+func (s *session) requireLoad(value byte) (commit func() error) {
+	commit, err := s.startLoad(bytes.Repeat([]byte{value}, 8*blockSize))
+	s.client.cluster.requireSuccess("load", err)
+	return commit
+}
+
+// A checkpoint at the reservation would send empty batches with the load's own version.
+func TestRuleNoCheckpointRunsDuringLoad(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		commit := owner.requireLoad('a')
+		_, partCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.WriteShard{}))
+		time.Sleep(2 * time.Minute)
+		s.requireEqual("number of parts after the load", partCount.Load(), int64(0))
+		s.requireSuccess("commit", commit())
+		owner.client.killProcess()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// The records say that the database has always been empty, but the first owner writes to both shards.
+func TestRuleTakeoverFencesLoad(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.openFrozenOwner().requireLoad('a')
+		_, fenceCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.FenceShard{}))
+		s.openOn(memberLetters)
+		s.requireEqual("number of fences", fenceCount.Load(), int64(2*placement.ReplicaCount))
+	})
+}
+
+// A misses the load, of which only the log knows. If it applied the next batch, it would claim a version whose blocks it lacks.
+func TestRuleLoadSetsShardVersions(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockRepair()
+		owner := s.openOn(memberLetters)
+		unblockA := s.blockMessages(selectTypes("A", &wire.WriteShard{}))
+		commit := owner.requireLoad('a')
+		unblockA()
+		unblock := s.blockCheckpoints()
+		s.requireSuccess("commit", commit())
+		owner.client.killProcess()
+		s.verifyOn(memberLetters, owner)
+
+		unblock()
+		successor := s.openOn(memberLetters)
+		successor.requireCommit(1, "after the load")
+		s.requireSuccess("close", successor.closeSession())
+		s.requireEqual("A claims the checkpoint", s.checkShardVersions(s.model.name) == nil, false)
+		s.verifyOn(memberLetters, successor)
+	})
+}
+
+// The commit reaches one member. Whether the next owner sees it or not, a later one must agree.
+func TestRuleUnknownLoadIsWholeOrAbsent(t *testing.T) {
+	for _, members := range []string{"ABC", "CDE"} {
+		runScenario(t, func(s *scenario) {
+			owner := s.openOn(memberLetters)
+			commit := owner.requireLoad('a')
+			s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
+			s.requireError("commit on one member", commit(), quorum.ErrFailed)
+			_ = owner.closeSession() // It must not remove the blocks.
+			successor := s.openOn(members)
+			s.requireEqual("the load is present on "+members, len(successor.content) > 0, members == "ABC")
+			s.requireSuccess("close", successor.closeSession())
+			s.verifyOn("ADE", successor)
+		})
+	}
+}
