@@ -39,8 +39,8 @@ func (s *session) startLoad(content []byte) (commit func() error, err error) {
 	return func() error { return s.commitState(state, content, load.Commit) }, err
 }
 
-func (s *session) requireLoad(value byte) (commit func() error) {
-	commit, err := s.startLoad(bytes.Repeat([]byte{value}, 8*blockSize))
+func (s *session) requireLoad() (commit func() error) {
+	commit, err := s.startLoad(bytes.Repeat([]byte{'a'}, 8*blockSize))
 	s.client.cluster.requireSuccess("load", err)
 	return commit
 }
@@ -49,7 +49,7 @@ func (s *session) requireLoad(value byte) (commit func() error) {
 func TestRuleNoCheckpointRunsDuringLoad(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		owner := s.openOn(memberLetters)
-		commit := owner.requireLoad('a')
+		commit := owner.requireLoad()
 		_, partCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.WriteShard{}))
 		time.Sleep(2 * time.Minute)
 		s.requireEqual("number of parts after the load", partCount.Load(), int64(0))
@@ -62,7 +62,7 @@ func TestRuleNoCheckpointRunsDuringLoad(t *testing.T) {
 // The records say that the database has always been empty, but the first owner writes to both shards.
 func TestRuleTakeoverFencesLoad(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.openFrozenOwner().requireLoad('a')
+		s.openFrozenOwner().requireLoad()
 		_, fenceCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.FenceShard{}))
 		s.openOn(memberLetters)
 		s.requireEqual("number of fences", fenceCount.Load(), int64(2*placement.ReplicaCount))
@@ -75,7 +75,7 @@ func TestRuleLoadSetsShardVersions(t *testing.T) {
 		s.blockRepair()
 		owner := s.openOn(memberLetters)
 		unblockA := s.blockMessages(selectTypes("A", &wire.WriteShard{}))
-		commit := owner.requireLoad('a')
+		commit := owner.requireLoad()
 		unblockA()
 		unblock := s.blockCheckpoints()
 		s.requireSuccess("commit", commit())
@@ -96,7 +96,7 @@ func TestRuleUnknownLoadIsWholeOrAbsent(t *testing.T) {
 	for _, members := range []string{"ABC", "CDE"} {
 		runScenario(t, func(s *scenario) {
 			owner := s.openOn(memberLetters)
-			commit := owner.requireLoad('a')
+			commit := owner.requireLoad()
 			s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
 			s.requireError("commit on one member", commit(), quorum.ErrFailed)
 			_ = owner.closeSession() // It must not remove the blocks.
