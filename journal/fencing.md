@@ -39,7 +39,7 @@ therefore still rejects a held message. After a release the old deadline may sti
 the release and the next fence; what it can accept then is a copy of bytes that were already committed.
 
 **Only used shards are fenced.** A batch holds only committed blocks, so the largest size in the recovered log bounds
-the shards that an earlier owner can write. The fences run beside the barrier. A reopen after a clean close is three
+the shards that an earlier owner can write. [Loads](import.md) later added the size in an intent record to that bound. The fences run beside the barrier. A reopen after a clean close is three
 round trips, two of them with a flush.
 
 **A contender watches renewal counts, not expiry times.** A restarted node assumes a full lease, so its expiry moves

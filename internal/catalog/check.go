@@ -12,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // Damage is a database that has lost data.
@@ -52,23 +53,31 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 		key := shardKey{state.Name, state.Shard}
 		highestVersions[key] = max(highestVersions[key], state.Version)
 	}
+	findLostShards := func(state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int) {
+		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(checkpoint.Size, state.Last.Size))) {
+			if highestVersions[shardKey{state.Name, shard}] < checkpoint.GetShardVersion(shard) {
+				shards = append(shards, int(shard))
+			}
+		}
+		return shards
+	}
 	damages := make([]Damage, len(lockStates))
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(logCheckConcurrency)
 	for index, state := range lockStates {
 		damage := &damages[index]
 		damage.Name = state.Name
-		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(state.Checkpoint.Size, state.Last.Size))) {
-			if highestVersions[shardKey{state.Name, shard}] < state.Checkpoint.GetShardVersion(shard) {
-				damage.LostShards = append(damage.LostShards, int(shard))
-			}
-		}
+		damage.LostShards = findLostShards(&state, &state.Checkpoint)
 		if state.Last.LSN > state.Checkpoint.LSN {
 			readers.Go(func() error {
 				if state.RemainingLease > 0 {
 					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
 				}
-				err := c.client.VerifyLog(ctx, state.Name)
+				loaded, err := c.client.VerifyLog(ctx, state.Name)
+				// A later load may have followed the listing of the shards.
+				if loaded != nil && loaded.LSN <= state.Last.LSN {
+					damage.LostShards = findLostShards(&state, loaded)
+				}
 				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
 					return nil
 				}

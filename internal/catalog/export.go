@@ -42,10 +42,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 		_ = file.Chown(int(owner.Uid), int(owner.Gid))
 	}
 	var hash uint64
+	streamed := streamedFile{file.File}
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
-		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: uncachedFile{file.File}}
+		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: streamed}
 		if hash, err = copyContent(ctx, pass, progress); err != nil {
 			return err
 		}
@@ -54,7 +55,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err != nil {
 		return transfer, err
 	}
-	if err := errors.Join(file.Sync(), verifyContent(ctx, uncachedFile{file.File}, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
+	if err := file.Sync(); err != nil {
+		return transfer, err
+	}
+	streamed.dropPages(0, transfer.Size)
+	if err := errors.Join(verifyContent(ctx, streamed, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
 	if overwrites {

@@ -39,7 +39,7 @@ func stageLoad(ctx context.Context, database *volume.Volume, source *io.SectionR
 	})
 	readers.Go(func() error {
 		return runUpload(database, source.Size(), progress, func() error {
-			load, err := database.StartLoad(ctx, source, source.Size())
+			load, err := database.StageLoad(ctx, source, source.Size())
 			staged.commit = load.Commit
 			return err
 		})
@@ -64,7 +64,12 @@ func stageTransaction(ctx context.Context, database *volume.Volume, source *io.S
 
 // runUpload calls upload, and adds the bytes that database sends to progress, size in all.
 func runUpload(database *volume.Volume, size int64, progress *Progress, upload func() error) error {
-	reportedSize := int64(0)
+	countSentBytes := func() int64 {
+		status := database.GetStatus()
+		return int64(status.ChunkBytes + status.CheckpointBytes)
+	}
+	// The early chunks of a transaction count, but not the batches of an earlier attempt.
+	initialCount, reportedSize := int64(database.GetStatus().CheckpointBytes), int64(0)
 	reportUpload := func(uploadedSize int64) {
 		progress.completedCount.Add(uploadedSize - reportedSize)
 		reportedSize = uploadedSize
@@ -77,8 +82,7 @@ func runUpload(database *volume.Volume, size int64, progress *Progress, upload f
 			reportUpload(size)
 			return err
 		case <-time.After(uploadPollInterval):
-			status := database.GetStatus()
-			reportUpload(min(size, int64(status.ChunkBytes+status.CheckpointBytes)))
+			reportUpload(min(size, countSentBytes()-initialCount))
 		}
 	}
 }

@@ -59,13 +59,15 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 }
 
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
-func (c *Client) VerifyLog(ctx context.Context, name string) error {
+// loaded is the checkpoint that a load in the log implies, or nil.
+func (c *Client) VerifyLog(ctx context.Context, name string) (loaded *wire.Checkpoint, err error) {
 	s := c.newSession(name)
-	return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+	var log *Recovery
+	err = c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
 		probes := s.probeLock(view)
 		err := probes.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
 		if err == nil {
-			_, err = s.readLog(ctx, probes.Successes, chooseEpoch(probes)-1)
+			log, err = s.readLog(ctx, probes.Successes, chooseEpoch(probes)-1)
 		}
 		if errors.Is(err, commitlog.ErrBrokenChain) {
 			return permanentError{err}
@@ -74,6 +76,12 @@ func (c *Client) VerifyLog(ctx context.Context, name string) error {
 		}
 		return err
 	})
+	if log != nil {
+		if index := slices.IndexFunc(log.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }); index >= 0 {
+			loaded = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, s.layout))
+		}
+	}
+	return loaded, err
 }
 
 // ListShardStates returns the state of each shard on each of its holders, which must all answer. It needs an admin certificate.

@@ -128,15 +128,11 @@ func (s *Session) appendBarrier(recovery *Recovery, creates bool) error {
 }
 
 // countUsedShards returns how many shards an earlier owner can have written.
-// The largest committed size bounds them, unless a record has announced a load.
+// Batches hold only blocks below a committed size, or that of a load's intent.
 func (s *Session) countUsedShards(recovery *Recovery) int {
 	size := recovery.Checkpoint.Size
 	for _, record := range recovery.Records {
-		if record.Size == 0 && len(record.Payload) > 0 {
-			// An empty database has no block to change, so this is the announcement.
-			return int(s.layout.ShardCount)
-		}
-		size = max(size, record.Size)
+		size = max(size, record.Size, wire.DecodeLoadIntent(record.Payload))
 	}
 	count := s.layout.CountShards(size)
 	for shard, version := range recovery.Checkpoint.ShardVersions {

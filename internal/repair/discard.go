@@ -11,7 +11,7 @@ import (
 )
 
 // discardUnneededVersion empties a damaged replica that is ahead of peerVersion, the highest
-// of its peers, if no checkpoint needs more than that. Such a version, of a batch that reached one
+// of its peers, if no checkpoint or load needs more than that. Such a version, of a batch that reached one
 // replica, can be neither patched nor copied. The commit log still has its changes.
 //
 // An owner's next batch resolves that state at less cost, so the database must have none.
@@ -20,34 +20,48 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 	if own.Version <= peerVersion {
 		return nil
 	}
-	states, err := r.probeLock(ctx, key.Name)
+	states, err := queryMembers[*wire.LockState](ctx, r, key.Name, func(route wire.Route) wire.Message { return &wire.Probe{Route: route} })
 	if err != nil {
 		return fmt.Errorf("read the checkpoint of %q: %w", key.Name, err)
 	}
+	var checkpointLSN uint64
 	for _, state := range states {
 		if state.RemainingLease > 0 || state.Checkpoint.GetShardVersion(key.Shard) > peerVersion {
+			return nil
+		}
+		checkpointLSN = max(checkpointLSN, state.Checkpoint.LSN)
+	}
+	// The log lacks the blocks of a load, whose commit would be the second record above the checkpoint.
+	pages, err := queryMembers[*wire.LogPage](ctx, r, key.Name, func(route wire.Route) wire.Message {
+		return &wire.ReadLog{Route: route, FirstLSN: checkpointLSN + 2, LastLSN: checkpointLSN + 2}
+	})
+	if err != nil {
+		return fmt.Errorf("read the commit log of %q: %w", key.Name, err)
+	}
+	for _, page := range pages {
+		if page.Checkpoint.LSN > checkpointLSN || len(page.Entries) > 0 && wire.IsLoadCommit(page.Entries[0].Record.Payload) {
 			return nil
 		}
 	}
 	return r.store.DiscardVersion(key, own.Version)
 }
 
-// probeLock returns the lock states of at least a majority of the database's group.
-func (r *Repairer) probeLock(ctx context.Context, name string) (states []*wire.LockState, err error) {
+// queryMembers returns the replies of at least a majority of the database's group.
+func queryMembers[T wire.Message](ctx context.Context, r *Repairer, name string, buildRequest func(wire.Route) wire.Message) (replies []T, err error) {
 	clusterMap := r.options.GetMap()
 	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 	collector := fanout.NewCollector(len(group.Members))
-	collector.Check = fanout.RequireBody[*wire.LockState]
+	collector.Check = fanout.RequireBody[T]
 	for _, member := range group.Members {
-		request := &wire.Probe{Route: wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}}
+		request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined})
 		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
-		r.options.Network.Send(endpoint, transport.LaneControl, request, collector.AddRequest(member.Node))
+		r.options.Network.Send(endpoint, transport.LaneBulk, request, collector.AddRequest(member.Node))
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
 	for _, response := range collector.Successes {
-		states = append(states, response.Reply.Body.(*wire.LockState))
+		replies = append(replies, response.Reply.Body.(T))
 	}
-	return states, collector.AwaitSuccesses(ctx, group.CountMajority())
+	return replies, collector.AwaitSuccesses(ctx, group.CountMajority())
 }

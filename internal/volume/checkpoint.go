@@ -244,7 +244,7 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context) (checkpoint wire.Che
 func (v *Volume) sealBacklog() ([]*layer, wire.Checkpoint) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.overlay.endsWithReservation {
+	if v.overlay.endsWithLoadIntent {
 		// The load may be running, or have a commit of which the overlay does not know.
 		return nil, v.overlay.checkpoint
 	}

@@ -19,18 +19,18 @@ const maxLoadAttemptCount = 3
 // Load fills an empty volume by writing to its shards directly, which stores each byte three
 // times instead of six. Until Commit the blocks lie beyond the volume's size, where nothing reads them.
 //
-// A reservation record precedes the batches, and its LSN is their version. The next record decides: a
+// An intent record precedes the batches, and its LSN is their version. The next record decides: a
 // commit adopts the blocks, and any other, such as a barrier, lets a checkpoint remove them.
 // No checkpoint runs in between. See journal/import.md.
 type Load struct {
 	volume *Volume
-	// target has the LSN of the reservation and the size of the content.
+	// target has the LSN of the intent and the size of the content.
 	target wire.Position
 }
 
-// StartLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
-// many replicas as after a checkpoint. A load that is not committed keeps its space until the next commit, load or open.
-func (v *Volume) StartLoad(ctx context.Context, source io.ReaderAt, size int64) (*Load, error) {
+// StageLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
+// many replicas as after a checkpoint. A load that is not committed keeps its space until a checkpoint after the next record.
+func (v *Volume) StageLoad(ctx context.Context, source io.ReaderAt, size int64) (*Load, error) {
 	if size > MaxSize {
 		return nil, fmt.Errorf("%w: %d bytes for database %q, expected at most %d", ErrTooLarge, size, v.name, int64(MaxSize))
 	}
@@ -42,7 +42,7 @@ func (v *Volume) StartLoad(ctx context.Context, source io.ReaderAt, size int64) 
 	}
 	v.AbortTransaction()
 	load := &Load{volume: v, target: wire.Position{Size: uint64(size)}}
-	err := load.appendReservation(ctx)
+	err := load.appendIntent(ctx)
 	if err == nil {
 		err = load.writeShards(ctx, paddedReader{io.NewSectionReader(source, 0, size)})
 	}
@@ -52,10 +52,10 @@ func (v *Volume) StartLoad(ctx context.Context, source io.ReaderAt, size int64) 
 	return load, nil
 }
 
-func (l *Load) appendReservation(ctx context.Context) error {
+func (l *Load) appendIntent(ctx context.Context) error {
 	v := l.volume
-	head, isReservation := v.getHead()
-	if isReservation {
+	head, isIntent := v.getHead()
+	if isIntent {
 		if err := v.appendRecord(quorum.Commit{Exists: head.Exists}); err != nil {
 			return err
 		}
@@ -64,15 +64,15 @@ func (l *Load) appendReservation(ctx context.Context) error {
 	if err := v.checkpointer.runCheckpoint(ctx); err != nil {
 		return err
 	}
-	err := v.appendRecord(quorum.Commit{Exists: head.Exists, Payload: encodeReservation(l.target.Size)})
+	err := v.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeLoadIntent(l.target.Size)})
 	l.target.LSN = v.session.GetStatus().LSN
 	return err
 }
 
-func (v *Volume) getHead() (head wire.Position, isReservation bool) {
+func (v *Volume) getHead() (head wire.Position, isIntent bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.overlay.head, v.overlay.endsWithReservation
+	return v.overlay.head, v.overlay.endsWithLoadIntent
 }
 
 func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
@@ -97,7 +97,7 @@ func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
 	return writers.Wait()
 }
 
-// Commit makes the content visible, atomically. It fails if another record has followed the reservation.
+// Commit makes the content visible, atomically. It fails if another record has followed the intent.
 func (l *Load) Commit() error {
 	v, checkpointer := l.volume, l.volume.checkpointer
 	v.AbortTransaction()
@@ -105,10 +105,13 @@ func (l *Load) Commit() error {
 		return fmt.Errorf("database %q: %w", v.name, ErrClosed)
 	}
 	defer checkpointer.running.Release(1)
-	if head, _ := v.getHead(); head.LSN != l.target.LSN || v.isClosed.Load() {
-		return fmt.Errorf("load of database %q at LSN %d: %w", v.name, l.target.LSN, ErrClosed)
+	if err := v.checkOpen(); err != nil {
+		return err
 	}
-	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: []byte{formatLoad}}); err != nil {
+	if head, _ := v.getHead(); head.LSN != l.target.LSN {
+		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, v.name, l.target.LSN)
+	}
+	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: []byte{wire.FormatLoadCommit}}); err != nil {
 		return fmt.Errorf("commit to database %q: %w", v.name, err)
 	}
 	v.mutex.Lock()

@@ -14,9 +14,9 @@ type uncachedReader struct{ *Volume }
 
 func (r uncachedReader) ReadAt(p []byte, offset int64) (int, error) { return r.ReadUncached(p, offset) }
 
-func startLoad(t *testing.T, v *Volume, content []byte) *Load {
+func stageLoad(t *testing.T, v *Volume, content []byte) *Load {
 	t.Helper()
-	load, err := v.StartLoad(t.Context(), bytes.NewReader(content), int64(len(content)))
+	load, err := v.StageLoad(t.Context(), bytes.NewReader(content), int64(len(content)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +33,7 @@ func checkStoredBlockCount(t *testing.T, cluster *modelCluster, expected int) {
 func TestLoadWritesEachBlockOnce(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, 9*stripeSize+100)
-		checkError(t, startLoad(t, v, content).Commit(), nil)
+		checkError(t, stageLoad(t, v, content).Commit(), nil)
 		time.Sleep(time.Second)
 		checkCalls(t, cluster, map[string]int{"Append": 2, "StartBatch": 4, "WritePart": 4, "SetCheckpoint": 2})
 		checkContent(t, takeOverVolume(t, cluster), content)
@@ -51,14 +51,14 @@ func TestAbandonedLoadIsRemoved(t *testing.T) {
 			return 1
 		},
 		"smaller load": func(t *testing.T, _ *modelCluster, v *Volume) int {
-			checkError(t, startLoad(t, v, generateBytes(2, 2*blockSize)).Commit(), nil)
+			checkError(t, stageLoad(t, v, generateBytes(2, 2*blockSize)).Commit(), nil)
 			return 2
 		},
 	}
 	for name, follow := range followers {
 		t.Run(name, func(t *testing.T) {
 			runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
-				abandoned := startLoad(t, v, generateBytes(1, 4*stripeSize))
+				abandoned := stageLoad(t, v, generateBytes(1, 4*stripeSize))
 				checkStoredBlockCount(t, cluster, 4*stripeSize/blockSize)
 				blockCount := follow(t, cluster, v)
 				if abandoned.Commit() == nil {
@@ -75,7 +75,7 @@ func TestAbandonedLoadIsRemoved(t *testing.T) {
 func TestCloseDuringTheCommitKeepsALoad(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, 2*stripeSize)
-		load := startLoad(t, v, content)
+		load := stageLoad(t, v, content)
 		cluster.update(func() { cluster.maxLatency = time.Second })
 		result := make(chan error)
 		go func() { result <- load.Commit() }()
@@ -103,12 +103,12 @@ func TestLoadRepeatsOnlyABatchThatHasProgressed(t *testing.T) {
 		content := generateBytes(1, stripeSize)
 		firstFailure.Store(2)
 		lastFailure.Store(3)
-		_, err := v.StartLoad(t.Context(), bytes.NewReader(content), stripeSize)
+		_, err := v.StageLoad(t.Context(), bytes.NewReader(content), stripeSize)
 		checkError(t, err, quorum.ErrUnavailable)
 
 		partCount.Store(0)
 		lastFailure.Store(2)
-		checkError(t, startLoad(t, v, content).Commit(), nil)
+		checkError(t, stageLoad(t, v, content).Commit(), nil)
 		checkContent(t, v, content)
 	})
 }
@@ -116,12 +116,12 @@ func TestLoadRepeatsOnlyABatchThatHasProgressed(t *testing.T) {
 func TestLoadRefusesInvalidInput(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
 		source := bytes.NewReader(generateBytes(1, blockSize))
-		_, err := v.StartLoad(t.Context(), source, MaxSize+1)
+		_, err := v.StageLoad(t.Context(), source, MaxSize+1)
 		checkError(t, err, ErrTooLarge)
-		_, err = v.StartLoad(t.Context(), source, blockSize+1)
+		_, err = v.StageLoad(t.Context(), source, blockSize+1)
 		checkError(t, err, io.EOF)
 		commitBytes(t, v, []byte("old"), 0)
-		if _, err := v.StartLoad(t.Context(), source, blockSize); err == nil {
+		if _, err := v.StageLoad(t.Context(), source, blockSize); err == nil {
 			t.Error("a load into a volume with content has no error")
 		}
 		checkContent(t, v, []byte("old"))

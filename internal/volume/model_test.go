@@ -200,7 +200,7 @@ func (r *modelRun) runLoad() {
 		return
 	}
 	content := generateBytes(r.random.Uint64(), 1+r.random.IntN(maxModelSize))
-	load, err := r.volume.StartLoad(r.t.Context(), bytes.NewReader(content), int64(len(content)))
+	load, err := r.volume.StageLoad(r.t.Context(), bytes.NewReader(content), int64(len(content)))
 	time.Sleep(time.Millisecond << r.random.IntN(18))
 	if r.isSuccess(err) && r.random.IntN(3) > 0 {
 		r.commitContent(load.Commit, content)

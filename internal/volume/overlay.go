@@ -19,7 +19,7 @@ const (
 type layer struct {
 	// position is that of the last record.
 	position wire.Position
-	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, reservations included.
+	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, a load's intent included.
 	initialSize, maxSize uint64
 	chunks               *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
@@ -55,8 +55,8 @@ type overlay struct {
 	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
 	checkpoint wire.Checkpoint
 	head       wire.Position
-	// endsWithReservation says that the record at head is the reservation of a load.
-	endsWithReservation bool
+	// endsWithLoadIntent says that the record at head is the intent of a load.
+	endsWithLoadIntent bool
 	// sealedLayers, oldest first, are immutable and may be used without a lock.
 	sealedLayers []*layer
 	// activeLayer, if not nil, follows sealedLayers and receives new records.
@@ -90,27 +90,17 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
 	active.memorySize += memorySize
 	o.memorySize += memorySize
-	active.maxSize = max(active.maxSize, position.Size, content.reservedSize)
+	active.maxSize = max(active.maxSize, position.Size, content.loadSize)
 	active.position, o.head = position, position
 	if content.chunks != nil {
 		o.chunkedBlockCount += content.chunks.blockCount
 		o.sealLayers()
 	}
-	o.endsWithReservation = content.reservedSize > 0
-	if content.isLoad {
-		o.adoptLoad()
+	o.endsWithLoadIntent = content.loadSize > 0
+	if content.commitsLoad {
+		o.sealLayers()
+		o.advanceCheckpoint(o.checkpoint.ApplyLoad(position, o.layout))
 	}
-}
-
-// adoptLoad drops all layers, because the shards hold the content of head.
-func (o *overlay) adoptLoad() {
-	versions := make([]uint64, o.layout.ShardCount)
-	copy(versions, o.checkpoint.ShardVersions)
-	for shard := range o.layout.CountShards(o.head.Size) {
-		versions[shard] = o.head.LSN - 1
-	}
-	o.sealLayers()
-	o.advanceCheckpoint(wire.Checkpoint{Position: o.head, ShardVersions: versions})
 }
 
 // sealLayers seals the active layer and returns all layers.

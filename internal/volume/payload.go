@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 
@@ -12,7 +11,7 @@ import (
 )
 
 // The payload of a record is empty if no block changed. Otherwise its first
-// byte is one of these formats. The record's checksum covers the payload, and
+// byte is one of these formats, or of a load's in package wire. The record's checksum covers the payload, and
 // a chunk's identifier covers the chunk.
 const (
 	// formatDeltas is followed by block deltas (package delta) in ascending
@@ -20,11 +19,6 @@ const (
 	formatDeltas = 1
 	// formatChunkIndex is followed by a chunkIndex (package codec).
 	formatChunkIndex = 2
-	// formatReservation is followed by a size in bytes, as a uvarint. The volume
-	// is empty, but a load may have written blocks below that size to its shards.
-	formatReservation = 3
-	// formatLoad stands alone. The shards hold the whole content, at the version of the preceding reservation.
-	formatLoad = 4
 )
 
 // chunkReference says that a chunk holds some of the blocks in [firstBlock, lastBlock].
@@ -61,12 +55,13 @@ type change struct {
 	previous *change
 }
 
-// commit is a decoded payload. At most one of changes, chunks, reservedSize and isLoad is set.
+// commit is a decoded payload. At most one of changes, chunks, loadSize and commitsLoad is set.
 type commit struct {
-	changes      []change
-	chunks       *chunkIndex
-	reservedSize uint64
-	isLoad       bool
+	changes []change
+	chunks  *chunkIndex
+	// loadSize is the size in bytes that the intent of a load names.
+	loadSize    uint64
+	commitsLoad bool
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *os.File
 	// payloadSize is the number of bytes in changes.
@@ -78,25 +73,14 @@ func decodePayload(payload []byte, layout placement.Layout, scratch []change) (c
 	if len(payload) == 0 {
 		return commit{}, nil
 	}
-	switch payload[0] {
-	case formatChunkIndex:
-		return decodeChunkIndex(payload[1:], layout)
-	case formatReservation:
-		size, length := binary.Uvarint(payload[1:])
-		if size == 0 || 1+length != len(payload) {
-			return commit{}, fmt.Errorf("%w: reservation of %d bytes, expected a positive size", ErrCorrupt, len(payload))
-		}
-		return commit{reservedSize: size}, nil
-	case formatLoad:
-		return commit{isLoad: true}, nil
-	default:
-		changes, err := decodeDeltas(payload, scratch)
-		return commit{changes: changes, payloadSize: len(payload)}, err
+	if size, isCommit := wire.DecodeLoadIntent(payload), wire.IsLoadCommit(payload); size > 0 || isCommit {
+		return commit{loadSize: size, commitsLoad: isCommit}, nil
 	}
-}
-
-func encodeReservation(size uint64) []byte {
-	return binary.AppendUvarint([]byte{formatReservation}, size)
+	if payload[0] == formatChunkIndex {
+		return decodeChunkIndex(payload[1:], layout)
+	}
+	changes, err := decodeDeltas(payload, scratch)
+	return commit{changes: changes, payloadSize: len(payload)}, err
 }
 
 func decodeChunkIndex(data []byte, layout placement.Layout) (commit, error) {

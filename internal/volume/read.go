@@ -20,6 +20,14 @@ const maxFetchAttemptCount = 32
 // headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
 const headBlockCount = 4
 
+type fetchMode uint8
+
+const (
+	fetchOnDemand fetchMode = iota
+	fetchAhead
+	fetchUncached
+)
+
 // segment is the part of a caller's buffer that lies in one block.
 type segment struct {
 	block uint64
@@ -77,18 +85,18 @@ func (v *Volume) readCommitted(p []byte, offset int64) error {
 			missing = append(missing, part)
 		}
 	}
-	return v.fetchSegments(missing, blockcache.UsedOnce)
+	return v.fetchSegments(missing, fetchOnDemand)
 }
 
 // fetchSegments fills the ascending segments in missing, one request after another.
-func (v *Volume) fetchSegments(missing []segment, priority blockcache.Priority) error {
+func (v *Volume) fetchSegments(missing []segment, mode fetchMode) error {
 	for len(missing) > 0 {
 		limit := v.findTransfer(missing[0].block).end
 		count := 1
 		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
 			count++
 		}
-		if err := v.readMissing(missing[:count], priority); err != nil {
+		if err := v.readMissing(missing[:count], mode); err != nil {
 			return fmt.Errorf("read database %q at block %d: %w", v.name, missing[0].block, err)
 		}
 		missing = missing[count:]
@@ -103,7 +111,7 @@ func (v *Volume) ReadUncached(p []byte, offset int64) (int, error) {
 		if err := v.checkOpen(); err != nil {
 			return err
 		}
-		return v.fetchSegments(slices.Collect(splitSegments(p, offset)), blockcache.Uncached)
+		return v.fetchSegments(slices.Collect(splitSegments(p, offset)), fetchUncached)
 	})
 }
 
@@ -126,9 +134,9 @@ func (v *Volume) readCached(part segment) bool {
 }
 
 // readMissing fills the segments of consecutive blocks that one request can fetch.
-func (v *Volume) readMissing(parts []segment, priority blockcache.Priority) error {
+func (v *Volume) readMissing(parts []segment, mode fetchMode) error {
 	blocks := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
-	if priority != blockcache.Uncached {
+	if mode != fetchUncached {
 		v.advanceReadAhead(blocks, true)
 	}
 	for _, part := range parts {
@@ -137,7 +145,7 @@ func (v *Volume) readMissing(parts []segment, priority blockcache.Priority) erro
 	if blocks.first == 0 {
 		blocks.end = max(blocks.end, min(headBlockCount, v.findTransfer(0).end))
 	}
-	err := v.fetchBlocks(blocks, priority, func(block uint64, content []byte) {
+	err := v.fetchBlocks(blocks, mode, func(block uint64, content []byte) {
 		if index := int(block - blocks.first); index < len(parts) {
 			parts[index].copyFrom(content)
 			parts[index].data = nil
@@ -156,14 +164,14 @@ func (v *Volume) findTransfer(block uint64) blockRange {
 	return blockRange{max(stripeFirst, transferFirst), min(stripeFirst+stripeBlockCount, transferFirst+transferBlockCount)}
 }
 
-// fetchBlocks reads and verifies blocks of one stripe, caches them, and passes
+// fetchBlocks reads and verifies blocks of one stripe, caches them as mode says, and passes
 // them to receive. It skips the blocks from the end of the volume on.
-func (v *Volume) fetchBlocks(blocks blockRange, priority blockcache.Priority, receive func(block uint64, content []byte)) error {
+func (v *Volume) fetchBlocks(blocks blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
 	scratch := v.manager.blockPool.Get().(*[blockSize]byte)
 	defer v.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
 		v.mutex.Lock()
-		attempt := fetch{volume: v, snapshot: v.overlay.takeSnapshot(blocks), priority: priority, receive: receive, scratch: scratch[:]}
+		attempt := fetch{volume: v, snapshot: v.overlay.takeSnapshot(blocks), mode: mode, receive: receive, scratch: scratch[:]}
 		v.mutex.Unlock()
 		err := attempt.readBlocks(blocks.first)
 		v.mutex.Lock()
@@ -179,9 +187,9 @@ func (v *Volume) fetchBlocks(blocks blockRange, priority blockcache.Priority, re
 type fetch struct {
 	volume *Volume
 	snapshot
-	priority blockcache.Priority
-	receive  func(block uint64, content []byte)
-	scratch  []byte
+	mode    fetchMode
+	receive func(block uint64, content []byte)
+	scratch []byte
 	// pending lists, in ascending order, the blocks that need a replica's copy.
 	pending []pendingBlock
 	// hasChunkError is set if a chunk could not be loaded.
@@ -230,7 +238,7 @@ func (f *fetch) readReplicas() error {
 		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
 		MinVersion: f.checkpoint.GetShardVersion(v.layout.GetShard(first)),
 		MaxVersion: f.head.LSN,
-		IsPrefetch: f.priority <= blockcache.Prefetched,
+		IsPrefetch: f.mode != fetchOnDemand,
 	}
 	v.counters.fetchedBlocks.Add(uint64(read.BlockCount))
 	err := v.session.ReadBlocks(v.ctx, read, func(reply *wire.BlockRange) error {
@@ -264,13 +272,17 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 		return false
 	}
 	f.receive(block.index, content)
-	if f.priority == blockcache.Uncached {
+	if f.mode == fetchUncached {
 		return true
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.isClosed.Load() && v.overlay.isUnchangedSince(block.index, f.head.LSN) {
-		v.cache.Put(v.getKey(block.index), content, f.priority)
+		priority := blockcache.UsedOnce
+		if f.mode == fetchAhead {
+			priority = blockcache.Prefetched
+		}
+		v.cache.Put(v.getKey(block.index), content, priority)
 	}
 	return true
 }

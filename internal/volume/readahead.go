@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/panics"
-	"github.com/pumice-fleetworks/picket/internal/volume/blockcache"
 )
 
 const (
@@ -135,7 +134,7 @@ func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
 	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.end-1)) {
 		blocks.end--
 	}
-	return v.fetchBlocks(blocks, blockcache.Prefetched, func(uint64, []byte) {})
+	return v.fetchBlocks(blocks, fetchAhead, func(uint64, []byte) {})
 }
 
 func (v *Volume) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {

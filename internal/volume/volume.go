@@ -249,7 +249,7 @@ func (v *Volume) installRecord(position wire.Position, content commit) {
 
 // updateCacheLocked gives each block that content changes its new bytes in the cache, or removes it.
 func (v *Volume) updateCacheLocked(content commit) {
-	if content.isLoad {
+	if content.commitsLoad {
 		v.dropCacheLocked()
 	}
 	if content.chunks != nil {

@@ -119,10 +119,7 @@ func TestWriteFixture(t *testing.T) {
 	sourcePath := filepath.Join(t.TempDir(), "loaded")
 	manifest.RowCounts["loaded"] = 6000
 	runSQLite(t, sourcePath, createTable, insertRows(1, manifest.RowCounts["loaded"]))
-	killImport(t, cluster, sourcePath, "loaded", func(request wire.Message) bool {
-		checkpointRequest, isCheckpoint := request.(*wire.SetCheckpoint)
-		return isCheckpoint && checkpointRequest.Checkpoint.Size > 0
-	})
+	cluster.KillImport(sourcePath, "loaded", harness.IsCheckpointOfContent)
 	for _, node := range cluster.ListNodes() {
 		for _, counter := range []string{"shard_unfolded_bytes", "shard_file_written_bytes", "chunk_log_written_bytes"} {
 			if node.FetchCounter(counter) == 0 {

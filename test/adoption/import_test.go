@@ -160,20 +160,6 @@ func TestImportOfALiveSourceIsConsistent(t *testing.T) {
 	}
 }
 
-// killImport kills an import at its first request for which shouldHold returns true. No node receives that.
-func killImport(t *testing.T, cluster *harness.Cluster, path, name string, shouldHold func(wire.Message) bool) {
-	t.Helper()
-	proxies, configPath := cluster.StartMessageProxies()
-	for _, proxy := range proxies {
-		proxy.Hold(shouldHold)
-	}
-	command := cluster.NewCommand(harness.BuildPicket(t), "db", "import", path, name, "--overwrite", "--config", configPath)
-	require.NoError(t, command.Start())
-	proxies[0].WaitUntilHeld(t, shouldHold)
-	require.NoError(t, command.Process.Kill())
-	expectError(t, command.Wait(), "killed")
-}
-
 func TestKilledImportChangesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--nodes", "3", "--monitors", "1", "--groups", "8", "--lease", "2s")
@@ -182,7 +168,7 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	runSQLite(t, largePath, createTable, insertRows(1, 30000))
 	cluster.MustRunPicket("db", "import", smallPath, "old")
 	for _, name := range []string{"old", "new", "abandoned"} {
-		killImport(t, cluster, largePath, name, func(request wire.Message) bool {
+		cluster.KillImport(largePath, name, func(request wire.Message) bool {
 			appendRequest, isAppend := request.(*wire.Append)
 			return isAppend && len(appendRequest.Record.Payload) > 0 && appendRequest.Record.Size > 0
 		})

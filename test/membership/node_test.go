@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -164,6 +165,24 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	cluster.MustRunPicket("db", "delete", "orders")
 	createDatabase()
 	cluster.MustRunPicket("db", "check")
+}
+
+func TestLostShardOfAKilledImportIsListed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--lease", "2s")
+	path := filepath.Join(t.TempDir(), "source")
+	harness.RequireTool(t, "sqlite3")
+	harness.MustRunCommand(t, harness.NewCommand(t, "sqlite3", path, "CREATE TABLE item AS SELECT randomblob(2000000)"))
+	cluster.KillImport(path, "orders", harness.IsCheckpointOfContent)
+	// The merges of a restart give every member the log.
+	cluster.Stop()
+	cluster.Start()
+	waitForStatus(t, cluster, isHealthy)
+	cluster.MustRunPicket("db", "check")
+	var details catalog.Details
+	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", "orders", "--json"), &details))
+	abandonNodes(t, cluster, details.Shards[0].Replicas...)
+	expectFailure(t, cluster, 1, `"orders" has lost the shards [0`, "db", "check")
 }
 
 func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {

@@ -184,22 +184,45 @@ func TestRegressionOwnerlessShardReturnsToCheckpoint(t *testing.T) {
 func TestRuleCorruptReplicaKeepsCheckpointedVersion(t *testing.T) {
 	runScenarioWith(t, foldImmediately, func(s *scenario) {
 		s.createStripes()
-		owner := s.openOn(memberLetters)
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-		s.blockMessages(selectTypes("C", &wire.WriteShard{}))
-		owner.requireCommit(1, "on A and B")
-		s.requireSuccess("close", owner.closeSession())
-		time.Sleep(checkpointDelay)
-		s.zeroShardFiles('A')
-		s.restartOnDisk('B', nil)
-		unblockRepair()
-		time.Sleep(time.Minute)
+		version := s.corruptLastCopy(func(owner *session) {
+			owner.requireCommit(1, "on A and B")
+			s.requireSuccess("close", owner.closeSession())
+		})
 		checkpoint, err := s.readCheckpoint(s.model.name)
 		s.requireSuccess("read the checkpoint", err)
-		list, err := callNode[*wire.ShardList](s.cluster, s.getMember('A').id, &wire.ListShards{Groups: []placement.GroupIndex{0}})
-		s.requireSuccess("list the shards of A", err)
-		s.requireEqual("version of shard 0 on A", list.Shards[0].Version, checkpoint.ShardVersions[0])
+		s.requireEqual("version of shard 0 on A", version, checkpoint.ShardVersions[0])
 	})
+}
+
+// The same holds for a load of which only the log knows.
+func TestRuleCorruptReplicaKeepsLoadedVersion(t *testing.T) {
+	runScenarioWith(t, foldImmediately, func(s *scenario) {
+		var intentLSN uint64
+		version := s.corruptLastCopy(func(owner *session) {
+			commit := owner.requireLoad()
+			intentLSN = owner.volume.GetStatus().LSN
+			s.blockCheckpoints()
+			s.requireSuccess("commit", commit())
+			owner.client.killProcess()
+		})
+		s.requireEqual("version of shard 0 on A", version, intentLSN)
+	})
+}
+
+// corruptLastCopy lets writeShards reach A and B, and damages both. It returns A's version of shard 0 after the repair.
+func (s *scenario) corruptLastCopy(writeShards func(owner *session)) (version uint64) {
+	owner := s.openOn(memberLetters)
+	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+	s.blockMessages(selectTypes("C", &wire.WriteShard{}))
+	writeShards(owner)
+	time.Sleep(checkpointDelay)
+	s.zeroShardFiles('A')
+	s.restartOnDisk('B', nil)
+	unblockRepair()
+	time.Sleep(time.Minute)
+	list, err := callNode[*wire.ShardList](s.cluster, s.getMember('A').id, &wire.ListShards{Groups: []placement.GroupIndex{0}})
+	s.requireSuccess("list the shards of A", err)
+	return list.Shards[0].Version
 }
 
 func (s *scenario) zeroShardFiles(letter rune) {

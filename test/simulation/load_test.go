@@ -26,13 +26,13 @@ func (s *session) removeContent() error {
 	return s.commitState(history.Empty, nil, t.actual.Commit)
 }
 
-// startLoad writes the header of a new state into content, and stores that on the shards.
-func (s *session) startLoad(content []byte) (commit func() error, err error) {
+// stageLoad writes the header of a new state into content, and stores that on the shards.
+func (s *session) stageLoad(content []byte) (commit func() error, err error) {
 	state := s.model.addState(content)
 	var load *volume.Load
 	// A load is a checkpoint, a record and the batches, each of which has the bound of P4.
 	err = s.client.runOperation(s.model.name+": load", 2*operationTimeout, func() (err error) {
-		load, err = s.volume.StartLoad(s.client.ctx, bytes.NewReader(content), int64(len(content)))
+		load, err = s.volume.StageLoad(s.client.ctx, bytes.NewReader(content), int64(len(content)))
 		return err
 	})
 	s.client.cluster.addCount("loads", 1)
@@ -40,12 +40,12 @@ func (s *session) startLoad(content []byte) (commit func() error, err error) {
 }
 
 func (s *session) requireLoad() (commit func() error) {
-	commit, err := s.startLoad(bytes.Repeat([]byte{'a'}, 8*blockSize))
+	commit, err := s.stageLoad(bytes.Repeat([]byte{'a'}, 8*blockSize))
 	s.client.cluster.requireSuccess("load", err)
 	return commit
 }
 
-// A checkpoint at the reservation would send empty batches with the load's own version.
+// A checkpoint at the intent would send empty batches with the load's own version.
 func TestRuleNoCheckpointRunsDuringLoad(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		owner := s.openOn(memberLetters)

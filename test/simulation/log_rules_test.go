@@ -69,7 +69,8 @@ func TestRuleGapFailsOpen(t *testing.T) {
 		_, err = contender.manager.Open(contender.ctx, s.model.name, quorum.OpenOptions{})
 		s.requireError("open", err, commitlog.ErrBrokenChain)
 		time.Sleep(s.Lease)
-		s.requireError("verify the log", contender.quorumClient.VerifyLog(contender.ctx, s.model.name), commitlog.ErrBrokenChain)
+		_, err = contender.quorumClient.VerifyLog(contender.ctx, s.model.name)
+		s.requireError("verify the log", err, commitlog.ErrBrokenChain)
 	})
 }
 

@@ -57,14 +57,13 @@ func listMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
 		{"exclusion of checkpoints during a load", harness.Patch{
-			Path: "internal/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithReservation = false",
+			Path: "internal/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},
 		{"fence of a load's shards", harness.Patch{
 			Path: "internal/quorum/recovery.go", Function: "countUsedShards", Statement: "return s.layout.CountShards(recovery.Checkpoint.Size)",
 		}, "TestRuleTakeoverFencesLoad", "number of fences"},
 		{"shard versions of a load", harness.Patch{
-			Path: "internal/volume/overlay.go", Function: "adoptLoad",
-			Statement: "o.sealLayers(); o.advanceCheckpoint(wire.Checkpoint{Position: o.head, ShardVersions: o.checkpoint.ShardVersions}); return",
+			Path: "internal/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
 		}, "TestRuleLoadSetsShardVersions", "A claims the checkpoint"},
 		{"check of the prefetched log", harness.Patch{
 			Path: "internal/quorum/recovery.go", Function: "reuseLog", Statement: "return prefetched",

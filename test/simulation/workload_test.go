@@ -191,7 +191,7 @@ func (w *worker) runLoad(s *session) error {
 	if err := s.removeContent(); err != nil {
 		return err
 	}
-	commit, err := s.startLoad(w.createBytes(headerSize + w.random.IntN(w.maxSize-headerSize)))
+	commit, err := s.stageLoad(w.createBytes(headerSize + w.random.IntN(w.maxSize-headerSize)))
 	if err != nil || w.random.drawBool(0.25) || !w.sleepRandomly(w.maxIdleTime, 8) {
 		return err
 	}

@@ -34,10 +34,8 @@ type Priority int8
 
 // The priorities at which blocks are stored.
 const (
-	// Uncached is for a block that its reader does not pass to Put.
-	Uncached Priority = iota - 2
 	// Prefetched is for a block whose first read is still to come.
-	Prefetched
+	Prefetched Priority = iota - 1
 	// UsedOnce is for a block that is evicted soon unless it is read again.
 	UsedOnce
 	// Written is for a block that a later commit is likely to be compared with.

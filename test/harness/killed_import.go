@@ -1,0 +1,27 @@
+package harness
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// KillImport kills an import at its first request for which shouldHold returns true. No node receives that.
+func (c *Cluster) KillImport(path, name string, shouldHold func(wire.Message) bool) {
+	c.t.Helper()
+	proxies, configPath := c.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.Hold(shouldHold)
+	}
+	command := c.NewCommand(BuildPicket(c.t), "db", "import", path, name, "--overwrite", "--config", configPath)
+	require.NoError(c.t, command.Start())
+	proxies[0].WaitUntilHeld(c.t, shouldHold)
+	require.NoError(c.t, command.Process.Kill())
+	require.ErrorContains(c.t, command.Wait(), "killed")
+}
+
+// IsCheckpointOfContent selects the checkpoint that follows the commit of an import into a new database.
+func IsCheckpointOfContent(request wire.Message) bool {
+	checkpointRequest, isCheckpoint := request.(*wire.SetCheckpoint)
+	return isCheckpoint && checkpointRequest.Checkpoint.Size > 0
+}
