@@ -14,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/volume"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -191,16 +192,17 @@ func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {
 	proxies, configPath := cluster.StartMessageProxies()
 	owner := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Extension, Database: "orders", ConfigPath: configPath})
 	owner.MustExecute("CREATE TABLE item(value)")
-	// The first commit is only on the nodes that are lost, and the second also on the others.
-	for _, heldIndexes := range [][]int{{3, 4}, {0, 1}} {
-		for index, proxy := range proxies {
-			proxy.Hold(func(request wire.Message) bool {
-				_, isAppend := request.(*wire.Append)
-				return isAppend && slices.Contains(heldIndexes, index)
-			})
-		}
-		owner.MustExecute("INSERT INTO item VALUES (1)")
+	var ownerStatus volume.Status
+	require.NoError(t, json.Unmarshal([]byte(owner.MustExecute("PRAGMA picket_status")), &ownerStatus))
+	// The first commit is only on the nodes that are lost, and the second also on the others. A late copy of the first stays held.
+	heldIndexesByLSN := map[uint64][]int{ownerStatus.LSN + 1: {3, 4}, ownerStatus.LSN + 2: {0, 1}}
+	for index, proxy := range proxies {
+		proxy.Hold(func(request wire.Message) bool {
+			appendRequest, isAppend := request.(*wire.Append)
+			return isAppend && slices.Contains(heldIndexesByLSN[appendRequest.Record.LSN], index)
+		})
 	}
+	owner.MustExecute("INSERT INTO item VALUES (1)", "INSERT INTO item VALUES (2)")
 	owner.Kill()
 	abandonNodes(t, cluster, 1, 2, 3)
 	expectFailure(t, cluster, 1, `"orders" has a gap`, "db", "check")
