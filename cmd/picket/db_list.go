@@ -24,7 +24,7 @@ func newListCommand(flags *databaseFlags) *cobra.Command {
 				return err
 			}
 			for _, name := range interruptedNames {
-				command.PrintErrf("picket: an import or delete of %q was killed; repeat it, or free its space with `picket db delete`\n", name)
+				command.PrintErrf("picket: an import or delete of %q did not finish; repeat it, or free its space with `picket db delete`\n", name)
 			}
 			if flags.isJSON {
 				return printJSON(command.OutOrStdout(), summaries)

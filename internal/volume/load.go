@@ -13,8 +13,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a second replica restarts during it.
-const maxLoadAttemptCount = 3
+// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a second replica
+// restarts during it, so one rolling restart can take three.
+const maxLoadAttemptCount = 8
 
 // Load fills an empty volume by writing to its shards directly, which stores each byte three
 // times instead of six. Until Commit the blocks lie beyond the volume's size, where nothing reads them.

@@ -184,14 +184,14 @@ func TestKilledImportChangesNothing(t *testing.T) {
 		return string(output)
 	}
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if output := listDatabases(); !strings.Contains(output, `"abandoned" was killed`) {
+		if output := listDatabases(); !strings.Contains(output, `"abandoned" did not finish`) {
 			return fmt.Errorf("the list is %q, expected a note about the abandoned import", output)
 		}
 		return nil
 	})
 	fileCount := countShardFiles(t, cluster)
 	cluster.MustRunPicket("db", "delete", "abandoned")
-	require.NotContains(t, listDatabases(), "was killed")
+	require.NotContains(t, listDatabases(), "did not finish")
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		if count := countShardFiles(t, cluster); count >= fileCount {
 			return fmt.Errorf("the nodes have %d shard files, expected fewer than %d", count, fileCount)

@@ -42,7 +42,7 @@ const (
 
 var requiredTraffic = []string{"import acknowledged", "overwrite acknowledged", "export acknowledged", "delete acknowledged", "commit acknowledged", "import killed"}
 
-var interruptedNamePattern = regexp.MustCompile(`"([^"]*)" was killed`)
+var interruptedNamePattern = regexp.MustCompile(`"([^"]*)" did not finish`)
 
 // transferWorkload runs `picket db` commands and SQLite writers, and checks each answer against the earlier ones for its name.
 type transferWorkload struct {
