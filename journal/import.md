@@ -29,7 +29,7 @@ SQLite itself recovers the copy, so Picket has no parser for journals or WAL fil
 
 ## Atomicity
 
-The file is one volume transaction. An ordinary open creates the database with its barrier record, so a killed
+The file is one volume transaction, or one [load](load.md). An ordinary open creates the database with its barrier record, so a killed
 import would leave an empty database. `OpenOptions.DefersCreation` leaves that to the first commit.
 The first version did not defer for a source of size 0, which has no commit. A test found that a rejected FIFO
 then left a database behind. An empty source now opens a second time, after it has been accepted.
@@ -48,7 +48,7 @@ Members keep a chunk until a checkpoint passes its LSN, and nobody opens a name 
 
 The same walk-through found that a skipped `quick_check` was silent. Defining placeholder collations would let it run, but it would then report wrong row orders in valid files, so the import warns.
 
-## Speed: the 200 MB/s target is not shown
+## Speed as one transaction: the 200 MB/s target is missed
 
 All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 1,010 MiB, five nodes.
 
@@ -66,8 +66,8 @@ All runs had a load average of 58 to 128 on 32 cores, so they are lower bounds. 
 - Wrong guess: the sequential read-back is the limit. Four parallel readers with a hash for each MiB (commit 11a0ccd)
   took 6.3, 8.1 and 8.9 s against 7.4, 7.1 and 7.3 s, alternating on tmpfs. It was removed.
 - Rejected: exiting after the commit, without the checkpoint. The data is durable by then, but the next open would do the work.
-- Not built: writing a new database straight to the shards, which would halve the disk and network traffic. It needs a
-  second commit protocol, because shards may hold only committed blocks.
+- Postponed: writing a new database straight to the shards, which halves the disk and network traffic. It needs a
+  second commit protocol; see [loads](load.md).
 
 A later comparison, alternating, with other work on 11 other cores: `408b33b` gave 152, 179 and 155 MiB/s, and `905cdf9` gave 138, 188 and 154.
 `dd oflag=direct` wrote 1.1 to 1.2 GB/s after each pair, and a sixth of that is 175 to 190 MiB/s. With five nodes on this one disk, the target needs fewer writes.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minLoadSize is the size in bytes from which a load is faster than a transaction; see journal/import.md.
+	// minLoadSize is the size in bytes from which a load is faster than a transaction; see journal/load.md.
 	minLoadSize        = 1 << 20
 	uploadPollInterval = 100 * time.Millisecond
 )

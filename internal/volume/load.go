@@ -22,7 +22,7 @@ const maxLoadAttemptCount = 8
 //
 // An intent record precedes the batches, and its LSN is their version. The next record decides: a
 // commit adopts the blocks, and any other, such as a barrier, lets a checkpoint remove them.
-// No checkpoint runs in between. See journal/import.md.
+// No checkpoint runs in between. See journal/load.md.
 type Load struct {
 	volume *Volume
 	// target has the LSN of the intent and the size of the content.
