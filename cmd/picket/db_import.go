@@ -36,7 +36,8 @@ func newImportCommand(parent *databaseFlags) *cobra.Command {
 		Short: "Copy SQLite files into the cluster",
 		Long: `Copy the last committed state of each file in one atomic commit, and verify it.
 Commits in a -wal file are included and a hot journal is rolled back. The source is
-never modified. $TMPDIR needs room for twice the files in flight.
+never modified. $TMPDIR needs room for a copy of such a file, and for one of a file
+that replaces a database with content.
 
 NAME defaults to the file's base name, which is also appended to a NAME that ends with /.
 A file below DIRECTORY is named PREFIX followed by its relative path. A file that fails

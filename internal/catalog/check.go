@@ -73,10 +73,10 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 				if state.RemainingLease > 0 {
 					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
 				}
-				loaded, err := c.client.VerifyLog(ctx, state.Name)
+				loadCheckpoint, err := c.client.VerifyLog(ctx, state.Name)
 				// A later load may have followed the listing of the shards.
-				if loaded != nil && loaded.LSN <= state.Last.LSN {
-					damage.LostShards = findLostShards(&state, loaded)
+				if loadCheckpoint != nil && loadCheckpoint.LSN <= state.Last.LSN {
+					damage.LostShards = findLostShards(&state, loadCheckpoint)
 				}
 				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
 					return nil

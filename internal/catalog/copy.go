@@ -16,13 +16,14 @@ import (
 
 const (
 	copyBufferSize = 1 << 20
-	// maxCopyBufferCount caps the buffers in use in the process. One copy can span 8 stripes of the default size.
+	// maxCopyBufferCount caps the buffers of one copy, which then span 8 stripes of the default size.
 	maxCopyBufferCount = 32
 )
 
 var (
-	copyBuffers     = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
-	copyBufferSlots = semaphore.NewWeighted(maxCopyBufferCount)
+	copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+	// One stalled copy leaves half of copyBufferSlots to the others.
+	copyBufferSlots = semaphore.NewWeighted(2 * maxCopyBufferCount)
 )
 
 // Progress counts the work of imports and exports, in bytes times passes. Another goroutine may read it.

@@ -2,25 +2,35 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestVerificationAcceptsOnlyAnEqualCopy(t *testing.T) {
 	const size = 2*copyBufferSize + 512
-	content := make([]byte, size)
-	hash, err := copyContent(t.Context(), copyPass{source: bytes.NewReader(content), size: size}, &Progress{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	source := make([]byte, size)
+	rand.Read(source)
+	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+	require.NoError(t, err)
+	hash, err := copyContent(t.Context(), copyPass{source: bytes.NewReader(source), size: size, destination: streamedFile{file}}, &Progress{})
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	content, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, source))
+
 	verifyCopy := func() error { return verifyContent(t.Context(), bytes.NewReader(content), size, hash, &Progress{}) }
-	if err := verifyCopy(); err != nil {
-		t.Errorf("an equal copy has error %v", err)
-	}
+	require.NoError(t, verifyCopy())
 	for _, offset := range []int{0, copyBufferSize, size - 1} {
 		content[offset] ^= 1
-		if verifyCopy() == nil {
-			t.Errorf("a copy that differs at offset %d has no error", offset)
-		}
+		require.Error(t, verifyCopy(), "a copy that differs at offset %d", offset)
 		content[offset] ^= 1
 	}
+	content = slices.Concat(source[copyBufferSize:2*copyBufferSize], source[:copyBufferSize], source[2*copyBufferSize:])
+	require.Error(t, verifyCopy(), "a copy with two buffers swapped")
 }

@@ -62,6 +62,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err := errors.Join(verifyContent(ctx, streamed, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
+	streamed.dropPages(0, transfer.Size)
 	if overwrites {
 		err = file.CloseAtomicallyReplace()
 	} else {

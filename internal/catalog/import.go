@@ -79,14 +79,14 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
-	hasUploaded := false
+	mayHoldSpace := false
 	err := c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
 		err := replaceContent(ctx, database, transfer, options, progress)
 		status := database.GetStatus()
-		hasUploaded = status.ChunkBytes > 0 || status.CommitCount > 0
+		mayHoldSpace = status.ChunkBytes > 0 || status.CommitCount > 0
 		return err
 	})
-	if err != nil && hasUploaded {
+	if err != nil && mayHoldSpace {
 		c.discardUpload(ctx, transfer.Name)
 	}
 	if err == nil && transfer.Size == 0 {

@@ -59,8 +59,8 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 }
 
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
-// loaded is the checkpoint that a load in the log implies, or nil.
-func (c *Client) VerifyLog(ctx context.Context, name string) (loaded *wire.Checkpoint, err error) {
+// loadCheckpoint is the checkpoint that a load in the log implies, or nil.
+func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wire.Checkpoint, err error) {
 	s := c.newSession(name)
 	var log *Recovery
 	err = c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
@@ -78,10 +78,10 @@ func (c *Client) VerifyLog(ctx context.Context, name string) (loaded *wire.Check
 	})
 	if log != nil {
 		if index := slices.IndexFunc(log.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }); index >= 0 {
-			loaded = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, s.layout))
+			loadCheckpoint = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, s.layout))
 		}
 	}
-	return loaded, err
+	return loadCheckpoint, err
 }
 
 // ListShardStates returns the state of each shard on each of its holders, which must all answer. It needs an admin certificate.

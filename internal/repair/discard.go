@@ -3,8 +3,10 @@ package repair
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -20,48 +22,60 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 	if own.Version <= peerVersion {
 		return nil
 	}
-	states, err := queryMembers[*wire.LockState](ctx, r, key.Name, func(route wire.Route) wire.Message { return &wire.Probe{Route: route} })
+	checkpoints, isOwned, err := r.readCheckpoints(ctx, key.Name)
 	if err != nil {
 		return fmt.Errorf("read the checkpoint of %q: %w", key.Name, err)
 	}
-	var checkpointLSN uint64
-	for _, state := range states {
-		if state.RemainingLease > 0 || state.Checkpoint.GetShardVersion(key.Shard) > peerVersion {
-			return nil
-		}
-		checkpointLSN = max(checkpointLSN, state.Checkpoint.LSN)
-	}
-	// The log lacks the blocks of a load, whose commit would be the second record above the checkpoint.
-	pages, err := queryMembers[*wire.LogPage](ctx, r, key.Name, func(route wire.Route) wire.Message {
-		return &wire.ReadLog{Route: route, FirstLSN: checkpointLSN + 2, LastLSN: checkpointLSN + 2}
-	})
-	if err != nil {
-		return fmt.Errorf("read the commit log of %q: %w", key.Name, err)
-	}
-	for _, page := range pages {
-		if page.Checkpoint.LSN > checkpointLSN || len(page.Entries) > 0 && wire.IsLoadCommit(page.Entries[0].Record.Payload) {
-			return nil
-		}
+	if isOwned || slices.ContainsFunc(checkpoints, func(c wire.Checkpoint) bool { return c.GetShardVersion(key.Shard) > peerVersion }) {
+		return nil
 	}
 	return r.store.DiscardVersion(key, own.Version)
 }
 
-// queryMembers returns the replies of at least a majority of the database's group.
-func queryMembers[T wire.Message](ctx context.Context, r *Repairer, name string, buildRequest func(wire.Route) wire.Message) (replies []T, err error) {
+// readCheckpoints returns those of a majority of the database's voters, and those that a load in their logs implies.
+func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoints []wire.Checkpoint, isOwned bool, err error) {
 	clusterMap := r.options.GetMap()
 	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
-	collector := fanout.NewCollector(len(group.Members))
-	collector.Check = fanout.RequireBody[T]
-	for _, member := range group.Members {
-		request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined})
-		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
-		r.options.Network.Send(endpoint, transport.LaneBulk, request, collector.AddRequest(member.Node))
+	queryMembers := func(members []placement.Member, check func(*fanout.Response) error, buildRequest func(wire.Route) wire.Message) ([]fanout.Response, error) {
+		collector := fanout.NewCollector(len(members))
+		collector.Check = check
+		for _, member := range members {
+			request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined})
+			endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
+			r.options.Network.Send(endpoint, transport.LaneBulk, request, collector.AddRequest(member.Node))
+		}
+		ctx, cancel := context.WithTimeout(ctx, listTimeout)
+		defer cancel()
+		collector.AwaitAll(ctx)
+		err := collector.AwaitSuccesses(ctx, group.CountMajority())
+		return collector.Successes, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	collector.AwaitAll(ctx)
-	for _, response := range collector.Successes {
-		replies = append(replies, response.Reply.Body.(T))
+	probes, err := queryMembers(group.Members, fanout.RequireBody[*wire.LockState], func(route wire.Route) wire.Message { return &wire.Probe{Route: route} })
+	if err != nil {
+		return nil, false, err
 	}
-	return replies, collector.AwaitSuccesses(ctx, group.CountMajority())
+	// A member that does not vote refuses a probe, but would give another node its outdated log.
+	var voters []placement.Member
+	var commitLSN uint64
+	for _, probe := range probes {
+		state := probe.Reply.Body.(*wire.LockState)
+		if state.RemainingLease > 0 {
+			return nil, true, nil
+		}
+		checkpoints = append(checkpoints, state.Checkpoint)
+		voter, _ := group.FindMember(probe.Node)
+		// The commit of a load is the second record above the checkpoint.
+		voters, commitLSN = append(voters, voter), max(commitLSN, state.Checkpoint.LSN+2)
+	}
+	pages, err := queryMembers(voters, fanout.RequireBody[*wire.LogPage], func(route wire.Route) wire.Message {
+		return &wire.ReadLog{Route: route, FirstLSN: commitLSN, LastLSN: commitLSN}
+	})
+	for _, response := range pages {
+		page := response.Reply.Body.(*wire.LogPage)
+		checkpoints = append(checkpoints, page.Checkpoint)
+		if len(page.Entries) > 0 && wire.IsLoadCommit(page.Entries[0].Record.Payload) {
+			checkpoints = append(checkpoints, page.Checkpoint.ApplyLoad(page.Entries[0].Record.Position, clusterMap.Layout))
+		}
+	}
+	return checkpoints, false, err
 }

@@ -32,7 +32,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 			continue
 		}
 		// A version that only one replica has may not be checkpointed. Its lost block must then not
-		// replace the older copies, from which the commit log can still build it.
+		// replace the older copies, from which the commit log may still build it.
 		err := r.catchUp(ctx, t.key, source.node, isIncomplete && source.version == t.version)
 		if errors.Is(err, errLostBlock) && source.version == t.version {
 			isIncomplete = true

@@ -13,8 +13,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a second replica
-// restarts during it, so one rolling restart can take three.
+// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a replica restarts
+// after another has been left behind, so one rolling restart can take three.
 const maxLoadAttemptCount = 8
 
 // Load fills an empty volume by writing to its shards directly, which stores each byte three
@@ -112,7 +112,7 @@ func (l *Load) Commit() error {
 	if head, _ := v.getHead(); head.LSN != l.target.LSN {
 		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, v.name, l.target.LSN)
 	}
-	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: []byte{wire.FormatLoadCommit}}); err != nil {
+	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeLoadCommit()}); err != nil {
 		return fmt.Errorf("commit to database %q: %w", v.name, err)
 	}
 	v.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 type uncachedReader struct{ *Volume }
@@ -37,6 +38,21 @@ func TestLoadWritesEachBlockOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		checkCalls(t, cluster, map[string]int{"Append": 2, "StartBatch": 4, "WritePart": 4, "SetCheckpoint": 2})
 		checkContent(t, takeOverVolume(t, cluster), content)
+	})
+}
+
+func TestNextOwnerStoresTheCheckpointOfALoad(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		load := stageLoad(t, v, generateBytes(1, stripeSize))
+		_, err := v.session.Append(quorum.Commit{Size: stripeSize, Exists: true, Payload: wire.EncodeLoadCommit()})
+		checkError(t, err, nil)
+		takeOverVolume(t, cluster)
+		time.Sleep(time.Second)
+		cluster.update(func() {
+			if version := cluster.checkpoint.GetShardVersion(0); version != load.target.LSN {
+				t.Errorf("the stored checkpoint has version %d of shard 0, expected %d", version, load.target.LSN)
+			}
+		})
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
-var seedCount = flag.Uint64("seeds", 60, "number of seeds for TestVolumeMatchesModel")
+var seedCount = flag.Uint64("seeds", 120, "number of seeds for TestVolumeMatchesModel; every second run of 60 has loads")
 
 const maxModelSize = 48 * blockSize
 
@@ -72,7 +72,7 @@ func runModel(t *testing.T, seed uint64) {
 	defer r.readers.Wait()
 	for range 80 {
 		switch choice := random.IntN(20); {
-		case choice < 2:
+		case choice < 2 && seed/60%2 == 1:
 			r.runLoad()
 		case choice < 13:
 			r.runTransaction()

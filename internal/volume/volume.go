@@ -90,6 +90,10 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.size.Store(int64(v.overlay.head.Size))
 	v.accountBacklog(0, v.overlay.memorySize)
 	v.checkpointer = newCheckpointer(v)
+	if slices.ContainsFunc(recovery.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }) {
+		// While the database has an owner, only a stored checkpoint tells others which shard versions it needs.
+		v.checkpointer.isRequested = true
+	}
 	go v.checkpointer.runCheckpoints()
 	return v, nil
 }

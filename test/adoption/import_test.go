@@ -189,22 +189,20 @@ func TestKilledImportChangesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	fileCount := countShardFiles(t, cluster)
+	require.NotEmpty(t, cluster.ListShardFiles("abandoned"))
 	cluster.MustRunPicket("db", "delete", "abandoned")
 	require.NotContains(t, listDatabases(), "did not finish")
+	waitForNoShardFiles(t, cluster, "abandoned")
+}
+
+func waitForNoShardFiles(t *testing.T, cluster *harness.Cluster, name string) {
+	t.Helper()
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if count := countShardFiles(t, cluster); count >= fileCount {
-			return fmt.Errorf("the nodes have %d shard files, expected fewer than %d", count, fileCount)
+		if paths := cluster.ListShardFiles(name); len(paths) > 0 {
+			return fmt.Errorf("the nodes keep the shard files %q of %q", paths, name)
 		}
 		return nil
 	})
-}
-
-func countShardFiles(t *testing.T, cluster *harness.Cluster) int {
-	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "node-*", "shards", "files", "*"))
-	require.NoError(t, err)
-	return len(paths)
 }
 
 // createLateCorruptSource returns a file in which the check finds the error last, so the upload has usually begun.
@@ -232,12 +230,7 @@ func TestRefusedImportFreesItsShards(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	repeatRefusedImport(t, cluster, "shard_file_written_bytes")
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if count := countShardFiles(t, cluster); count > 0 {
-			return fmt.Errorf("the nodes keep %d shard files", count)
-		}
-		return nil
-	})
+	waitForNoShardFiles(t, cluster, "large")
 }
 
 func TestRefusedOverwriteFreesItsChunks(t *testing.T) {

@@ -3,7 +3,6 @@ package fault
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -254,8 +252,7 @@ func (w *transferWorkload) freeSpace(deletesDatabases bool) error {
 
 // checkShardFiles returns an error if the shard files of name allocate more than three copies of size bytes.
 func (w *transferWorkload) checkShardFiles(name string, size int64) error {
-	hash := sha256.Sum256([]byte(name))
-	paths, _ := filepath.Glob(fmt.Sprintf("%s/node-*/shards/files/%x-*", w.cluster.Directory, hash[:16])) // The pattern is well-formed.
+	paths := w.cluster.ListShardFiles(name)
 	usedBytes, maxUsedBytes := int64(0), placement.ReplicaCount*(size+size/64)
 	for _, path := range paths {
 		var status syscall.Stat_t

@@ -146,6 +146,10 @@ func foldImmediately(changed *settings) { changed.ShardMemoryBudget = 1 }
 func (s *scenario) corruptOnlyCopyOfBatch() (owner *session, checkpointed []byte) {
 	s.createStripes()
 	owner = s.openOn(memberLetters)
+	return owner, s.corruptNextBatch(owner)
+}
+
+func (s *scenario) corruptNextBatch(owner *session) (checkpointed []byte) {
 	s.requireSuccess("fill the cache, so that the commit is a delta", owner.verifyContent())
 	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
 	unblockBatches := s.blockMessages(selectTypes("BC", &wire.WriteShard{}))
@@ -157,7 +161,7 @@ func (s *scenario) corruptOnlyCopyOfBatch() (owner *session, checkpointed []byte
 	unblockRepair()
 	time.Sleep(checkpointDelay)
 	unblockBatches()
-	return owner, checkpointed
+	return checkpointed
 }
 
 // B and C must keep their older copies.

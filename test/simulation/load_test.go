@@ -30,7 +30,7 @@ func (s *session) removeContent() error {
 func (s *session) stageLoad(content []byte) (commit func() error, err error) {
 	state := s.model.addState(content)
 	var load *volume.Load
-	// A load is a checkpoint, a record and the batches, each of which has the bound of P4.
+	// A load is a checkpoint, a record and the batches, so it gets the bound of P4 twice more.
 	err = s.client.runOperation(s.model.name+": load", 2*operationTimeout, func() (err error) {
 		load, err = s.volume.StageLoad(s.client.ctx, bytes.NewReader(content), int64(len(content)))
 		return err
@@ -88,6 +88,20 @@ func TestRuleLoadSetsShardVersions(t *testing.T) {
 		s.requireSuccess("close", successor.closeSession())
 		s.requireEqual("A claims the checkpoint", s.checkShardVersions(s.model.name) == nil, false)
 		s.verifyOn(memberLetters, successor)
+	})
+}
+
+// The peers have the load's version, so A must drop its damaged later one, although only the log knows of the load.
+func TestRegressionOwnerlessShardReturnsToLoad(t *testing.T) {
+	runScenarioWith(t, foldImmediately, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		commit := owner.requireLoad()
+		s.blockMessages(selectTypes("", &wire.SetCheckpoint{}))
+		s.requireSuccess("commit", commit())
+		loaded := s.corruptNextBatch(owner)
+		s.requireSuccess("repair", s.waitUntil(func() error {
+			return s.checkStripesAt(s.model.name, wire.Checkpoint{ShardVersions: []uint64{2, 2}}, loaded)
+		}))
 	})
 }
 

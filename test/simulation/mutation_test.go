@@ -65,6 +65,9 @@ func listMutations() []mutation {
 		{"shard versions of a load", harness.Patch{
 			Path: "internal/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
 		}, "TestRuleLoadSetsShardVersions", "A claims the checkpoint"},
+		{"load check of a discard", harness.Patch{
+			Path: "internal/repair/discard.go", Function: "readCheckpoints", Statement: "return nil, false, nil",
+		}, "TestRuleCorruptReplicaKeepsLoadedVersion", "version of shard 0 on A"},
 		{"check of the prefetched log", harness.Patch{
 			Path: "internal/quorum/recovery.go", Function: "reuseLog", Statement: "return prefetched",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},

@@ -1,6 +1,10 @@
 package harness
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/wire"
@@ -24,4 +28,11 @@ func (c *Cluster) KillImport(path, name string, shouldHold func(wire.Message) bo
 func IsCheckpointOfContent(request wire.Message) bool {
 	checkpointRequest, isCheckpoint := request.(*wire.SetCheckpoint)
 	return isCheckpoint && checkpointRequest.Checkpoint.Size > 0
+}
+
+// ListShardFiles returns the paths of the shard files of the database called name, on all nodes.
+func (c *Cluster) ListShardFiles(name string) []string {
+	hash := sha256.Sum256([]byte(name))
+	paths, _ := filepath.Glob(fmt.Sprintf("%s/node-*/shards/files/%x-*", c.Directory, hash[:16])) // The pattern is well-formed.
+	return paths
 }
