@@ -226,6 +226,10 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 		c.scheduleNextLocked()
 	} else {
 		err = fmt.Errorf("checkpoint at LSN %d: %w", checkpoint.LSN, err)
+		if !c.isRequested {
+			// The caller may not repeat it, and the backlog that would start a timer may be gone.
+			c.requestCheckpointLocked()
+		}
 	}
 	c.lastError = err
 	close(c.finished)

@@ -56,6 +56,23 @@ func TestNextOwnerStoresTheCheckpointOfALoad(t *testing.T) {
 	})
 }
 
+// The overlay is empty by then, so no timer would repeat it.
+func TestFailedCheckpointOfALoadIsRepeated(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		checkError(t, v.appendRecord(quorum.Commit{Exists: true}), nil)
+		cluster.update(func() { cluster.failureRate = 1 })
+		_, err := v.StageLoad(t.Context(), bytes.NewReader(make([]byte, blockSize)), blockSize)
+		checkError(t, err, quorum.ErrUnavailable)
+		cluster.update(func() { cluster.failureRate = 0 })
+		time.Sleep(5 * time.Minute)
+		cluster.update(func() {
+			if count := len(cluster.records); count > 0 {
+				t.Errorf("the log has %d records, expected none", count)
+			}
+		})
+	})
+}
+
 func TestAbandonedLoadIsRemoved(t *testing.T) {
 	followers := map[string]func(*testing.T, *modelCluster, *Volume) (blockCount int){
 		"takeover": func(t *testing.T, cluster *modelCluster, _ *Volume) int {
