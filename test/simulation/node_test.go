@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
@@ -108,7 +107,7 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 	if p.ctx.Err() != nil {
 		return
 	}
-	if !errors.Is(err, errFlushFailed) && (!errors.Is(err, syscall.ENOSPC) || !h.mayLackFiles(diskVersion)) {
+	if !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}
 	h.killProcess()
