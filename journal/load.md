@@ -27,6 +27,9 @@ It also needs no lock during the upload and no rollback.
 Repair emptied a damaged replica because "the log still has its changes", and `db check` missed lost shards. A checkpoint with the shard versions before the commit would have fixed only the first, at the
 price of a third record. Instead the two payloads moved to package `wire`, and both places read them. The first version also fenced all shards for any record with size 0 and a payload.
 
+A second review found that guard too wide and too weak at once. It kept a damaged replica for any load in the log, even one that the peers had, and it counted the logs of members that do not vote.
+Repair now derives the load's shard versions with the owner's function, from voters only. A new owner also stores a recovered load's checkpoint at once.
+
 **Costs.** The source's read lock lasts for the upload, not for a local copy. A batch does not survive the restart of a second replica, so a load repeats it.
 With one restart after another, nine in 4 s, three attempts failed in 4 of 4 tries. There are now eight, which still cannot outlast restarts without a pause.
 
@@ -74,11 +77,23 @@ A load has two more round trips, so it starts at 1 MiB. Seconds for a directory:
 | 195 of 1 MiB | 1.88, 1.99, 1.92 | 1.37, 1.35, 1.46 |
 | 48 of 4 MiB | 1.83, 1.84, 1.68 | 1.05, 1.08, 1.01 |
 
+On a VM with priority on its host, `a22b236` imported at 147, 212 and 232 MB/s and `f7de12b` at 382, 389 and 410, alternating. Their exports had 724, 341 and 666, and 903, 966 and 1,073.
+The commit path did not change: 64 databases made 40,200 (39,900-42,400) commits/s before and 40,700 (39,900-41,200) after.
+
 ## Overwrites stay slow
 
 `--overwrite` of a database with content must keep the old blocks until the commit, so it remains a transaction. Its batches replace blocks, and so also pass through the
 shard logs: 7.6 to 8.6 bytes written per byte before the command ends, and 134-143 MB/s. Writing those batches in place would bring it to the rate of the first row above, which is still a miss.
 Loading beyond the old content and then moving the database's start would reach the target, but adds an offset to every block address and hole punching to the shards. Neither is built.
+
+## Seeds
+
+9,000 seeds passed. Of the next 45,000, two failed:
+
+| Seed | Symptom | Cause | Change |
+|---|---|---|---|
+| 1,725,378 | A commit of a three-member group kept two copies while its owner was idle | The checkpoint before a load had emptied the backlog and then failed to be stored. Only the background goroutine repeated its failures | Any failed checkpoint is now repeated in the background |
+| 1,744,800 | A node with a disk that was both damaged and full stopped during its start | The manual allows that, but the simulation recognized only `ENOSPC`, and here the log itself reported the full disk | The test accepts both. A model that had not written the change found it as strict, and saw the node start once space was free |
 
 ## A test with a wrong premise
 
