@@ -278,3 +278,8 @@ The wide commit took 2.2 ms there, against 1.5 before. That is the machine: alte
 - Two flushes in flight per node. By the `fio` figures it would cut a fifth of the wait, for half as many flushes again, and recovery would have to
   allow for two torn batches.
 - A minimum interval between flushes. It would cut the storage CPU of a lightly loaded node, at the cost of the mean latency.
+
+## The same commit path on three hosts
+
+Loads changed nothing on the commit path, so these runs of 64 databases in a closed loop show what the host decides. `15ef9cf` had 38,500 commits/s beside a baseline of 40,300 and a reference of 70,800, and met
+the p99 target at 12,800 commits/s, which is 8,000 per storage core. On a busier VM `82f0a84` had 23,900, 21,500 and 53,400, and met it at no rate. With priority on the host, `f7de12b` had 40,700.
