@@ -83,7 +83,7 @@ The commit path did not change: 64 databases made 40,200 (39,900-42,400) commits
 ## Overwrites stay slow
 
 `--overwrite` of a database with content must keep the old blocks until the commit, so it remains a transaction. Its batches replace blocks, and so also pass through the
-shard logs: 7.6 to 8.6 bytes written per byte before the command ends, and 134-143 MB/s. Writing those batches in place would bring it to the rate of the first row above, which is still a miss.
+shard logs: 7.6 to 8.6 bytes written per byte before the command ends, and 131-140 MB/s. Writing those batches in place would bring it to the rate of the first row above, which is still a miss.
 Loading beyond the old content and then moving the database's start would reach the target, but adds an offset to every block address and hole punching to the shards. Neither is built.
 
 ## Seeds
