@@ -38,7 +38,9 @@ const maxPrintedViolationCount = 10
 
 func getTimeScale() time.Duration { return cmp.Or(*timeScale, *lease) }
 
-func TestPromisesUnderFaults(t *testing.T) {
+// startFaultCluster starts the cluster that the flags describe, and its proxies.
+func startFaultCluster(t *testing.T) (*harness.Cluster, *network) {
+	t.Helper()
 	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount,
 		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
 	if *outputDirectory != "" {
@@ -47,6 +49,11 @@ func TestPromisesUnderFaults(t *testing.T) {
 	network := startNetwork(t, cluster)
 	// A small memory budget makes half of the writers read stripes and commit in chunks.
 	setMemoryBudget(t, network.proxiedConfigPath, 4)
+	return cluster, network
+}
+
+func TestPromisesUnderFaults(t *testing.T) {
+	cluster, network := startFaultCluster(t)
 	historyFile, writerLog := createFile(t, cluster, "history.jsonl"), createFile(t, cluster, "writers.log")
 	historyRecorder := recorder.New(historyFile, recorder.Options{
 		PythonPath: harness.RequirePython(t), ExtensionPath: harness.BuildExtension(t),

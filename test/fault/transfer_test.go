@@ -68,13 +68,7 @@ type databaseHistory struct {
 }
 
 func TestTransfersUnderFaults(t *testing.T) {
-	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount,
-		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
-	if *outputDirectory != "" {
-		t.Cleanup(func() { saveOutput(t, cluster) })
-	}
-	network := startNetwork(t, cluster)
-	setMemoryBudget(t, network.proxiedConfigPath, 4)
+	cluster, network := startFaultCluster(t)
 	w := &transferWorkload{
 		t: t, cluster: cluster, picketPath: harness.BuildPicket(t), pythonPath: harness.RequirePython(t), extensionPath: harness.BuildExtension(t),
 		configPaths: []string{cluster.ClientConfigPath, network.proxiedConfigPath}, historyFile: createFile(t, cluster, "history.jsonl"),

@@ -154,14 +154,7 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	client.MustExecute("DELETE FROM item")
 	client.MustExecute("VACUUM")
 	client.MustClose()
-	// The merges of a restart give every member the checkpoint.
-	cluster.Stop()
-	cluster.Start()
-	waitForStatus(t, cluster, isHealthy)
-	cluster.MustRunPicket("db", "check")
-	var details catalog.Details
-	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", "orders", "--json"), &details))
-	abandonNodes(t, cluster, details.Shards[0].Replicas...)
+	abandonFirstShard(t, cluster, "orders")
 	expectFailure(t, cluster, 1, `"orders" has lost the shards [0]`, "db", "check")
 	cluster.MustRunPicket("db", "delete", "orders")
 	createDatabase()
@@ -175,14 +168,7 @@ func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 	harness.RequireTool(t, "sqlite3")
 	harness.MustRunCommand(t, harness.NewCommand(t, "sqlite3", path, "CREATE TABLE item AS SELECT randomblob(2000000)"))
 	cluster.KillImport(path, "orders", harness.IsCheckpointOfContent)
-	// The merges of a restart give every member the log.
-	cluster.Stop()
-	cluster.Start()
-	waitForStatus(t, cluster, isHealthy)
-	cluster.MustRunPicket("db", "check")
-	var details catalog.Details
-	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", "orders", "--json"), &details))
-	abandonNodes(t, cluster, details.Shards[0].Replicas...)
+	abandonFirstShard(t, cluster, "orders")
 	expectFailure(t, cluster, 1, `"orders" has lost the shards [0`, "db", "check")
 }
 
@@ -206,6 +192,19 @@ func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {
 	owner.Kill()
 	abandonNodes(t, cluster, 1, 2, 3)
 	expectFailure(t, cluster, 1, `"orders" has a gap`, "db", "check")
+}
+
+// abandonFirstShard requires that no database is damaged, and then abandons every replica of shard 0 of name.
+func abandonFirstShard(t *testing.T, cluster *harness.Cluster, name string) {
+	t.Helper()
+	// The merges of a restart give every member the checkpoint and the log.
+	cluster.Stop()
+	cluster.Start()
+	waitForStatus(t, cluster, isHealthy)
+	cluster.MustRunPicket("db", "check")
+	var details catalog.Details
+	require.NoError(t, json.Unmarshal(cluster.MustRunPicket("db", "info", name, "--json"), &details))
+	abandonNodes(t, cluster, details.Shards[0].Replicas...)
 }
 
 // abandonNodes destroys the disks of ids, and follows the manual until the cluster is healthy.
