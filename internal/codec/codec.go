@@ -31,6 +31,8 @@ type Codec struct {
 	isDecoding bool
 	// copiesBytes makes decoded byte slices independent of buffer.
 	copiesBytes bool
+	// isInSection makes the fields after the end of buffer decode as zero.
+	isInSection bool
 	err         error
 }
 
@@ -103,7 +105,7 @@ func CodeInteger[T integer](c *Codec, field *T) {
 		return
 	}
 	value, size := binary.Uvarint(c.buffer)
-	if size <= 0 || uint64(T(value)) != value {
+	if size <= 0 && !c.isFieldAbsent() || uint64(T(value)) != value {
 		c.Reject("integer is truncated or out of range for %T", *field)
 		return
 	}
@@ -114,6 +116,8 @@ func CodeInteger[T integer](c *Codec, field *T) {
 func CodeFixed64(c *Codec, field *uint64) {
 	if !c.isDecoding {
 		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, *field)
+	} else if c.isFieldAbsent() {
+		*field = 0
 	} else if data := c.consumeBytes(8); len(data) == 8 {
 		*field = binary.LittleEndian.Uint64(data)
 	}
@@ -166,9 +170,13 @@ func CodeSlice[T any](c *Codec, field *[]T, codeElement func(*Codec, *T)) {
 		}
 		*field = make([]T, count)
 	}
+	// A section can end before a slice, but not inside it.
+	wasInSection := c.isInSection
+	c.isInSection = false
 	for index := range *field {
 		codeElement(c, &(*field)[index])
 	}
+	c.isInSection = wasInSection
 }
 
 // CodeValues codes a slice of values.

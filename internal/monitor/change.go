@@ -65,6 +65,7 @@ func (c *change) buildMap() *placement.Map {
 		return cmp.Or(restored, c.base)
 	}
 	editor := placement.NewEditor(c.base)
+	editor.RaiseClusterVersion()
 	for _, row := range c.failures.rows {
 		editor.SetNode(row)
 	}
@@ -161,7 +162,7 @@ func (c *change) executeRestore() (latest *placement.Map) {
 
 // restoreMap returns the map that request holds, if it is newer than base.
 func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
-	restored, err := (*placement.Map)(nil).ApplyUpdate(&request.Update)
+	restored, err := (*placement.Map)(nil).ApplyServerUpdate(&request.Update)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}

@@ -34,7 +34,7 @@ func (n *Node) listMemberships(clusterMap *placement.Map) []placement.GroupIndex
 
 func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 	if n.clusterMap.Load() == nil {
-		clusterMap, err := n.mapBackup.ApplyUpdate(update)
+		clusterMap, err := n.mapBackup.ApplyServerUpdate(update)
 		if err != nil || clusterMap == nil {
 			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
 		}
@@ -86,7 +86,7 @@ func (n *Node) installMap(update *placement.Update) error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	clusterMap, err := n.clusterMap.Load().ApplyUpdate(update)
+	clusterMap, err := n.clusterMap.Load().ApplyServerUpdate(update)
 	if err != nil {
 		return err
 	}

@@ -49,15 +49,11 @@ type Group struct {
 	SourceCount uint8
 }
 
-// CodeFields implements codec.Value.
+// CodeFields implements codec.Value. A new field goes at the end of the section.
 func (g *Group) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &g.Index)
-	codec.CodeInteger(c, &g.Generation)
-	codec.CodeValues(c, &g.Members)
-	codec.CodeInteger(c, &g.Leaving)
-	codec.CodeInteger(c, &g.ChangeGeneration)
-	codec.CodeValues(c, &g.Replaced)
-	codec.CodeInteger(c, &g.SourceCount)
+	codec.CodeSection(c, func() {
+		g.codeFormat1Fields(c)
+	})
 }
 
 // CountMajority returns the size of a majority of the members.

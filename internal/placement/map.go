@@ -56,16 +56,11 @@ type Node struct {
 	BootID uint64
 }
 
-// CodeFields implements codec.Value.
+// CodeFields implements codec.Value. A new field goes at the end of the section.
 func (n *Node) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &n.ID)
-	codec.CodeInteger(c, &n.Version)
-	codec.CodeString(c, &n.Address)
-	codec.CodeString(c, &n.Rack)
-	codec.CodeInteger(c, &n.State)
-	codec.CodeBool(c, &n.IsUp)
-	codec.CodeBool(c, &n.IsInitialized)
-	codec.CodeFixed64(c, &n.BootID)
+	codec.CodeSection(c, func() {
+		n.codeFormat1Fields(c)
+	})
 }
 
 // Map is one version of the cluster map. A published Map is immutable.
@@ -73,6 +68,7 @@ type Map struct {
 	Version       uint64
 	Layout        Layout
 	LeaseDuration time.Duration
+	Settings      Settings
 	// Nodes is indexed by ID-1.
 	Nodes []Node
 	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
@@ -103,16 +99,18 @@ type Update struct {
 	LeaseDuration time.Duration
 	Nodes         []Node
 	Groups        []Group
+	// Settings is zero unless Version is above Since.
+	Settings Settings
 }
 
-// CodeFields implements codec.Value.
+// CodeFields implements codec.Value. A new field goes at the end of the section.
 func (u *Update) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &u.Since)
-	codec.CodeInteger(c, &u.Version)
-	u.Layout.CodeFields(c)
-	codec.CodeInteger(c, &u.LeaseDuration)
-	codec.CodeValues(c, &u.Nodes)
-	codec.CodeValues(c, &u.Groups)
+	codec.CodeSection(c, func() {
+		u.codeFormat1Header(c)
+		codec.CodeValues(c, &u.Nodes)
+		codec.CodeValues(c, &u.Groups)
+		u.Settings.CodeFields(c)
+	})
 }
 
 // CreateUpdate returns the update that takes version since to m.
@@ -121,6 +119,7 @@ func (m *Map) CreateUpdate(since uint64) Update {
 	if since >= m.Version {
 		return update
 	}
+	update.Settings = m.Settings
 	for _, node := range m.Nodes {
 		if node.Version > since {
 			update.Nodes = append(update.Nodes, node)
@@ -148,7 +147,7 @@ func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
 	if m != nil && update.Layout != m.Layout {
 		return nil, fmt.Errorf("%w: it has the layout %+v of another cluster, expected %+v", ErrInvalidUpdate, update.Layout, m.Layout)
 	}
-	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration}
+	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
 	}

@@ -11,7 +11,7 @@ import (
 
 // A stored update is: storageVersion (1 byte) | Update | XXH3 of the preceding bytes (8, little-endian).
 const (
-	storageVersion = 1
+	storageVersion = 2
 	checksumSize   = 8
 )
 
@@ -25,18 +25,24 @@ func appendChecksum(content []byte) []byte {
 	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
 
-// ApplyEncodedUpdate is ApplyUpdate for a result of EncodeUpdate.
+// ApplyEncodedUpdate is ApplyServerUpdate for a result of EncodeUpdate.
 func (m *Map) ApplyEncodedUpdate(data []byte) (*Map, error) {
 	size := len(data) - checksumSize
 	if size < 1 || binary.LittleEndian.Uint64(data[size:]) != xxh3.Hash(data[:size]) {
 		return nil, fmt.Errorf("%w: its %d bytes have a wrong checksum", ErrInvalidUpdate, len(data))
 	}
-	if data[0] != storageVersion {
-		return nil, fmt.Errorf("%w: format version is %d, expected %d", ErrInvalidUpdate, data[0], storageVersion)
-	}
 	var update Update
-	if err := codec.DecodeValue(data[1:size], &update); err != nil {
+	var value codec.Value
+	switch data[0] {
+	case 1:
+		value = format1Update{&update}
+	case storageVersion:
+		value = &update
+	default:
+		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrInvalidUpdate, data[0], storageVersion)
+	}
+	if err := codec.DecodeCopy(data[1:size], value); err != nil {
 		return nil, err
 	}
-	return m.ApplyUpdate(&update)
+	return m.ApplyServerUpdate(&update)
 }
