@@ -12,11 +12,13 @@
 package picket
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"slices"
 	"strings"
@@ -99,13 +101,10 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 	if !slices.Contains([]string{"", "ro", "rw", "rwc"}, mode) {
 		return request, "", fmt.Errorf("mode is %q, expected ro, rw or rwc", mode)
 	}
-	request = sqlitevfs.OpenRequest{Name: name, LockTimeout: parameters.Get("lock_timeout"), Creates: mode == "" || mode == "rwc"}
-	if parameters.Has("config") {
-		request.ConfigPath = new(parameters.Get("config"))
-	}
 	parameters.Set("vfs", "picket")
 	// SQLite shares a cache by name alone, so a new connection would join a failed one, or one to another cluster.
 	parameters.Set("cache", "private")
+	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc"}
 	// SQLite does not decode '+' as a space.
 	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
 }
@@ -178,6 +177,40 @@ func (c *Conn) ResetSession(context.Context) error {
 		return driver.ErrBadConn
 	}
 	return nil
+}
+
+// Serialize returns the content of the database called schema, or of main if schema is empty.
+// It fails if a page cannot be read, where SQLite before 3.55 would return zeros for that page.
+func (c *Conn) Serialize(schema string) ([]byte, error) {
+	schema = cmp.Or(schema, "main")
+	initialCount, err := c.queryPragma(schema, "picket_read_failure_count")
+	if err != nil {
+		return nil, err
+	}
+	content, serializeErr := c.SQLiteConn.Serialize(schema)
+	finalCount, err := c.queryPragma(schema, "picket_read_failure_count")
+	if err != nil {
+		return nil, err
+	}
+	if finalCount == initialCount {
+		return content, serializeErr
+	}
+	cause, err := c.queryPragma(schema, "picket_last_error")
+	return nil, errors.Join(addResultCode(fmt.Errorf("serialize schema %q: %s", schema, cause), int(sqlite3.ErrIoErrRead)), err)
+}
+
+// queryPragma returns the answer of schema's VFS to a PRAGMA, which is empty for a local database.
+func (c *Conn) queryPragma(schema, name string) (string, error) {
+	rows, err := c.Query(fmt.Sprintf(`PRAGMA "%s".%s`, strings.ReplaceAll(schema, `"`, `""`), name), nil)
+	if err != nil {
+		return "", err
+	}
+	row := make([]driver.Value, 1)
+	if err = rows.Next(row); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	answer, _ := row[0].(string)
+	return answer, errors.Join(err, rows.Close())
 }
 
 // Close implements driver.Conn. Closing the last connection to a database releases its lease.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -31,7 +32,17 @@ func LoadClient(path string) (*Client, error) {
 	if path == "" {
 		return nil, fmt.Errorf("no configuration file given: set %s or the config option to the path of client.json", EnvironmentVariable)
 	}
-	return Load[Client](path)
+	client, err := Load[Client](path)
+	if err != nil {
+		return nil, err
+	}
+	// The credentials of a symbolic link may lie beside its target.
+	if _, err := os.Stat(client.KeyFile); errors.Is(err, os.ErrNotExist) {
+		if targetPath, err := filepath.EvalSymlinks(path); err == nil {
+			return Load[Client](targetPath)
+		}
+	}
+	return client, nil
 }
 
 // Validate implements Validator.

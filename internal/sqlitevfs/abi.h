@@ -78,10 +78,13 @@ enum {
     SLOT_file_control = 127,
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
+    SLOT_compileoption_used = 161,
+    SLOT_create_function_v2 = 162,
     SLOT_log = 167,
     SLOT_db_filename = 180,
     SLOT_uri_parameter = 189,
     SLOT_auto_extension = 192,
+    SLOT_uri_key = 245,
     SLOT_database_file_object = 251,
     SLOT_txn_state = 252,
     SLOT_db_name = 264,
@@ -98,7 +101,7 @@ struct abi_file {
     const abi_io_methods *pMethods;
 };
 
-// Version 2.
+// Version 3.
 struct abi_io_methods {
     int iVersion;
     int (*xClose)(abi_file *);
@@ -117,9 +120,11 @@ struct abi_io_methods {
     int (*xShmLock)(abi_file *, int, int, int);
     void (*xShmBarrier)(abi_file *);
     int (*xShmUnmap)(abi_file *, int);
+    int (*xFetch)(abi_file *, abi_int64, int, void **);
+    int (*xUnfetch)(abi_file *, abi_int64, void *);
 };
 
-// Version 2.
+// Version 3.
 struct abi_vfs {
     int iVersion;
     int szOsFile;
@@ -140,6 +145,9 @@ struct abi_vfs {
     int (*xCurrentTime)(abi_vfs *, double *);
     int (*xGetLastError)(abi_vfs *, int, char *);
     int (*xCurrentTimeInt64)(abi_vfs *, abi_int64 *);
+    int (*xSetSystemCall)(abi_vfs *, const char *, abi_function);
+    abi_function (*xGetSystemCall)(abi_vfs *, const char *);
+    const char *(*xNextSystemCall)(abi_vfs *, const char *);
 };
 
 // ABI_ROUTINES applies X(result, name, parameters) to each sqlite3_name function that the VFS
@@ -151,6 +159,8 @@ struct abi_vfs {
     X(int, vfs_register, (abi_vfs *, int))                                                         \
     X(void, log, (int, const char *, ...))                                                         \
     X(const char *, uri_parameter, (const char *, const char *))                                   \
+    X(const char *, uri_key, (const char *, int))                                                  \
+    X(const char *, db_filename, (sqlite3 *, const char *))                                        \
     X(abi_file *, database_file_object, (const char *))                                            \
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
     X(const char *, db_name, (sqlite3 *, int))

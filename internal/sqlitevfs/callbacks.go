@@ -6,7 +6,6 @@ package sqlitevfs
 import "C"
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -122,16 +121,15 @@ func convertBool(value bool) C.int {
 }
 
 //export picketOpen
-func picketOpen(vfs *C.picket_vfs, name, configPath, lockTimeout *C.char, creates C.bool, handle *C.uintptr_t) (code C.int) {
+func picketOpen(vfs *C.picket_vfs, request *C.picket_open_request, handle *C.uintptr_t) (code C.int) {
 	defer panics.Recover(func(err error) {
 		code = C.ABI_IOERR
 		logError(vfs, code, err)
 	})
-	request := OpenRequest{Name: C.GoString(name), LockTimeout: C.GoString(lockTimeout), Creates: bool(creates)}
-	if configPath != nil {
-		request.ConfigPath = new(C.GoString(configPath))
+	database, err := acquireForFile(vfs, request)
+	if errors.Is(err, errRoleUnknown) {
+		return C.ABI_NOTFOUND
 	}
-	database, err := Acquire(context.Background(), request)
 	if err != nil {
 		code = C.int(GetOpenResultCode(err))
 		logError(vfs, code, err)
@@ -150,7 +148,7 @@ func picketClose(handle C.uintptr_t) C.int {
 //export picketRead
 func picketRead(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64) C.int {
 	return callFile(handle, C.ABI_IOERR_READ, func(f *openFile) error {
-		return f.read(getBytes(data, size), int64(offset))
+		return f.countReadFailure(f.read(getBytes(data, size), int64(offset)))
 	})
 }
 
@@ -274,7 +272,7 @@ func picketCloseWAL(handle C.uintptr_t) C.int {
 //export picketReadWAL
 func picketReadWAL(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C.abi_int64) C.int {
 	return callFile(handle, C.ABI_IOERR_READ, func(f *openFile) error {
-		return f.readWAL(getBytes(data, size), int64(offset))
+		return f.countReadFailure(f.readWAL(getBytes(data, size), int64(offset)))
 	})
 }
 

@@ -210,14 +210,12 @@ static const abi_io_methods methods = {
     .xShmLock = lock_index,
     .xShmBarrier = order_index_accesses,
     .xShmUnmap = unmap_index,
+    PICKET_UNMAPPED_FILE_METHODS,
 };
 
-int picket_open_database(picket_vfs *vfs, const char *name, picket_file *file, int flags) {
+int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file) {
     *file = (picket_file){.vfs = vfs};
-    char *config = (char *)vfs->sqlite.uri_parameter(name, "config");
-    char *lock_timeout = (char *)vfs->sqlite.uri_parameter(name, "lock_timeout");
-    int code = CALL_GO(vfs, picketOpen(vfs, (char *)name, config, lock_timeout,
-                                       flags & ABI_OPEN_CREATE, &file->handle));
+    int code = CALL_GO(vfs, picketOpen(vfs, request, &file->handle));
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
     }

@@ -40,6 +40,8 @@ type file struct {
 	lastError      error
 	lastErrorTime  time.Time
 	leaseCheckTime time.Time
+
+	readFailureCount uint64
 }
 
 // checkLease fails at once for the rollback that follows an ErrUnavailable,
@@ -101,6 +103,14 @@ func (f *file) readWAL(data []byte, offset int64) error {
 	}
 	err := f.wal.read(data, offset)
 	f.announceChildren(data)
+	return err
+}
+
+// countReadFailure returns err. The count reveals the errors that sqlite3_serialize ignores.
+func (f *file) countReadFailure(err error) error {
+	if err != nil && !isShortRead(err) {
+		f.readFailureCount++
+	}
 	return err
 }
 
@@ -199,6 +209,8 @@ func (f *file) runPragma(name string) (string, error) {
 	switch strings.ToLower(name) {
 	case "picket_last_error":
 		return describeError(f.lastError), nil
+	case "picket_read_failure_count":
+		return fmt.Sprint(f.readFailureCount), nil
 	case "picket_drop_cache":
 		f.database.volume.DropCache()
 		return "ok", nil
@@ -206,7 +218,7 @@ func (f *file) runPragma(name string) (string, error) {
 		text, err := json.Marshal(f.database.volume.GetStatus())
 		return string(text), err
 	default:
-		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache, picket_check_connection or picket_last_error", name)
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
 	}
 }
 

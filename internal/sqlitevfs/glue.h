@@ -7,6 +7,8 @@
 #include <stdint.h>
 
 #include "abi.h"
+#include "default_methods.h"
+#include "open.h"
 
 #pragma GCC visibility push(hidden)
 
@@ -57,8 +59,12 @@ int picket_get_sector_size(abi_file *file);
 int picket_get_characteristics(abi_file *file);
 int picket_ignore_control(abi_file *file, int opcode, void *argument);
 
+// open.c
+extern const int picket_pending_file_size;
+int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags);
+
 // database.c, wal.c, journal.c
-int picket_open_database(picket_vfs *vfs, const char *name, picket_file *file, int flags);
+int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
 bool picket_is_database(const abi_file *file);
 bool picket_has_other_writer(picket_file *file);
 int picket_discard_writes(abi_file *database);

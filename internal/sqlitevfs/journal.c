@@ -152,6 +152,7 @@ static const abi_io_methods methods = {
     .xFileControl = picket_ignore_control,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,
+    PICKET_PRIVATE_FILE_METHODS,
 };
 
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal) {

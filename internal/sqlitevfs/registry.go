@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,30 +22,25 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 var errExiting = fmt.Errorf("%w: the process is exiting", quorum.ErrFailed)
 
-// OpenRequest holds a database name and the URI parameters that concern Picket.
-type OpenRequest struct {
-	Name string
-	// ConfigPath is the path of client.json. Nil means $PICKET_CONFIG.
-	ConfigPath *string
-	// LockTimeout is a duration such as "30s". Empty means the default policy.
-	LockTimeout string
-	Creates     bool
+type databaseKey struct {
+	manager *volume.Manager
+	name    string
 }
-
-type databaseKey struct{ configPath, name string }
 
 // registry holds the clusters and open databases of the process. Only opening
 // and closing lock it.
 type registry struct {
-	mutex      sync.Mutex
-	managers   map[string]*volume.Manager // By configuration path. They last as long as the process.
-	databases  map[databaseKey]*Database
-	processors processorScaler
+	mutex sync.Mutex
+	// The managers last as long as the process. The paths of equal configurations share
+	// one, so that the process does not compete with itself for a lease.
+	managersByPath        map[string]*volume.Manager
+	managersByFingerprint map[string]*volume.Manager
+	databases             map[databaseKey]*Database
+	processors            processorScaler
 
 	lastError    atomic.Pointer[error]
 	failureCount atomic.Uint64
@@ -55,8 +49,9 @@ type registry struct {
 }
 
 var processRegistry = registry{
-	managers:  map[string]*volume.Manager{},
-	databases: map[databaseKey]*Database{},
+	managersByPath:        map[string]*volume.Manager{},
+	managersByFingerprint: map[string]*volume.Manager{},
+	databases:             map[databaseKey]*Database{},
 }
 
 // Acquire returns the process's Database for request, taking the lease if
@@ -64,7 +59,7 @@ var processRegistry = registry{
 func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
 	database, err := processRegistry.acquireDatabase(ctx, request)
 	if err != nil {
-		return nil, setLastError(fmt.Errorf("open database %q: %w", request.Name, err))
+		return nil, request.recordError(err)
 	}
 	return database, nil
 }
@@ -91,41 +86,20 @@ func loadError(pointer *atomic.Pointer[error]) error {
 	return nil
 }
 
-func (request OpenRequest) parseOptions() (databaseKey, quorum.OpenOptions, error) {
-	options := quorum.OpenOptions{Creates: request.Creates}
-	if err := wire.ValidateName(request.Name); err != nil {
-		return databaseKey{}, options, err
-	}
-	if request.LockTimeout != "" {
-		timeout, err := time.ParseDuration(request.LockTimeout)
-		if err != nil || timeout < 0 {
-			return databaseKey{}, options, fmt.Errorf("lock_timeout is %q, expected a duration such as 30s", request.LockTimeout)
-		}
-		options.LockTimeout = &timeout
-	}
-	var path string
-	if request.ConfigPath == nil {
-		path = getHostVariable(config.EnvironmentVariable)
-	} else if path = *request.ConfigPath; path == "" {
-		// An unset variable in a URI must not select the default cluster.
-		return databaseKey{}, options, errors.New("the URI parameter config is empty, expected the path of client.json")
-	}
-	if path == "" {
-		return databaseKey{}, options, errors.New("no configuration: set PICKET_CONFIG or the URI parameter config to the path of client.json")
-	}
-	path, err := filepath.Abs(path)
-	return databaseKey{configPath: path, name: request.Name}, options, err
-}
-
 func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
-	key, options, err := request.parseOptions()
+	options, err := request.parseOptions()
 	if err != nil {
 		return nil, err
 	}
-	manager, err := r.getManager(key.configPath)
+	configPath, err := request.findConfigPath()
 	if err != nil {
 		return nil, err
 	}
+	manager, err := r.getManager(configPath)
+	if err != nil {
+		return nil, err
+	}
+	key := databaseKey{manager, request.Name}
 	startTime, lockTimeout := time.Now(), options.LockTimeout
 	for {
 		database, isNew := r.addReference(key, options.LockTimeout != nil)
@@ -159,13 +133,28 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if manager := r.managers[configPath]; manager != nil {
+	if manager := r.managersByPath[configPath]; manager != nil {
 		return manager, nil
 	}
 	clientConfig, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err
 	}
+	fingerprint, err := clientConfig.LoadFingerprint()
+	if err != nil {
+		return nil, err
+	}
+	manager := r.managersByFingerprint[fingerprint]
+	if manager == nil {
+		if manager, err = r.createManager(clientConfig); err != nil {
+			return nil, err
+		}
+	}
+	r.managersByPath[configPath], r.managersByFingerprint[fingerprint] = manager, manager
+	return manager, nil
+}
+
+func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {
 	logger := createLogger()
 	client, err := quorum.Connect(clientConfig, logger)
 	if err != nil {
@@ -173,9 +162,7 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	}
 	budget := int64(clientConfig.MemoryBudgetMiB) << 20
 	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
-	manager := volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")})
-	r.managers[configPath] = manager
-	return manager, nil
+	return volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
 }
 
 // createLogger logs to stderr only if $PICKET_LOG names a level, because the streams belong to the host.

@@ -1,8 +1,10 @@
 // The sqlite3_vfs object: registration, the namespace, and delegation to the default VFS.
 #include <pthread.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
 
 #include "_cgo_export.h"
 #include "register.h"
@@ -84,7 +86,7 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
     }
     if (flags & ABI_OPEN_MAIN_DB) {
         move_handlers_to_signal_stack();
-        return picket_open_database(vfs, name, (picket_file *)file, flags);
+        return picket_open_main_file(vfs, name, file, flags);
     }
     if (flags & ABI_OPEN_WAL) {
         abi_file *database = vfs->sqlite.database_file_object(name);
@@ -159,6 +161,26 @@ static int get_julian_milliseconds(abi_vfs *base, abi_int64 *milliseconds) {
     return get_local(base)->xCurrentTimeInt64(get_local(base), milliseconds);
 }
 
+// SQLite reports the result as sqlite3_system_errno. The errors of a cluster have no errno, and a
+// stale one would name a wrong cause.
+static int get_last_error(abi_vfs *base, int capacity, char *message) {
+    if (capacity > 0) {
+        char *text = picket_copy_last_error();
+        snprintf(message, capacity, "%s", text != NULL ? text : "");
+        free(text);
+    }
+    return 0;
+}
+
+// This VFS has no system calls to override.
+static int set_system_call(abi_vfs *base, const char *name, abi_function function) {
+    return name == NULL ? ABI_OK : ABI_NOTFOUND;
+}
+
+static abi_function get_system_call(abi_vfs *base, const char *name) { return NULL; }
+
+static const char *get_next_system_call(abi_vfs *base, const char *name) { return NULL; }
+
 int picket_register_vfs(const abi_routines *routines) {
     if (routines->vfs_find("picket") != NULL) {
         return ABI_OK;
@@ -176,8 +198,8 @@ int picket_register_vfs(const abi_routines *routines) {
     vfs->local = local;
     vfs->sqlite = *routines;
     vfs->base = (abi_vfs){
-        .iVersion = 2,
-        .szOsFile = local->szOsFile > file_size ? local->szOsFile : file_size,
+        .iVersion = 3,
+        .szOsFile = MAX(local->szOsFile, MAX(file_size, picket_pending_file_size)),
         .mxPathname = MAX_PATH_SIZE,
         .zName = "picket",
         .xOpen = open_file,
@@ -191,7 +213,11 @@ int picket_register_vfs(const abi_routines *routines) {
         .xRandomness = get_randomness,
         .xSleep = sleep_thread,
         .xCurrentTime = get_julian_day,
+        .xGetLastError = get_last_error,
         .xCurrentTimeInt64 = get_julian_milliseconds,
+        .xSetSystemCall = set_system_call,
+        .xGetSystemCall = get_system_call,
+        .xNextSystemCall = get_next_system_call,
     };
     return routines->vfs_register(&vfs->base, false);
 }

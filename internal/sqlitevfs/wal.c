@@ -49,6 +49,7 @@ static const abi_io_methods methods = {
     .xFileControl = picket_ignore_control,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,
+    PICKET_PRIVATE_FILE_METHODS,
 };
 
 int picket_open_wal(picket_file *database, picket_wal *wal) {

@@ -1,0 +1,33 @@
+#include "default_methods.h"
+
+#include <stdbool.h>
+#include <stddef.h>
+
+int picket_ignore_lock(abi_file *file, int level) { return ABI_OK; }
+
+int picket_report_unreserved(abi_file *file, int *is_reserved) {
+    *is_reserved = false;
+    return ABI_OK;
+}
+
+int picket_refuse_index_map(abi_file *file, int region, int size, int extends,
+                            void volatile **address) {
+    *address = NULL;
+    return ABI_IOERR_SHMMAP;
+}
+
+int picket_refuse_index_lock(abi_file *file, int first_slot, int slot_count, int flags) {
+    return ABI_IOERR_SHMLOCK;
+}
+
+void picket_ignore_index_barrier(abi_file *file) {}
+
+int picket_ignore_index_unmap(abi_file *file, int deletes) { return ABI_OK; }
+
+// A NULL address makes SQLite call xRead.
+int picket_fetch_nothing(abi_file *file, abi_int64 offset, int size, void **address) {
+    *address = NULL;
+    return ABI_OK;
+}
+
+int picket_unfetch_nothing(abi_file *file, abi_int64 offset, void *address) { return ABI_OK; }

@@ -1,0 +1,91 @@
+// The xOpen of a main database file, and the file of an open that depends on the database's role.
+//
+// ATTACH and VACUUM INTO inherit their connection's VFS, and call xOpen as sqlite3_open_v2 does.
+// If picketOpen needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
+// SQLITE_FCNTL_PDB names the connection, which is still part of SQLite's open.
+#include <string.h>
+
+#include "glue.h"
+
+typedef struct {
+    abi_file base;
+    picket_vfs *vfs;
+    picket_open_request request;
+    int code; // Of the failed open. SQLite ignores the result of SQLITE_FCNTL_PDB.
+} pending_file;
+
+static int close_pending(abi_file *base) { return ABI_OK; }
+
+// SQLite reads the header before it names the connection. A pending database is missing or empty.
+static int read_pending(abi_file *base, void *data, int size, abi_int64 offset) {
+    memset(data, 0, size);
+    return ABI_IOERR_SHORT_READ;
+}
+
+static int write_pending(abi_file *base, const void *data, int size, abi_int64 offset) {
+    return ((pending_file *)base)->code;
+}
+
+static int truncate_pending(abi_file *base, abi_int64 size) { return ((pending_file *)base)->code; }
+
+static int get_pending_size(abi_file *base, abi_int64 *size) {
+    return ((pending_file *)base)->code;
+}
+
+static void set_role(pending_file *file, sqlite3 *connection) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    // With SQLITE_ENABLE_API_ARMOR the name is NULL until sqlite3_open_v2 has opened main.
+    const char *main_name = sqlite->db_filename(connection, "main");
+    abi_file *main_file = NULL;
+    if (main_name != NULL) {
+        sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
+    }
+    if (picket_is_database(main_file)) {
+        file->request.main_handle = ((picket_file *)main_file)->handle;
+    }
+    // Under a VFS that wraps this one, only the name identifies the main file.
+    bool is_attached = picket_is_database(main_file) ||
+                       (main_name != NULL && strcmp(main_name, file->request.name) != 0);
+    file->request.role = is_attached ? ROLE_ATTACHED : ROLE_MAIN;
+}
+
+static int control_pending(abi_file *base, int opcode, void *argument) {
+    if (opcode != ABI_FCNTL_PDB) {
+        return ABI_NOTFOUND;
+    }
+    pending_file file = *(pending_file *)base; // The open overwrites base.
+    set_role(&file, *(sqlite3 **)argument);
+    file.code = picket_open_database(file.vfs, &file.request, (picket_file *)base);
+    if (file.code != ABI_OK) {
+        *(pending_file *)base = file;
+        return file.code;
+    }
+    return base->pMethods->xFileControl(base, opcode, argument);
+}
+
+// A transaction fails at xFileSize, which SQLite calls with nolock=1 too.
+static const abi_io_methods methods = {
+    .iVersion = 2,
+    .xClose = close_pending,
+    .xRead = read_pending,
+    .xWrite = write_pending,
+    .xTruncate = truncate_pending,
+    .xSync = picket_sync_nothing,
+    .xFileSize = get_pending_size,
+    .xFileControl = control_pending,
+    .xSectorSize = picket_get_sector_size,
+    .xDeviceCharacteristics = picket_get_characteristics,
+    PICKET_PRIVATE_FILE_METHODS,
+};
+
+const int picket_pending_file_size = sizeof(pending_file);
+
+int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags) {
+    picket_open_request request = {.name = name, .flags = flags};
+    int code = picket_open_database(vfs, &request, (picket_file *)file);
+    if (code != ABI_NOTFOUND) {
+        return code;
+    }
+    *(pending_file *)file = (pending_file){{&methods}, vfs, request, ABI_CANTOPEN};
+    return ABI_OK;
+}
