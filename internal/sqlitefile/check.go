@@ -2,6 +2,7 @@ package sqlitefile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/binary"
@@ -69,7 +70,7 @@ func validateHeader(content *io.SectionReader) error {
 
 // CheckIntegrity runs PRAGMA quick_check.
 func (s *Snapshot) CheckIntegrity(ctx context.Context) error {
-	result, err := queryDatabase(ctx, s.file.Name(), "mode=ro&immutable=1&_ignore_check_constraints=1", "PRAGMA quick_check(1)")
+	result, err := s.runQuery(ctx, "mode=ro&immutable=1&_ignore_check_constraints=1", "PRAGMA quick_check(1)")
 	sqliteError, _ := errors.AsType[sqlite3.Error](err)
 	switch {
 	case sqliteError.Code == sqlite3.ErrError:
@@ -82,13 +83,21 @@ func (s *Snapshot) CheckIntegrity(ctx context.Context) error {
 	return err
 }
 
-// recoverDatabase rolls back the hot journal of the database at path, and moves its WAL into the main file.
-func recoverDatabase(ctx context.Context, path string) error {
-	isBusy, err := queryDatabase(ctx, path, "mode=rw&_synchronous=OFF", "PRAGMA wal_checkpoint(TRUNCATE)")
+// recoverDatabase rolls back the hot journal of the scratch copy, and moves its WAL into the main file.
+func (s *Snapshot) recoverDatabase(ctx context.Context) error {
+	isBusy, err := s.runQuery(ctx, "mode=rw&_synchronous=OFF", "PRAGMA wal_checkpoint(TRUNCATE)")
 	if err == nil && isBusy != "0" {
-		return fmt.Errorf("another process has opened the private copy %q", path)
+		return errors.New("the checkpoint of the private copy is incomplete")
 	}
 	return err
+}
+
+func (s *Snapshot) runQuery(ctx context.Context, parameters, query string) (string, error) {
+	if s.scratch == nil {
+		return queryDatabase(ctx, s.source.file.Name(), parameters, query)
+	}
+	result, err := queryDatabase(ctx, s.scratch.path, parameters+"&"+scratchParameters, query)
+	return result, cmp.Or(s.scratch.getFailure(), err)
 }
 
 // queryDatabase returns the first column of the first row.

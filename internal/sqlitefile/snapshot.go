@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 )
 
 // ErrModified reports that a snapshot may be inconsistent. Another one may succeed.
@@ -17,22 +15,20 @@ var ErrModified = errors.New("the file was modified while it was read")
 // Snapshot is the committed content of a database, as one file without a journal or a WAL.
 type Snapshot struct {
 	*io.SectionReader
-	// file is the source's main file, or its recovered copy in temporaryDirectory.
-	file *os.File
-	// source is nil if the snapshot is a copy.
-	source             *source
-	temporaryDirectory string
+	// Only one of source and scratch is set.
+	source  *source
+	scratch *scratchCopy
 }
 
 // OpenSnapshot returns the last committed state of the database at path. Until
 // Close it may hold the locks of a SQLite reader. A database with a WAL or a hot
-// journal is copied to a new directory in scratchDirectory, and recovered there.
+// journal is copied to unlinked files in scratchDirectory, and recovered there.
 func OpenSnapshot(ctx context.Context, path, scratchDirectory string) (*Snapshot, error) {
 	source, err := openSource(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{file: source.file, source: source}
+	snapshot := &Snapshot{source: source}
 	if err := snapshot.prepareContent(ctx, scratchDirectory); err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
@@ -44,12 +40,9 @@ func (s *Snapshot) prepareContent(ctx context.Context, scratchDirectory string) 
 		if err := s.recoverCopy(ctx, scratchDirectory, suffixes); err != nil {
 			return err
 		}
+	} else {
+		s.SectionReader = io.NewSectionReader(s.source.file, 0, s.source.initialState.main.size)
 	}
-	info, err := s.file.Stat()
-	if err != nil {
-		return err
-	}
-	s.SectionReader = io.NewSectionReader(s.file, 0, info.Size())
 	if err := validateHeader(s.SectionReader); err != nil {
 		return errors.Join(err, s.CheckUnmodified())
 	}
@@ -57,12 +50,11 @@ func (s *Snapshot) prepareContent(ctx context.Context, scratchDirectory string) 
 }
 
 func (s *Snapshot) recoverCopy(ctx context.Context, scratchDirectory string, suffixes []string) (err error) {
-	if s.temporaryDirectory, err = os.MkdirTemp(scratchDirectory, "picket-import-"); err != nil {
-		return fmt.Errorf("create a directory for recovery (set TMPDIR to move it): %w", err)
+	if s.scratch, err = createScratchCopy(scratchDirectory); err != nil {
+		return err
 	}
-	copyPath := filepath.Join(s.temporaryDirectory, "database")
 	for _, suffix := range append(suffixes, "") {
-		if err = copyFile(s.source.file.Name()+suffix, copyPath+suffix); err != nil {
+		if err = s.scratch.copyFile(s.source.file.Name(), suffix); err != nil {
 			break
 		}
 	}
@@ -70,28 +62,15 @@ func (s *Snapshot) recoverCopy(ctx context.Context, scratchDirectory string, suf
 		return err
 	}
 	err = s.source.closeFiles()
-	s.source, s.file = nil, nil
-	if err != nil {
+	if s.source = nil; err != nil {
 		return err
 	}
-	if err := recoverDatabase(ctx, copyPath); err != nil {
+	if err := s.recoverDatabase(ctx); err != nil {
 		return fmt.Errorf("apply the %v files: %w", suffixes, err)
 	}
-	s.file, err = os.Open(copyPath)
-	return err
-}
-
-func copyFile(sourcePath, destinationPath string) error {
-	input, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	output, err := os.Create(destinationPath)
-	if err != nil {
-		return errors.Join(err, input.Close())
-	}
-	_, err = io.Copy(output, input)
-	return errors.Join(err, output.Close(), input.Close())
+	file := s.scratch.files[s.scratch.path]
+	s.SectionReader = io.NewSectionReader(file, 0, file.GetSize())
+	return nil
 }
 
 // CheckUnmodified returns ErrModified unless all that was read so far belongs to one state.
@@ -106,8 +85,9 @@ func (s *Snapshot) CheckUnmodified() error {
 func (s *Snapshot) Close() (err error) {
 	if s.source != nil {
 		err = s.source.closeFiles()
-	} else if s.file != nil {
-		err = s.file.Close()
 	}
-	return errors.Join(err, os.RemoveAll(s.temporaryDirectory))
+	if s.scratch != nil {
+		s.scratch.closeFiles()
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,4 +84,25 @@ func TestSnapshotDetectsWritesThatItCannotBlock(t *testing.T) {
 			t.Errorf("after a write to the file with suffix %q the error is %v, expected %q", suffix, err, ErrModified)
 		}
 	}
+}
+
+// No check of SQLite covers the content of a row.
+func TestSnapshotDetectsACorruptCopy(t *testing.T) {
+	_, path := createDatabase(t, "PRAGMA journal_mode=WAL; INSERT INTO item VALUES (hex(randomblob(1000)))")
+	directory := t.TempDir()
+	snapshot, err := OpenSnapshot(t.Context(), path, directory)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, snapshot.Close()) }()
+	require.NoError(t, snapshot.CheckIntegrity(t.Context()))
+
+	descriptorPaths, err := filepath.Glob("/proc/self/fd/*")
+	require.NoError(t, err)
+	for _, descriptorPath := range descriptorPaths {
+		if target, _ := os.Readlink(descriptorPath); strings.HasPrefix(target, directory) {
+			require.NoError(t, errors.Join(os.Truncate(descriptorPath, snapshot.Size()-100), os.Truncate(descriptorPath, snapshot.Size())))
+		}
+	}
+	_, err = io.ReadAll(snapshot)
+	require.ErrorContains(t, err, "checksum")
+	require.ErrorContains(t, snapshot.CheckIntegrity(t.Context()), "checksum")
 }

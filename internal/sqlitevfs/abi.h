@@ -46,6 +46,7 @@ enum {
     ABI_FCNTL_FILE_POINTER = 7,
     ABI_FCNTL_VFSNAME = 12,
     ABI_FCNTL_PRAGMA = 14,
+    ABI_FCNTL_TEMPFILENAME = 16,
     ABI_FCNTL_SYNC = 21,
     ABI_FCNTL_COMMIT_PHASETWO = 22,
     ABI_FCNTL_VFS_POINTER = 27,
@@ -72,6 +73,7 @@ enum {
 enum {
     SLOT_create_function = 45,
     SLOT_exec = 55,
+    SLOT_free = 58,
     SLOT_libversion_number = 67,
     SLOT_mprintf = 69,
     SLOT_result_text = 85,
@@ -154,6 +156,7 @@ struct abi_vfs {
 // calls.
 #define ABI_ROUTINES(X)                                                                            \
     X(char *, mprintf, (const char *, ...))                                                        \
+    X(void, free, (void *))                                                                        \
     X(int, file_control, (sqlite3 *, const char *, int, void *))                                   \
     X(abi_vfs *, vfs_find, (const char *))                                                         \
     X(int, vfs_register, (abi_vfs *, int))                                                         \

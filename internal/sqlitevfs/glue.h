@@ -40,15 +40,18 @@ typedef struct {
     unsigned char header[WAL_FRAME_HEADER_SIZE];
 } picket_wal;
 
-// A rollback journal or super-journal.
+// A rollback journal, a super-journal or a temporary file.
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
-    abi_file *database; // NULL for a super-journal.
-    char *memory;
-    abi_int64 capacity;
+    abi_file *database; // NULL except for a rollback journal.
     abi_int64 size;
-    abi_file *spill; // Replaces memory once the journal is large.
+    char *memory; // The memory_size bytes from memory_offset. The spill file has all others.
+    abi_int64 memory_offset;
+    abi_int64 memory_size;
+    abi_int64 capacity;
+    bool has_spill;
+    uintptr_t spill; // Of the Go file, in spillFiles.
 } picket_journal;
 
 // vfs.c
@@ -70,6 +73,7 @@ bool picket_has_other_writer(picket_file *file);
 int picket_discard_writes(abi_file *database);
 int picket_open_wal(picket_file *database, picket_wal *wal);
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);
+int picket_get_temporary_path(picket_vfs *vfs, char **path);
 
 #pragma GCC visibility pop
 

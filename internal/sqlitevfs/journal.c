@@ -1,55 +1,88 @@
-// The sqlite3_io_methods of a rollback journal: a private byte array that lives as long as its
-// handle. It is in C because it receives half of the VFS calls of a small transaction.
+// The sqlite3_io_methods of a rollback journal and of SQLite's temporary files: a private byte
+// array that lives as long as its handle. It is in C because it receives half of the VFS calls of a
+// small transaction. A large one keeps only its latest run of writes in memory, and the rest in a
+// checksummed spill file.
 #include <stdlib.h>
 #include <string.h>
 
-#include "glue.h"
+#include "_cgo_export.h"
 
 enum {
     INITIAL_CAPACITY = 32 << 10,
-    MAX_MEMORY_SIZE = 2 << 20,  // The size of a connection's default page cache.
-    SPILL_WRITE_SIZE = 64 << 10 // The unix VFS limits the size of one write.
+    MAX_MEMORY_SIZE = 2 << 20,   // The size of a connection's default page cache.
+    SPILL_WRITE_SIZE = 128 << 10 // Replaces MAX_MEMORY_SIZE once there is a spill file.
 };
 
 static const unsigned char journal_magic[] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
 static const unsigned char zero_magic[sizeof journal_magic];
 
-static int close_spill(abi_file *spill) {
-    int code = spill != NULL && spill->pMethods != NULL ? spill->pMethods->xClose(spill) : ABI_OK;
-    free(spill);
-    return code;
+static abi_int64 get_min(abi_int64 a, abi_int64 b) { return a < b ? a : b; }
+
+static abi_int64 get_max(abi_int64 a, abi_int64 b) { return a > b ? a : b; }
+
+static abi_int64 get_memory_end(const picket_journal *journal) {
+    return journal->memory_offset + journal->memory_size;
 }
 
-// Moves the journal to an unlinked temporary file.
-static int spill_journal(picket_journal *journal) {
-    abi_vfs *local = journal->vfs->local;
-    abi_file *spill = calloc(1, local->szOsFile);
-    if (spill == NULL) {
+// The default VFS applies PRAGMA temp_store_directory and SQLITE_TMPDIR, but answers only through
+// an open file. The caller passes *path to sqlite3_free.
+int picket_get_temporary_path(picket_vfs *vfs, char **path) {
+    abi_file *file = calloc(1, vfs->local->szOsFile);
+    if (file == NULL) {
         return ABI_IOERR_NOMEM;
     }
     int flags = ABI_OPEN_TEMP_JOURNAL | ABI_OPEN_READWRITE | ABI_OPEN_CREATE | ABI_OPEN_EXCLUSIVE |
                 ABI_OPEN_DELETEONCLOSE;
-    int code = local->xOpen(local, NULL, spill, flags, NULL);
-    for (abi_int64 offset = 0; code == ABI_OK && offset < journal->size;
-         offset += SPILL_WRITE_SIZE) {
-        abi_int64 rest = journal->size - offset;
-        code = spill->pMethods->xWrite(spill, journal->memory + offset,
-                                       rest < SPILL_WRITE_SIZE ? rest : SPILL_WRITE_SIZE, offset);
+    *path = NULL;
+    int code = vfs->local->xOpen(vfs->local, NULL, file, flags, NULL);
+    if (code == ABI_OK) {
+        code = file->pMethods->xFileControl(file, ABI_FCNTL_TEMPFILENAME, path);
+    }
+    if (file->pMethods != NULL) {
+        file->pMethods->xClose(file);
+    }
+    free(file);
+    return code;
+}
+
+static int open_spill(picket_journal *journal) {
+    char *path = NULL; // It remains NULL if the default VFS names no directory.
+    picket_get_temporary_path(journal->vfs, &path);
+    int code = CALL_GO(journal->vfs, picketOpenSpill(journal->vfs, path, &journal->spill));
+    journal->vfs->sqlite.free(path);
+    journal->has_spill = code == ABI_OK;
+    return code;
+}
+
+static int close_spill(picket_journal *journal) {
+    if (!journal->has_spill) {
+        return ABI_OK;
+    }
+    journal->has_spill = false;
+    return CALL_GO(journal->vfs, picketCloseSpill(journal->vfs, journal->spill));
+}
+
+// After an error, such as a full disk, memory keeps its bytes for the rollback.
+static int spill_memory(picket_journal *journal) {
+    int code = journal->has_spill ? ABI_OK : open_spill(journal);
+    if (code == ABI_OK) {
+        code =
+            CALL_GO(journal->vfs, picketWriteSpill(journal->vfs, journal->spill, journal->memory,
+                                                   journal->memory_size, journal->memory_offset));
     }
     if (code != ABI_OK) {
-        close_spill(spill);
         return code;
     }
-    free(journal->memory);
-    journal->memory = NULL;
-    journal->spill = spill;
+    journal->memory_size = 0;
+    if (journal->capacity > SPILL_WRITE_SIZE) {
+        free(journal->memory);
+        journal->memory = NULL;
+        journal->capacity = 0;
+    }
     return ABI_OK;
 }
 
-static int grow_journal(picket_journal *journal, abi_int64 size) {
-    if (size > MAX_MEMORY_SIZE) {
-        return spill_journal(journal);
-    }
+static int grow_memory(picket_journal *journal, abi_int64 size) {
     abi_int64 capacity = INITIAL_CAPACITY;
     while (capacity < size) {
         capacity *= 2;
@@ -69,75 +102,98 @@ static int close_journal(abi_file *base) {
     picket_journal *journal = (picket_journal *)base;
     int discard_code = picket_discard_writes(journal->database);
     free(journal->memory);
-    int close_code = close_spill(journal->spill);
+    int close_code = close_spill(journal);
     return discard_code != ABI_OK ? discard_code : close_code;
 }
 
 static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_journal *journal = (picket_journal *)base;
-    if (journal->spill != NULL) {
-        return journal->spill->pMethods->xRead(journal->spill, data, size, offset);
+    abi_int64 overlap_offset = get_max(offset, journal->memory_offset);
+    abi_int64 overlap_size = get_min(offset + size, get_memory_end(journal)) - overlap_offset;
+    if (overlap_size < size && journal->has_spill && offset < journal->size) {
+        int code = CALL_GO(journal->vfs,
+                           picketReadSpill(journal->vfs, journal->spill, data, size, offset));
+        if (code != ABI_OK) {
+            return code;
+        }
+    } else if (overlap_size < size) {
+        memset(data, 0, size);
     }
-    if (offset + size <= journal->size) {
-        memcpy(data, journal->memory + offset, size);
-        return ABI_OK;
+    if (overlap_size > 0) {
+        memcpy((char *)data + (overlap_offset - offset),
+               journal->memory + (overlap_offset - journal->memory_offset), overlap_size);
     }
-    memset(data, 0, size);
-    if (offset < journal->size) {
-        memcpy(data, journal->memory + offset, journal->size - offset);
-    }
-    return ABI_IOERR_SHORT_READ;
+    return offset + size <= journal->size ? ABI_OK : ABI_IOERR_SHORT_READ;
+}
+
+// A gap after memory is known to be zeros only at the end of the file.
+static bool can_extend_memory(const picket_journal *journal, int size, abi_int64 offset) {
+    abi_int64 memory_end = get_memory_end(journal);
+    abi_int64 max_size = journal->has_spill ? SPILL_WRITE_SIZE : MAX_MEMORY_SIZE;
+    return offset >= journal->memory_offset && offset + size <= journal->memory_offset + max_size &&
+           (offset <= memory_end || memory_end == journal->size);
 }
 
 static int write_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_journal *journal = (picket_journal *)base;
     // Only the record that names a super-journal ends in a write of the magic alone. Without it
     // SQLite always rolls back, instead of taking a missing super-journal for a commit.
-    if (size == sizeof journal_magic && memcmp(data, journal_magic, size) == 0) {
+    if (journal->database != NULL && size == sizeof journal_magic &&
+        memcmp(data, journal_magic, size) == 0) {
         data = zero_magic;
     }
-    abi_int64 end = offset + size;
-    if (journal->spill == NULL && end > journal->capacity) {
-        int code = grow_journal(journal, end);
+    if (!can_extend_memory(journal, size, offset)) {
+        int code = spill_memory(journal);
+        if (code != ABI_OK) {
+            return code;
+        }
+        journal->memory_offset = offset;
+    }
+    abi_int64 start = offset - journal->memory_offset;
+    if (start + size > journal->capacity) {
+        int code = grow_memory(journal, start + size);
         if (code != ABI_OK) {
             return code;
         }
     }
-    if (journal->spill != NULL) {
-        // A forked child shares the file with its parent.
-        return picket_is_forked(journal->vfs)
-                   ? ABI_IOERR_WRITE
-                   : journal->spill->pMethods->xWrite(journal->spill, data, size, offset);
+    if (start > journal->memory_size) {
+        memset(journal->memory + journal->memory_size, 0, start - journal->memory_size);
     }
-    if (offset > journal->size) {
-        memset(journal->memory + journal->size, 0, offset - journal->size);
-    }
-    memcpy(journal->memory + offset, data, size);
-    if (end > journal->size) {
-        journal->size = end;
-    }
+    memcpy(journal->memory + start, data, size);
+    journal->memory_size = get_max(journal->memory_size, start + size);
+    journal->size = get_max(journal->size, offset + size);
     return ABI_OK;
 }
 
 static int truncate_journal(abi_file *base, abi_int64 size) {
     picket_journal *journal = (picket_journal *)base;
-    if (journal->spill != NULL) {
-        return picket_is_forked(journal->vfs)
-                   ? ABI_IOERR_TRUNCATE
-                   : journal->spill->pMethods->xTruncate(journal->spill, size);
+    if (size >= journal->size) {
+        return ABI_OK;
     }
-    if (size < journal->size) {
-        journal->size = size;
+    if (journal->has_spill) {
+        int code = size == 0 ? close_spill(journal)
+                             : CALL_GO(journal->vfs,
+                                       picketTruncateSpill(journal->vfs, journal->spill, size));
+        if (code != ABI_OK) {
+            return code;
+        }
     }
+    journal->size = size;
+    journal->memory_offset = get_min(journal->memory_offset, size);
+    journal->memory_size = get_min(journal->memory_size, size - journal->memory_offset);
+    return ABI_OK;
+}
+
+// A temporary database has one connection.
+static int ignore_lock(abi_file *base, int level) { return ABI_OK; }
+
+static int check_reserved_lock(abi_file *base, int *is_reserved) {
+    *is_reserved = false;
     return ABI_OK;
 }
 
 static int get_journal_size(abi_file *base, abi_int64 *size) {
-    picket_journal *journal = (picket_journal *)base;
-    if (journal->spill != NULL) {
-        return journal->spill->pMethods->xFileSize(journal->spill, size);
-    }
-    *size = journal->size;
+    *size = ((picket_journal *)base)->size;
     return ABI_OK;
 }
 
@@ -149,6 +205,9 @@ static const abi_io_methods methods = {
     .xTruncate = truncate_journal,
     .xSync = picket_sync_nothing,
     .xFileSize = get_journal_size,
+    .xLock = ignore_lock,
+    .xUnlock = ignore_lock,
+    .xCheckReservedLock = check_reserved_lock,
     .xFileControl = picket_ignore_control,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,

@@ -1,11 +1,13 @@
 package sqlitevfs
 
 import (
+	"cmp"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/quorum"
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
@@ -25,11 +27,15 @@ var (
 	sharedChunkCount atomic.Int32
 )
 
+func findSpillDirectory() string {
+	return cmp.Or(getHostVariable("TMPDIR"), volume.FindTemporaryDirectory())
+}
+
 // pageStore is a byte array whose start is in memory and whose remainder is in
 // an unlinked temporary file. No access may cross a multiple of chunkSize.
 type pageStore struct {
 	chunks []*chunk
-	spill  *os.File
+	spill  *spillfile.File
 }
 
 func (s *pageStore) write(data []byte, offset int64) error {
@@ -42,7 +48,7 @@ func (s *pageStore) write(data []byte, offset int64) error {
 		return nil
 	}
 	if s.spill == nil {
-		spill, err := volume.CreateSpillFile(getHostVariable("TMPDIR"))
+		spill, err := spillfile.Create(findSpillDirectory())
 		if err != nil {
 			return fmt.Errorf("spill WAL pages: %w", err)
 		}
@@ -73,7 +79,8 @@ func (s *pageStore) read(data []byte, offset int64) error {
 		return nil
 	}
 	if _, err := s.spill.ReadAt(data, offset); err != nil {
-		return fmt.Errorf("read %d spilled WAL bytes at offset %d: %w", len(data), offset, err)
+		// A committed page would stay unreadable while this WAL is open. A new connection finds it in the volume.
+		return fmt.Errorf("%w: read %d spilled WAL bytes: %w", quorum.ErrFailed, len(data), err)
 	}
 	return nil
 }
@@ -96,7 +103,7 @@ func (s *pageStore) reset() {
 		sharedChunkCount.Add(-1)
 	}
 	if s.spill != nil {
-		_ = s.spill.Close() // The contents are being discarded.
+		s.spill.Close()
 		s.spill = nil
 	}
 }

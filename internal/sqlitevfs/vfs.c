@@ -77,12 +77,12 @@ static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 
 static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags, int *out_flags) {
     picket_vfs *vfs = (picket_vfs *)base;
-    if (name == NULL || (flags & ABI_OPEN_DELETEONCLOSE)) {
-        return vfs->local->xOpen(vfs->local, name, file, flags, out_flags);
-    }
     file->pMethods = NULL;
     if (out_flags != NULL) {
         *out_flags = flags;
+    }
+    if (name == NULL || (flags & ABI_OPEN_DELETEONCLOSE)) {
+        return picket_open_journal(vfs, NULL, (picket_journal *)file);
     }
     if (flags & ABI_OPEN_MAIN_DB) {
         move_handlers_to_signal_stack();

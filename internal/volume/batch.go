@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -39,7 +39,7 @@ type cursor struct {
 	// chunks supplies further changes.
 	chunks []chunkReference
 	// spill is that of the layer. source is set instead for a load, whose chunks exist only there and have no id.
-	spill  *os.File
+	spill  *spillfile.File
 	source io.ReaderAt
 	// buffer holds the chunk last built from spill or source.
 	buffer *[]byte

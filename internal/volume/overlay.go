@@ -1,11 +1,11 @@
 package volume
 
 import (
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -23,7 +23,7 @@ type layer struct {
 	initialSize, maxSize uint64
 	chunks               *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
-	spill      *os.File
+	spill      *spillfile.File
 	memorySize int64
 
 	changes arena[change]
@@ -135,7 +135,7 @@ func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
 func (o *overlay) closeSpillFiles(lastLSN uint64) {
 	for _, sealed := range o.sealedLayers {
 		if sealed.spill != nil && sealed.position.LSN <= lastLSN {
-			go (&spillFile{file: sealed.spill}).reset()
+			go sealed.spill.Close()
 		}
 	}
 }

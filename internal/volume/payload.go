@@ -2,11 +2,11 @@ package volume
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/delta"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -63,7 +63,7 @@ type commit struct {
 	loadSize    uint64
 	commitsLoad bool
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
-	spill *os.File
+	spill *spillfile.File
 	// payloadSize is the number of bytes in changes.
 	payloadSize int
 }

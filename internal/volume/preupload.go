@@ -2,11 +2,11 @@ package volume
 
 import (
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/panics"
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -78,7 +78,7 @@ func (p *preuploader) admitUploads() bool {
 }
 
 // uploadChunks runs beside the transaction, which invalidates a chunk before it overwrites the chunk's blocks in file.
-func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFunc, file *os.File, chunks []*earlyChunk) {
+func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFunc, file *spillfile.File, chunks []*earlyChunk) {
 	v := p.volume
 	for _, chunk := range chunks {
 		if acquireSlot(ctx, v.manager.uploadSlots) != nil {
@@ -98,7 +98,7 @@ func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFun
 	}
 }
 
-func (p *preuploader) uploadChunk(file *os.File, chunk *earlyChunk) (err error) {
+func (p *preuploader) uploadChunk(file *spillfile.File, chunk *earlyChunk) (err error) {
 	defer panics.Capture(&err)
 	chunk.id, err = p.volume.uploadChunk(func(visit blockVisitor) error {
 		return p.volume.manager.visitFileBlocks(file, chunk.blocks, visit)

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/spillfile"
 )
 
 // spillRun is the buffer of one system call on a spill file. It is small, because every transaction may hold one.
@@ -18,7 +20,7 @@ type spillRun [32 * blockSize]byte
 // spillFile holds blocks in an unlinked sparse file, each at its offset in the
 // volume. Its index takes one bit per block of the volume. The zero value is empty.
 type spillFile struct {
-	file       *os.File
+	file       *spillfile.File
 	bitmap     []uint64
 	blockCount int
 }
@@ -67,9 +69,9 @@ func (s *spillFile) listBlocks() iter.Seq[uint64] {
 // writeBlocks stores consecutive blocks that the file does not have. It creates the file in directory if necessary.
 func (s *spillFile) writeBlocks(directory string, first uint64, content []byte) error {
 	if s.file == nil {
-		file, err := CreateSpillFile(directory)
+		file, err := spillfile.Create(cmp.Or(directory, FindTemporaryDirectory()))
 		if err != nil {
-			return fmt.Errorf("create a spill file (set TMPDIR to change the directory): %w", err)
+			return err
 		}
 		s.file = file
 	}
@@ -93,24 +95,6 @@ func FindTemporaryDirectory() string {
 		return diskDirectory
 	}
 	return os.TempDir()
-}
-
-// CreateSpillFile returns an unlinked file in directory, or for "" in the default of Options.TemporaryDirectory.
-func CreateSpillFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(cmp.Or(directory, FindTemporaryDirectory()), "picket-spill-")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }() // Nothing has been written.
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, err
-	}
-	// An application that has closed stdout or stderr would otherwise print into the uncommitted pages.
-	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
-	if err != nil {
-		return nil, os.NewSyscallError("fcntl", err)
-	}
-	return os.NewFile(uintptr(descriptor), file.Name()), nil
 }
 
 // readFileBytes fills p from offset bytes into the block at first.
@@ -140,7 +124,7 @@ func (m *Manager) visitFileBlocks(file io.ReaderAt, blocks blockRange, visit blo
 
 func (s *spillFile) reset() {
 	if s.file != nil {
-		_ = s.file.Close() // The content is discarded, so a write error no longer matters.
+		s.file.Close()
 		*s = spillFile{}
 	}
 }

@@ -15,7 +15,7 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"blocking", "channels", "clock", "codec", "durable", "heapgoal", "panics", "spin"},
+	{"blocking", "channels", "clock", "codec", "durable", "heapgoal", "panics", "spillfile", "spin"},
 	{"disk", "placement", "sqlitefile"},
 	{"delta", "disk/memdisk", "volume/blockcache", "wire"},
 	{"store/wal", "transport"},

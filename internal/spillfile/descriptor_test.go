@@ -1,4 +1,4 @@
-package volume
+package spillfile
 
 import (
 	"errors"
@@ -13,12 +13,12 @@ func TestSpillFileAvoidsStandardDescriptors(t *testing.T) {
 	if err := errors.Join(err, unix.Close(unix.Stdin)); err != nil {
 		t.Fatal(err)
 	}
-	file, err := CreateSpillFile(directory)
+	file, err := Create(directory)
 	if err == nil {
-		if descriptor := int(file.Fd()); descriptor <= unix.Stderr {
+		if descriptor := int(file.file.Fd()); descriptor <= unix.Stderr {
 			t.Errorf("the spill file has descriptor %d, expected one above %d", descriptor, unix.Stderr)
 		}
-		err = file.Close()
+		file.Close()
 	}
 	if err := errors.Join(err, unix.Dup3(savedInput, unix.Stdin, 0), unix.Close(savedInput)); err != nil {
 		t.Fatal(err)
