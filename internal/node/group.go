@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -20,7 +21,7 @@ type group struct {
 	mutex sync.Mutex
 	// mergedGeneration is the generation of this process's latest merge, or 0.
 	mergedGeneration uint64
-	// assumedExpiry ends the full lease that is assumed for every lock that was unreleased at the latest merge.
+	// assumedExpiry ends the full lease that is assumed for every unreleased lock after a merge from too few voters.
 	assumedExpiry time.Duration
 	leases        map[string]*lease
 	// isBusy is set while the group has a maintenance goroutine.
@@ -33,6 +34,15 @@ type group struct {
 func (g *group) isVoterLocked(row *placement.Group, node placement.NodeID) bool {
 	member, isMember := row.FindMember(node)
 	return isMember && g.mergedGeneration >= member.Joined
+}
+
+// inheritLease makes the lease of database last at least until expiry. Its holder is unknown, so no contender can end it early.
+func (g *group) inheritLease(database *lockstore.Database, expiry time.Duration) {
+	l := g.leases[database.GetName()]
+	if l == nil {
+		l = g.addLease(database, g.assumedExpiry)
+	}
+	l.expiry, l.holderToken = max(l.expiry, expiry), 0
 }
 
 // voter is a locked group in which the node may answer for one database.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ type merge struct {
 	intactCount int
 	// isBlank says that the local log does not count toward intactCount.
 	isBlank bool
+	// listTime is the node's clock after the sources reported their remaining leases.
+	listTime time.Duration
 }
 
 // isSufficientWithout reports whether the logs still include every commit without those
@@ -49,7 +52,7 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 	if err != nil {
 		return err
 	}
-	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount, isBlank: n.checkSource(request.Group) != nil}
+	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount, isBlank: n.checkSource(request.Group) != nil, listTime: n.options.Clock()}
 	for _, page := range firstPages {
 		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
@@ -72,7 +75,7 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 
 func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error {
 	database := m.node.locks.CreateDatabase(state.Name, m.groupIndex)
-	if err := m.runMutator(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state.Lock) }); err != nil {
+	if err := m.runMutator(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state) }); err != nil {
 		return err
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
@@ -106,14 +109,15 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	return nil
 }
 
-func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote wire.Lock) (wal.Sequence, error) {
+func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote *wire.LockState) (wal.Sequence, error) {
 	local := database.GetLock()
-	merged := commitlog.MergeLocks(local, remote)
+	merged := commitlog.MergeLocks(local, remote.Lock)
+	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
+		g.inheritLease(database, m.listTime+min(remote.RemainingLease, m.node.clusterMap.Load().LeaseDuration))
+	}
 	if merged == local {
 		return 0, nil
 	}
-	// A voter that learns of a new owner assumes a full lease, as a restarted node does.
-	g.addLease(database, m.node.options.Clock()+m.node.clusterMap.Load().LeaseDuration)
 	return database.SetLock(merged)
 }
 

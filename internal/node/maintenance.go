@@ -12,6 +12,12 @@ import (
 const (
 	firstMaintenanceDelay = 5 * time.Millisecond
 	maxMaintenanceDelay   = 500 * time.Millisecond
+	// A group's maintenance logs a warning once it has failed for firstWarningDelay, and then once per groupWarningInterval.
+	// Earlier failures are routine: after a restart the sources first have to fetch the new map.
+	firstWarningDelay    = 3 * time.Second
+	groupWarningInterval = 10 * time.Minute
+	// nodeWarningInterval separates the warnings of different groups, which mostly have the same cause.
+	nodeWarningInterval = 5 * time.Second
 )
 
 // runMaintenance starts a goroutine for each group that a new map obliges the node to merge or to drop.
@@ -82,15 +88,22 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 
 func (n *Node) maintainGroup(index placement.GroupIndex) {
 	g := &n.groups[index]
+	warningTime := time.Now().Add(firstWarningDelay)
+	var err error
 	for delay := firstMaintenanceDelay; ; {
 		g.mutex.Lock()
 		work := n.planMaintenanceLocked(index)
 		g.isBusy, g.isReconciliationDue = work != nil, false
 		g.mutex.Unlock()
+		// A failed reconciliation is not repeated, so its warning cannot wait.
+		if err != nil && (work == nil || time.Now().After(warningTime)) && n.warningLimiter.Allow() {
+			n.options.Logger.Warn("cannot merge the group", "group", index, "error", err)
+			warningTime = time.Now().Add(groupWarningInterval)
+		}
 		if work == nil {
 			return
 		}
-		if err := work(); err != nil {
+		if err = work(); err != nil {
 			n.options.Logger.Debug("group maintenance failed", "group", index, "error", err)
 			if clock.Sleep(n.ctx, delay) != nil {
 				return

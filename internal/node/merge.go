@@ -23,10 +23,10 @@ const (
 // acknowledged before row.Generation, and then makes the node a voter. A source
 // answers only once it has that generation, and so rejects the older ones.
 func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error {
-	err := n.mergeSources(clusterMap, row, false)
+	knowsLeases, err := n.mergeSources(clusterMap, row, false)
 	if errors.Is(err, wire.StatusCorrupt) {
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
-		err = n.mergeSources(clusterMap, row, true)
+		knowsLeases, err = n.mergeSources(clusterMap, row, true)
 	}
 	if err != nil {
 		return err
@@ -41,22 +41,27 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	g := &n.groups[row.Index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// After a removal too: the lease may rest on members that have left.
-	g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
+	if !knowsLeases {
+		// After a removal too: the lease may rest on members that have left.
+		g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
+	}
 	g.mergedGeneration = row.Generation
 	channels.Notify(n.heartbeatRequest)
 	return nil
 }
 
-func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) error {
+// mergeSources copies the databases of enough sources. knowsLeases says that they have reported every valid lease.
+func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (knowsLeases bool, err error) {
 	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
 	slots := n.acquireSourceSlot(row)
 	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
 	<-slots
 	if err != nil {
-		return err
+		return false, err
 	}
-	return n.mergeDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
+	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
+	err = n.mergeDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
+	return countMissingVoters(row, firstPages) == 0, err
 }
 
 // acquireSourceSlot returns the channel in which it has taken a slot. A group with too few sources that are

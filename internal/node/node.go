@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
@@ -83,6 +85,8 @@ type Node struct {
 	mergeSlots chan struct{}
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
+	// warningLimiter limits the warnings about failed merges.
+	warningLimiter *rate.Limiter
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -115,6 +119,7 @@ func Start(options Options) (*Node, error) {
 		mergeSlots:       make(chan struct{}, mergeConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),
+		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
 	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)

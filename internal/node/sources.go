@@ -4,11 +4,19 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// missingVoterTimeout bounds the wait for a voter that a merge needs only for its leases.
+	missingVoterTimeout    = 200 * time.Millisecond
+	missingVoterRetryDelay = 20 * time.Millisecond
 )
 
 // chooseSources returns the responses to request of enough other members.
@@ -39,9 +47,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var awaited []placement.NodeID
 	var err error
 	if len(sources) < requiredCount {
-		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool {
-			return slices.ContainsFunc(collector.Successes, func(response fanout.Response) bool { return response.Node == node })
-		})
+		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool { return hasResponse(collector.Successes, node) })
 		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
 	}
 	g := &n.groups[row.Index]
@@ -77,9 +83,44 @@ func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Re
 	if len(collector.Successes) >= sufficientCount || hasAllAnswers(collector) {
 		return collector.Successes
 	}
-	return slices.DeleteFunc(slices.Clone(collector.Successes), func(response fanout.Response) bool {
+	return selectVoters(collector.Successes)
+}
+
+func selectVoters(responses []fanout.Response) []fanout.Response {
+	return slices.DeleteFunc(slices.Clone(responses), func(response fanout.Response) bool {
 		return !response.Reply.Body.(*wire.LockList).IsVoter
 	})
+}
+
+func hasResponse(responses []fanout.Response, node placement.NodeID) bool {
+	return slices.ContainsFunc(responses, func(response fanout.Response) bool { return response.Node == node })
+}
+
+// countMissingVoters returns how many voters sources lacks to intersect every majority that has granted
+// or renewed a lease. Only a voter knows when a lease ends, because renewals are not on disk.
+func countMissingVoters(row *placement.Group, sources []fanout.Response) int {
+	requiredCount := max(row.SourceCount, placement.CountMergeSources(len(row.Members)))
+	return max(int(requiredCount)-len(selectVoters(sources)), 0)
+}
+
+// fetchMissingVoters returns the responses to request of further voters, if those can complete the leases of sources.
+func (n *Node) fetchMissingVoters(clusterMap *placement.Map, request *wire.ListLocks, sources []fanout.Response) []fanout.Response {
+	row := clusterMap.Groups[request.Group]
+	candidates := slices.DeleteFunc(n.listOtherMembers(row), func(node placement.NodeID) bool {
+		return hasResponse(sources, node) || !clusterMap.GetNode(node).IsUp
+	})
+	if missingCount := countMissingVoters(row, sources); missingCount == 0 || missingCount > len(candidates) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, missingVoterTimeout)
+	defer cancel()
+	for {
+		collector := n.listRemoteLocks(clusterMap, request, candidates)
+		collector.AwaitAll(ctx)
+		if !collector.HasFailure(wire.StatusNotReady) || clock.Sleep(ctx, missingVoterRetryDelay) != nil {
+			return selectVoters(collector.Successes)
+		}
+	}
 }
 
 func countUpNodes(clusterMap *placement.Map, nodes []placement.NodeID) (count int) {
