@@ -26,6 +26,8 @@ type Union struct {
 	// Entries has, for each higher LSN, the entry accepted under the highest
 	// epoch, in LSN order. Payloads are absent until FetchPayloads.
 	Entries []wire.LogEntry
+	// RivalCopyCount is the number of sources that hold another record with the LSN and the epoch of the last entry.
+	RivalCopyCount int
 
 	sources []Source
 	// headers holds all pages of each source as one.
@@ -62,9 +64,7 @@ func (u *Union) selectEntries() {
 	slices.SortStableFunc(u.Entries, func(left, right wire.LogEntry) int {
 		return cmp.Or(cmp.Compare(left.Record.LSN, right.Record.LSN), cmp.Compare(right.Epoch, left.Epoch))
 	})
-	u.Entries = slices.CompactFunc(u.Entries, func(left, right wire.LogEntry) bool {
-		return left.Record.LSN == right.Record.LSN
-	})
+	u.Entries, u.RivalCopyCount = chooseEntries(u.Entries)
 	for _, header := range u.headers {
 		u.advanceCheckpoint(header.Checkpoint)
 	}

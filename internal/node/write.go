@@ -57,6 +57,9 @@ func (n *Node) appendRecord(request *wire.Append) (wal.Sequence, error) {
 		return 0, fmt.Errorf("%w: record at LSN %d has checksum %016x, expected %016x", wire.StatusInvalid, record.LSN, checksum, record.Checksum)
 	}
 	return n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+		if err := l.database.CheckConflict(request.Epoch, record.Position); err != nil {
+			return 0, err
+		}
 		n.counters.appendedRecords.Add(1)
 		return l.database.PutRecord(request.Epoch, record)
 	})

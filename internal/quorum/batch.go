@@ -39,7 +39,7 @@ type Batch struct {
 // StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
 func (s *Session) StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) *Batch {
 	return &Batch{session: s, shard: shard, part: wire.ShardPart{
-		Base: base, Target: target.LSN, BlockCount: placement.CountBlocks(target.Size), StreamID: s.client.generateRandom(),
+		Base: base, Target: target.LSN, BlockCount: placement.CountBlocks(target.Size), StreamID: s.client.options.GenerateToken(),
 	}}
 }
 

@@ -42,8 +42,10 @@ type Options struct {
 	Clock   clock.Clock
 	// Seeds are the servers from which the first cluster map is fetched.
 	Seeds []transport.Endpoint
-	// Seed initializes the generator of owner tokens. It must differ between processes.
+	// Seed initializes the generator of delays and node ranks. It should differ between processes.
 	Seed uint64
+	// GenerateToken returns an identifier that no other process has. If it is nil, tokens follow from Seed.
+	GenerateToken func() uint64
 	// Host and ProcessID describe this process to operators.
 	Host      string
 	ProcessID int
@@ -91,16 +93,16 @@ func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error)
 	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	seeds = append(seeds, configuration.ListMonitorEndpoints()...)
 	client := NewClient(Options{
-		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: generateSeed(),
+		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: readKernelRandom(), GenerateToken: readKernelRandom,
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
 	})
 	client.closeNetwork = network.Close
 	return client, nil
 }
 
-// generateSeed asks the kernel. The Go runtime seeds math/rand at exec, so the
-// workers that a server forks before loading the extension would share tokens.
-func generateSeed() uint64 {
+// readKernelRandom asks the kernel on each call. Forked workers, and the clones
+// of a memory snapshot, share the state of every generator in the process.
+func readKernelRandom() uint64 {
 	var seed [8]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
 	return binary.LittleEndian.Uint64(seed[:])
@@ -116,6 +118,9 @@ func NewClient(options Options) *Client {
 		renewalRequest: make(chan struct{}, 1),
 	}
 	client.stripeTransfers.listAnswering, client.commitTransfers.listAnswering = client.listAnsweringNodes, client.listAnsweringNodes
+	if options.GenerateToken == nil {
+		client.options.GenerateToken = client.generateRandom
+	}
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)

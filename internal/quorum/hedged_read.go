@@ -48,6 +48,8 @@ type hedgedRead struct {
 	isPrefetch   bool
 	buildRequest func(placement.NodeID) wire.Message
 	check        func(*fanout.Response) error
+	// isSuperseded reports whether a failure shows that a later checkpoint has replaced the data.
+	isSuperseded func(fanout.Response) bool
 }
 
 // readFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
@@ -68,6 +70,9 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 		signal = transport.NewSignal(c.options.Network)
 	}
 	read.hedgeDelay = max(read.hedgeDelay, hedgeLatencyFactor*c.readLatency.getEstimate())
+	isDecided := func() bool {
+		return len(collector.Successes) > 0 || slices.ContainsFunc(collector.Failures, read.isSuperseded)
+	}
 	for index, node := range read.nodes {
 		completion := collector.AddRequest(node)
 		c.sendRequest(view, node, read.lane, read.buildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
@@ -79,12 +84,16 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 		} else {
 			signal.Wait(read.hedgeDelay)
 		}
-		if collector.ReceiveReadyResponses(); len(collector.Successes) > 0 || ctx.Err() != nil {
+		if collector.ReceiveReadyResponses(); isDecided() || ctx.Err() != nil {
 			break
 		}
 	}
-	err := collector.AwaitSuccesses(ctx, 1)
-	if err == nil {
+	for !isDecided() && collector.CountPending() > 0 {
+		if collector.ReceiveResponse(ctx) != nil {
+			break
+		}
+	}
+	if len(collector.Successes) > 0 {
 		if read.lane == transport.LaneRead {
 			c.readLatency.addSample(time.Since(startTime))
 		}
@@ -99,7 +108,8 @@ func (c *Client) readFromAny(ctx context.Context, view *clusterView, read hedged
 	// If ctx has ended, some nodes may not have been asked.
 	hasOnlyFinalFailures := len(collector.Failures) == len(read.nodes) &&
 		!slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
-	if hasOnlyFinalFailures || collector.HasFailure(wire.StatusShardAhead) {
+	err := &fanout.ShortfallError{RequiredCount: 1, Failures: collector.Failures}
+	if hasOnlyFinalFailures || isDecided() {
 		return permanentError{err}
 	}
 	return err

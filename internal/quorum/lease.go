@@ -75,6 +75,14 @@ func (s *Session) extendLease(sendTime, leaseDuration time.Duration) {
 	s.announceLeaseChange()
 }
 
+// suspendLease ends the lease, because a member has refused the epoch of a renewal sent at sendTime. If this
+// machine's clock has stood still, another owner may have opened the database. A majority's grant restores the lease.
+func (s *Session) suspendLease(sendTime, leaseDuration time.Duration) {
+	if deadline := s.leaseDeadline.Load(); time.Duration(deadline) <= sendTime+subtractDrift(leaseDuration) {
+		s.leaseDeadline.CompareAndSwap(deadline, min(deadline, int64(sendTime)))
+	}
+}
+
 func (s *Session) buildGuard(route wire.Route, epoch uint64, receiver *peer) wire.Guard {
 	return wire.Guard{
 		Claim:    wire.Claim{Route: route, Epoch: epoch, Token: s.owner.Token},

@@ -98,7 +98,7 @@ func (c *Client) newSession(name string) *Session {
 	return &Session{
 		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name),
 		appendSignal: transport.NewSignal(c.options.Network),
-		owner:        wire.Owner{Token: c.generateRandom(), Host: c.options.Host, ProcessID: c.options.ProcessID},
+		owner:        wire.Owner{Token: c.options.GenerateToken(), Host: c.options.Host, ProcessID: c.options.ProcessID},
 	}
 }
 

@@ -70,6 +70,7 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 		return s.client.readFromAny(ctx, view, hedgedRead{
 			nodes: holders, lane: lane, isPrefetch: read.IsPrefetch, hedgeDelay: hedgeDelay,
 			buildRequest: func(placement.NodeID) wire.Message { return request },
+			isSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
 			check: func(response *fanout.Response) error {
 				blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
 				if err != nil {
@@ -104,6 +105,9 @@ func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byt
 			buildRequest: func(node placement.NodeID) wire.Message {
 				member, _ := group.FindMember(node)
 				return &wire.ReadChunk{Route: getMemberRoute(s.name, group, member), ID: id}
+			},
+			isSuperseded: func(failure fanout.Response) bool {
+				return errors.Is(failure.Err, wire.StatusNotFound) && id.LSN <= s.checkpointLSN.Load()
 			},
 			check: func(response *fanout.Response) error {
 				chunk, err := wire.GetBody[*wire.Chunk](&response.Reply)

@@ -98,6 +98,9 @@ func (s *Session) readLog(ctx context.Context, responses []fanout.Response, maxE
 	if err != nil {
 		return nil, err
 	}
+	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
+		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
+	}
 	isMajorityWithout := func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() }
 	if err := union.FetchPayloads(ctx, isMajorityWithout); err != nil {
 		return nil, err

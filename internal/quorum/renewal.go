@@ -170,6 +170,9 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, sendTime, leaseDuration ti
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
 			attempt.session.extendLease(sendTime, leaseDuration)
 		case status == wire.StatusStaleEpoch && attempt.epoch == attempt.session.epoch.Load():
+			if attempt.missingCount.Load() > 0 {
+				attempt.session.suspendLease(sendTime, leaseDuration)
+			}
 			attempt.session.startReacquisition()
 		}
 	}

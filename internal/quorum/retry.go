@@ -24,7 +24,8 @@ type permanentError struct{ error }
 
 // isRejected reports whether err would recur on every attempt.
 func isRejected(err error) bool {
-	return errors.Is(err, transport.ErrUntrusted) || errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.StatusInvalid)
+	return errors.Is(err, transport.ErrUntrusted) || errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.StatusInvalid) ||
+		errors.Is(err, wire.StatusConflict)
 }
 
 // retryOperation calls attempt with the current view until it succeeds or operationTimeout passes.

@@ -35,6 +35,7 @@ const (
 	StatusDiskFull
 	StatusNotLeader
 	StatusBlank
+	StatusConflict
 )
 
 var statusDescriptions = [...]string{
@@ -57,6 +58,7 @@ var statusDescriptions = [...]string{
 	StatusDiskFull:        "disk is full",
 	StatusNotLeader:       "monitor is not the leader",
 	StatusBlank:           "member has no copy",
+	StatusConflict:        "another record has that LSN",
 }
 
 func (s Status) Error() string {

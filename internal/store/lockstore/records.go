@@ -39,6 +39,18 @@ func (r *indexedRecord) getHeader() wire.LogEntry {
 	return wire.LogEntry{Epoch: r.epoch, Record: wire.Record{Position: position, PreviousChecksum: r.previousChecksum, OriginEpoch: r.originEpoch}}
 }
 
+// CheckConflict wraps wire.StatusConflict if PutRecord would keep something other than the record at position.
+func (d *Database) CheckConflict(epoch uint64, position wire.Position) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	index, isFound := d.findRecordLocked(position.LSN)
+	if isFound && d.records[index].epoch >= epoch && d.records[index].checksum != position.Checksum ||
+		position.LSN <= d.checkpoint.LSN && position != d.checkpoint.Position {
+		return fmt.Errorf("%w: LSN %d of %q under epoch %d", wire.StatusConflict, position.LSN, d.name, epoch)
+	}
+	return nil
+}
+
 // PutRecord is a mutator that copies record. For each LSN the entry with the
 // highest epoch is kept, and an LSN up to the checkpoint is ignored. A record
 // without a payload is accepted on a full disk.
