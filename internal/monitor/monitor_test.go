@@ -30,6 +30,7 @@ type replyChannel chan wire.Reply
 
 func (c replyChannel) QueueReply(reply *wire.Reply) { c <- *reply }
 func (replyChannel) FlushReplies()                  {}
+func (replyChannel) GetLane() transport.Lane        { return transport.LaneControl }
 
 // fixture is a monitor with nodes that never have merges or copies to do.
 type fixture struct {

@@ -2,27 +2,28 @@ package node
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
+// authorizeRequest checks the requests that concern one database or all. The handlers
+// of wire.Renew and wire.ListLocks check each name themselves.
 func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 	switch request := request.(type) {
 	case interface{ GetRoute() *wire.Route }:
 		return authorizeName(peer, request.GetRoute().Name)
 	case *wire.ListShards, *wire.ReadChanges:
-		if peer.Role == transport.RoleClient {
-			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a client certificate", wire.StatusDenied, request)
+		if peer.Role != transport.RoleAdmin && peer.Role != transport.RoleNode {
+			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}
 	}
 	return nil
 }
 
 func authorizeName(peer *transport.Peer, name string) error {
-	if !strings.HasPrefix(name, peer.NamePrefix) {
-		return fmt.Errorf("%w: the certificate allows only names that start with %q, not %q", wire.StatusDenied, peer.NamePrefix, name)
+	if !peer.CanAccess(name) {
+		return fmt.Errorf("%w: the certificate allows %s, not %q", wire.StatusDenied, peer.DescribeAccess(), name)
 	}
 	return nil
 }

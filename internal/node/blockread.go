@@ -9,7 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// pointReadBatch holds the point reads of the current batch of requests. A miss of the page cache
+// pointReadBatch holds the point reads of the current batch of transport.LaneRead. A miss of the page cache
 // starts its disk read at once, so the misses of a batch overlap although one thread waits for
 // them all. A goroutine for each would wake two more threads; see journal/shard-storage.md.
 type pointReadBatch struct {
@@ -36,6 +36,12 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 	if blocks != nil {
 		c.queuePointReply(blocks)
 	}
+	if c.responder.GetLane() != transport.LaneRead {
+		if blocks == nil {
+			n.readBlocksInBackground(c, request)
+		}
+		return
+	}
 	batch := &n.pointReads
 	batch.mutex.Lock()
 	defer batch.mutex.Unlock()
@@ -56,10 +62,10 @@ func (n *Node) readBlocksInBackground(c *call, request *wire.ReadBlocks) {
 	c.replyInBackground(func() (wire.Message, error) { return n.shards.ReadBlocks(request) })
 }
 
-// finishPointReads answers the misses. Only the poller of transport.LaneRead may wait for them.
+// finishPointReads answers the misses. Only a poller of transport.LaneRead touches the batch.
 func (n *Node) finishPointReads(lane transport.Lane) {
 	batch := &n.pointReads
-	if !batch.hasReads.Load() {
+	if lane != transport.LaneRead || !batch.hasReads.Load() {
 		return
 	}
 	batch.mutex.Lock()
@@ -74,10 +80,7 @@ func (n *Node) finishPointReads(lane transport.Lane) {
 		hit.responder.FlushReplies()
 	}
 	for _, miss := range misses {
-		var blocks *wire.BlockRange
-		if lane == transport.LaneRead {
-			blocks = n.shards.ReadPointBlocks(miss.request)
-		}
+		blocks := n.shards.ReadPointBlocks(miss.request)
 		if blocks == nil {
 			n.readBlocksInBackground(miss.call, miss.request)
 			continue

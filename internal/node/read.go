@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -80,7 +79,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	now := n.options.Clock()
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()
-		if name <= request.AfterName || !strings.HasPrefix(name, peer.NamePrefix) {
+		if name <= request.AfterName || !peer.CanAccess(name) {
 			continue
 		}
 		if len(list.Locks) == lockPageSize {

@@ -117,13 +117,19 @@ const (
 	RoleMonitor Role = "monitor"
 )
 
+// IsServer reports whether r is the role of a node or a monitor.
+func (r Role) IsServer() bool { return r == RoleNode || r == RoleMonitor }
+
 // Peer is the authenticated sender of a request.
 type Peer struct {
 	Role Role
 	// Node is set for RoleNode.
 	Node placement.NodeID
-	// NamePrefix limits RoleClient to the databases whose names start with it.
+	// NamePrefix limits RoleClient to some databases; see CanAccess.
 	NamePrefix string
+	// Name distinguishes the holders of one role, so that each can be revoked alone. It grants
+	// nothing. A node has none, and neither has a certificate of release 0.1.0.
+	Name string
 }
 
 // Responder answers one request. Its methods never wait for the client and may
@@ -135,6 +141,8 @@ type Responder interface {
 	// write. The transport calls it after Handler.FinishBatch for the replies that
 	// were queued until then. On LaneCommit it may also defer an earlier call to that time.
 	FlushReplies()
+	// GetLane returns the lane on which the request arrived.
+	GetLane() Lane
 }
 
 // SendReply queues reply and sends it at once.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -31,6 +32,8 @@ const (
 type ClientOptions struct {
 	// AddressOverrides maps an Endpoint's address to the one to dial instead.
 	AddressOverrides map[string]string
+	// Revocations, if set, lists the servers to refuse. The client exchanges it with the others.
+	Revocations RevocationList
 }
 
 // Client is the Network over TCP. It opens a connection per endpoint and lane on first use; see getConnection.
@@ -61,6 +64,9 @@ type connectionKey struct {
 
 // NewClient returns a client that authenticates with tlsConfig. It contacts nobody yet.
 func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
+	if options.Revocations == nil {
+		options.Revocations = noRevocations{}
+	}
 	c := &Client{
 		tlsConfig:   restrictTLSConfig(tlsConfig),
 		options:     options,
@@ -78,6 +84,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	commits := c.lanes[LaneCommit]
 	commits.streamsPerPoller = 1
 	commits.startBatch, commits.finishBatch = c.wakeQueue.startBatch, c.wakeQueue.finishBatch
+	options.Revocations.Subscribe(c.applyRevocations)
 	return c
 }
 
@@ -158,6 +165,7 @@ func (c *Client) establishConnection(connection *clientConnection) {
 		err = c.lanes[connection.key.lane].attachStream(&connection.stream, established)
 	}
 	if err == nil {
+		connection.applyRevocations()
 		return
 	}
 	if c.ctx.Err() != nil {
@@ -183,7 +191,10 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	tlsConfig.ServerName = key.ServerName
 	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
 	result.session = tls.Client(result.socket, tlsConfig)
-	if err := result.requestLane(key.lane); err != nil {
+	if err := result.requestLane(key.lane, c.options.Revocations); err != nil {
+		if errors.Is(err, errRevoked) {
+			err = errors.Join(err, c.receiveRefusal(result))
+		}
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}
 	return result, result.socket.detachDescriptor(&c.lanes[key.lane].buffers, clientUserTimeout)

@@ -163,6 +163,8 @@ func (c *clientConnection) handleFrame(received frame) error {
 	c.callsMutex.Unlock()
 	if isPending {
 		call.completion.Complete(&c.reply, nil)
+	} else if announcement, isAnnouncement := c.reply.Body.(*wire.Revocations); isAnnouncement {
+		return c.client.options.Revocations.Merge(announcement.Encoded)
 	}
 	return nil
 }

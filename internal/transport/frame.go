@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -90,8 +91,24 @@ func (f frame) decodePayload(value codec.Value, allowsAlias bool) error {
 	return codec.DecodeValue(f.payload, value)
 }
 
+// errAwaitsMemory means that payloadAccount.reservePayload has refused the next payload for now.
+var errAwaitsMemory = errors.New("the frame waits for memory")
+
+// payloadAccount limits the memory of a frameReader. A small frame that arrives whole causes no call.
+type payloadAccount interface {
+	// reservePayload precedes the allocation of a large payload. After false, the stream's
+	// owner is saturated until another call would succeed.
+	reservePayload(size int) bool
+	// chargePayload records the allocation for a small payload that is incomplete.
+	chargePayload(size int)
+	// releasePayload follows either call when the payload is complete.
+	releasePayload()
+}
+
 // frameReader parses frames from a non-blocking source.
 type frameReader struct {
+	// account is nil on a client, whose own requests bound the replies.
+	account      payloadAccount
 	header       [frameHeaderSize]byte
 	headerOffset int
 	// partialPayload is the received prefix of a payload. Its capacity is the payload's size.
@@ -116,6 +133,8 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 	case result.payload != nil:
 	case payloadSize <= len(scratch):
 		result.payload, result.aliasesScratch = scratch[:0], true
+	case r.account != nil && !r.account.reservePayload(payloadSize):
+		return frame{}, errAwaitsMemory
 	default:
 		result.payload = make([]byte, 0, payloadSize)
 	}
@@ -125,8 +144,14 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 		r.partialPayload = result.payload
 		if result.aliasesScratch {
 			r.partialPayload = append(make([]byte, 0, payloadSize), result.payload...)
+			if r.account != nil {
+				r.account.chargePayload(payloadSize)
+			}
 		}
 		return frame{}, err
+	}
+	if !result.aliasesScratch && r.account != nil {
+		r.account.releasePayload()
 	}
 	r.headerOffset, r.partialPayload = 0, nil
 	return result, nil

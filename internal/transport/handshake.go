@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ var ErrUntrusted = errors.New("certificate is not trusted (from another cluster,
 type link struct {
 	socket  *socket
 	session *tls.Conn
+	// certificate is the other side's.
+	certificate *x509.Certificate
 }
 
 // restrictTLSConfig returns a copy of config with the settings that the protocol requires.
@@ -59,42 +62,48 @@ func limitHandshake(ctx context.Context, connection net.Conn) (closeConnection f
 }
 
 // requestLane performs the client's side of the handshake.
-func (l link) requestLane(lane Lane) error {
+func (l *link) requestLane(lane Lane, revocations RevocationList) error {
 	if err := l.session.Handshake(); err != nil {
 		return markUntrusted(explainRefusedProtocol(err))
+	}
+	l.certificate = l.session.ConnectionState().PeerCertificates[0]
+	// This is not ErrUntrusted: the other servers work, and so will this one with its new key.
+	if err := revocations.CheckCertificate(l.certificate); err != nil {
+		return err
 	}
 	// If the write fails because the server has rejected the certificate, the read returns its alert.
 	_, writeErr := l.session.Write([]byte{byte(lane)})
 	echoedLane, err := l.readLane()
+	if echoedLane == revokedLane {
+		return errRevoked
+	}
 	if err == nil && echoedLane != lane {
 		err = fmt.Errorf("server confirmed lane %d, expected %d", echoedLane, lane)
 	}
 	return errors.Join(markUntrusted(explainRefusedLane(err, lane)), writeErr)
 }
 
-// acceptLane performs the server's side of the handshake.
-func (l link) acceptLane() (Peer, Lane, error) {
+// acceptLane performs the server's side of the handshake, up to the echo.
+func (l *link) acceptLane() (Peer, Lane, error) {
 	if err := l.session.Handshake(); err != nil {
 		return Peer{}, 0, markUntrusted(err)
 	}
-	peer, err := ParsePeer(l.session.ConnectionState().PeerCertificates[0])
+	l.certificate = l.session.ConnectionState().PeerCertificates[0]
+	peer, err := ParsePeer(l.certificate)
 	if err != nil {
 		return Peer{}, 0, err
 	}
 	lane, err := l.readLane()
-	if err == nil {
-		_, err = l.session.Write([]byte{byte(lane)})
+	if lane >= LaneCount {
+		err = fmt.Errorf("peer sent lane %d, expected less than %d", lane, LaneCount)
 	}
 	return peer, lane, err
 }
 
-func (l link) readLane() (Lane, error) {
+func (l *link) readLane() (Lane, error) {
 	var value [1]byte
 	if _, err := io.ReadFull(l.session, value[:]); err != nil {
 		return 0, fmt.Errorf("read lane: %w", err)
-	}
-	if Lane(value[0]) >= LaneCount {
-		return 0, fmt.Errorf("peer sent lane %d, expected less than %d", value[0], LaneCount)
 	}
 	return Lane(value[0]), nil
 }

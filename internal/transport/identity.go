@@ -5,17 +5,49 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 )
 
 // A certificate states its Peer in one subject alternative name:
-// picket://ROLE, picket://node?id=ID or picket://client?prefix=PREFIX.
+// picket://ROLE?name=NAME, picket://node?id=ID or picket://client?name=NAME&prefix=PREFIX.
 const (
 	identityScheme  = "picket"
 	nodeParameter   = "id"
 	prefixParameter = "prefix"
+	nameParameter   = "name"
 )
+
+// prefixSeparators are the characters with which a NamePrefix can end in order to match every continuation.
+const prefixSeparators = "/-_.:"
+
+// CanAccess reports whether p may use the database name. A monitor may use none. A NamePrefix ends at
+// a separator: "a/" and "a-" match the names that start with them, and "a" matches itself and what "a/" does.
+func (p *Peer) CanAccess(name string) bool {
+	if p.NamePrefix == "" {
+		return p.Role != RoleMonitor
+	}
+	suffix, hasPrefix := strings.CutPrefix(name, p.NamePrefix)
+	return hasPrefix && (suffix == "" || suffix[0] == '/' || p.endsWithSeparator())
+}
+
+func (p *Peer) endsWithSeparator() bool {
+	return strings.IndexByte(prefixSeparators, p.NamePrefix[len(p.NamePrefix)-1]) >= 0
+}
+
+// DescribeAccess returns the names that CanAccess accepts, for a message.
+func (p *Peer) DescribeAccess() string {
+	switch {
+	case p.Role == RoleMonitor:
+		return "no database"
+	case p.NamePrefix == "":
+		return "every database"
+	case p.endsWithSeparator():
+		return fmt.Sprintf("only names that start with %q", p.NamePrefix)
+	}
+	return fmt.Sprintf("only %q and names that start with %q", p.NamePrefix, p.NamePrefix+"/")
+}
 
 // Validate checks that the fields of p apply to its role.
 func (p Peer) Validate() error {
@@ -38,6 +70,9 @@ func (p Peer) GetURI() *url.URL {
 	}
 	if p.NamePrefix != "" {
 		query.Set(prefixParameter, p.NamePrefix)
+	}
+	if p.Name != "" {
+		query.Set(nameParameter, p.Name)
 	}
 	return &url.URL{Scheme: identityScheme, Host: string(p.Role), RawQuery: query.Encode()}
 }
@@ -66,7 +101,7 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 	if err == nil && query.Has(nodeParameter) {
 		nodeID, err = strconv.ParseUint(query.Get(nodeParameter), 10, 32)
 	}
-	peer := Peer{Role: Role(uri.Host), Node: placement.NodeID(nodeID), NamePrefix: query.Get(prefixParameter)}
+	peer := Peer{Role: Role(uri.Host), Node: placement.NodeID(nodeID), NamePrefix: query.Get(prefixParameter), Name: query.Get(nameParameter)}
 	if err == nil {
 		err = peer.Validate()
 	}

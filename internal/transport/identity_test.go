@@ -3,6 +3,7 @@ package transport_test
 import (
 	"crypto/tls"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func TestHandlerReceivesIdentityOfCertificate(t *testing.T) {
 	for _, expected := range []transport.Peer{
 		clientPeer,
 		{Role: transport.RoleClient, NamePrefix: "tenant é/&id=3#%"},
-		{Role: transport.RoleAdmin},
+		{Role: transport.RoleAdmin, Name: "operator"},
 		{Role: transport.RoleNode, Node: 1000},
 		{Role: transport.RoleMonitor},
 	} {
@@ -36,6 +37,24 @@ func TestHandlerReceivesIdentityOfCertificate(t *testing.T) {
 		if actual := <-peers; actual != expected {
 			t.Errorf("peer %+v, expected %+v", actual, expected)
 		}
+	}
+}
+
+func TestNamePrefixEndsAtSeparator(t *testing.T) {
+	names := []string{"t", "t/1", "t/10", "t/1/a", "t/1-a", "t/1.db", "t/1+", "t/1+a", "t/1é", "t/1éa"}
+	for prefix, expected := range map[string][]string{
+		"":     names,
+		"t":    names,
+		"t/":   names[1:],
+		"t/1":  {"t/1", "t/1/a"},
+		"t/1/": {"t/1/a"},
+		"t/1-": {"t/1-a"},
+		"t/1+": {"t/1+"},
+		"t/1é": {"t/1é"},
+	} {
+		peer := transport.Peer{Role: transport.RoleClient, NamePrefix: prefix}
+		actual := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !peer.CanAccess(name) })
+		require.Equal(t, expected, actual, "prefix %q", prefix)
 	}
 }
 

@@ -94,6 +94,15 @@ func (g *laneGroup) selectPollerLocked() (*poller, error) {
 	return created, err
 }
 
+func (g *laneGroup) listStreams() (streams []*stream) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, running := range g.pollers {
+		streams = append(streams, running.listStreams()...)
+	}
+	return streams
+}
+
 // stopPollers closes every stream with err. No call of attachStream may run or follow.
 func (g *laneGroup) stopPollers(err error) {
 	g.mutex.Lock()

@@ -152,11 +152,14 @@ func (p *poller) scheduleStream(s *stream) {
 	p.epoll.interruptWait()
 }
 
-func (p *poller) closeStreams(err error) {
+func (p *poller) listStreams() []*stream {
 	p.mutex.Lock()
-	streams := slices.Collect(maps.Values(p.streams))
-	p.mutex.Unlock()
-	for _, s := range streams {
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.streams))
+}
+
+func (p *poller) closeStreams(err error) {
+	for _, s := range p.listStreams() {
 		s.closeStream(err)
 	}
 }

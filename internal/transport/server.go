@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// maxHandshakeCount bounds the connections that are not authenticated yet.
-	maxHandshakeCount = 1024
 	acceptRetryDelay  = 100 * time.Millisecond
 	serverUserTimeout = 3 * CallTimeout
 )
@@ -35,14 +33,17 @@ type Server struct {
 	logLimiter *rate.Limiter
 	lanes      [LaneCount]*laneGroup
 
+	revocations RevocationList
+	handshakes  *evictionSet[handshakeSource, net.Conn]
+	frameBudget *frameBudget
+
 	counters                                          trafficCounters
 	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
 
 	// ctx ends when the server is closed.
-	ctx            context.Context
-	cancel         context.CancelFunc
-	handshakeSlots chan struct{}
-	// mutex orders the start of Serve with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// mutex orders the start of Serve and of other tasks with Close.
 	mutex sync.Mutex
 	tasks sync.WaitGroup
 }
@@ -50,12 +51,15 @@ type Server struct {
 // NewServer returns a server that authenticates with tlsConfig. logger may be nil.
 func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{
-		tlsConfig:      restrictTLSConfig(tlsConfig),
-		handler:        handler,
-		logger:         cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		logLimiter:     rate.NewLimiter(1, 10),
-		handshakeSlots: make(chan struct{}, maxHandshakeCount),
+		tlsConfig:   restrictTLSConfig(tlsConfig),
+		handler:     handler,
+		logger:      cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		logLimiter:  rate.NewLimiter(1, 10),
+		revocations: noRevocations{},
+		handshakes:  newEvictionSet[handshakeSource, net.Conn](maxHandshakeCount),
+		frameBudget: newFrameBudget(),
 	}
+	s.tlsConfig.GetConfigForClient = s.recordClientHello
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for lane := range LaneCount {
 		s.lanes[lane] = newLaneGroup(lane)
@@ -90,8 +94,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.handshakeSlots <- struct{}{}
-			s.tasks.Go(func() { s.establishConnection(connection) })
+			s.admitConnection(connection)
 		case s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -130,7 +133,6 @@ func (s *Server) GetCounters() []wire.Counter {
 }
 
 func (s *Server) establishConnection(connection net.Conn) {
-	defer func() { <-s.handshakeSlots }()
 	defer limitHandshake(s.ctx, connection)()
 	// A peer that closes without sending anything is a port probe.
 	if err := s.acceptLink(connection); err != nil && !errors.Is(err, io.EOF) {
@@ -140,9 +142,12 @@ func (s *Server) establishConnection(connection net.Conn) {
 }
 
 func (s *Server) acceptLink(connection net.Conn) error {
-	accepted := link{socket: &socket{Conn: connection, counters: &s.counters}}
+	accepted := link{socket: &socket{Conn: connection, counters: &s.counters, maxHandshakeSize: maxClientHandshakeSize}}
 	accepted.session = tls.Server(accepted.socket, s.tlsConfig)
 	peer, lane, err := accepted.acceptLane()
+	if err == nil {
+		err = s.confirmLane(accepted, peer, lane)
+	}
 	if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
@@ -151,7 +156,35 @@ func (s *Server) acceptLink(connection net.Conn) error {
 		return err
 	}
 	s.acceptedCount.Add(1)
-	return group.attachStream(&newServerConnection(s, group, peer, connection.RemoteAddr()).stream, accepted)
+	established := newServerConnection(s, lane, peer, connection.RemoteAddr())
+	// The revocations precede every reply, so a node has them before its first map.
+	established.queueRevocations()
+	if err := group.attachStream(&established.stream, accepted); err != nil {
+		return err
+	}
+	// A revocation that has arrived since confirmLane did not find this connection.
+	established.applyRevocations()
+	return nil
+}
+
+// confirmLane ends the handshake with the echo of lane, or with a refusal.
+func (s *Server) confirmLane(accepted link, peer Peer, lane Lane) error {
+	answer := []byte{byte(lane)}
+	refusal := s.revocations.CheckCertificate(accepted.certificate)
+	if refusal != nil {
+		answer = append([]byte{revokedLane}, s.encodeRevocations(peer, lane)...)
+	}
+	_, err := accepted.session.Write(answer)
+	return cmp.Or(refusal, err)
+}
+
+// startTask runs task on a goroutine that Close waits for, unless the server is closed.
+func (s *Server) startTask(task func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		s.tasks.Go(task)
+	}
 }
 
 func (s *Server) logFailure(message string, address net.Addr, err error) {

@@ -19,15 +19,20 @@ type serverConnection struct {
 	stream
 	server            *Server
 	peer              Peer
+	lane              Lane
+	account           frameAccount
 	address           net.Addr
 	maxActiveRequests int64
 	// activeCount and activeSize measure the requests that have no reply yet.
 	activeCount, activeSize atomic.Int64
 }
 
-func newServerConnection(server *Server, group *laneGroup, peer Peer, address net.Addr) *serverConnection {
-	c := &serverConnection{server: server, peer: peer, address: address, maxActiveRequests: group.maxActiveRequests}
+func newServerConnection(server *Server, lane Lane, peer Peer, address net.Addr) *serverConnection {
+	group := server.lanes[lane]
+	c := &serverConnection{server: server, peer: peer, lane: lane, address: address, maxActiveRequests: group.maxActiveRequests}
 	c.owner, c.buffers = c, &group.buffers
+	c.account = frameAccount{frameBudget: server.frameBudget, connection: c}
+	c.reader.account = &c.account
 	return c
 }
 
@@ -47,7 +52,11 @@ func (c *serverConnection) handleFrame(received frame) error {
 	c.activeSize.Add(call.size)
 	body := call.request.Body
 	call.request.Body = nil
-	c.server.handler.HandleRequest(&c.peer, body, call)
+	if revocations, isRevocations := body.(*wire.Revocations); isRevocations {
+		c.server.acceptRevocations(revocations, call)
+	} else {
+		c.server.handler.HandleRequest(&c.peer, body, call)
+	}
 	return nil
 }
 
@@ -73,6 +82,7 @@ func (c *serverConnection) handleReadError(err error) {
 }
 
 func (c *serverConnection) handleClose(err error) {
+	c.account.closeAccount()
 	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 		c.server.logFailure("closed a connection", c.address, err)
 	}
@@ -93,6 +103,9 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 	c.connection.activeSize.Add(-c.size)
 	c.connection.activeCount.Add(-1)
 }
+
+// GetLane implements Responder.
+func (c *serverCall) GetLane() Lane { return c.connection.lane }
 
 // FlushReplies implements Responder.
 func (c *serverCall) FlushReplies() {

@@ -34,6 +34,8 @@ type socket struct {
 	counters   *trafficCounters
 	buffers    *bufferPool
 	isDetached bool
+	// handshakeSize is the number of bytes that were read before detachDescriptor. maxHandshakeSize bounds it, unless it is 0.
+	handshakeSize, maxHandshakeSize int
 
 	// descriptorMutex keeps descriptor from being closed, and reused, during a system call.
 	descriptorMutex sync.RWMutex
@@ -78,7 +80,7 @@ func (s *socket) detachDescriptor(buffers *bufferPool, userTimeout time.Duration
 // Read implements net.Conn.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.isDetached {
-		return s.Conn.Read(buffer)
+		return s.readHandshake(buffer)
 	}
 	if len(s.input) == 0 {
 		return 0, errWouldBlock
@@ -86,6 +88,15 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	size := copy(buffer, s.input)
 	s.input = s.input[size:]
 	return size, nil
+}
+
+func (s *socket) readHandshake(buffer []byte) (int, error) {
+	if s.maxHandshakeSize > 0 && s.handshakeSize >= s.maxHandshakeSize {
+		return 0, fmt.Errorf("handshake exceeds the limit of %d bytes", s.maxHandshakeSize)
+	}
+	size, err := s.Conn.Read(buffer)
+	s.handshakeSize += size
+	return size, err
 }
 
 // Write implements net.Conn.

@@ -46,6 +46,8 @@ type stream struct {
 	progressCount atomic.Uint64
 	// awaitsBatchEnd is set while the poller is certain to call flushFrames, and prefers to choose the thread.
 	awaitsBatchEnd atomic.Bool
+	// announced is the last result of RevocationList.Encode that was sent.
+	announced atomic.Pointer[[]byte]
 	// readMutex guards reader. The poller or one of its helpers holds it, or a caller that has borrowed the input.
 	readMutex sync.Mutex
 	reader    frameReader
@@ -232,6 +234,8 @@ func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int32) {
 			if err = s.socket.receiveInput(ciphertext); err == nil {
 				s.progressCount.Add(1)
 			}
+		case errors.Is(err, errAwaitsMemory):
+			continue
 		}
 		if err != nil {
 			s.socket.input = nil
@@ -261,12 +265,13 @@ func (s *stream) closeStream(err error) {
 	}
 	s.isClosed = true
 	s.discardOutputLocked()
+	s.mutex.Unlock()
+	// The rest can block, so it runs without the spin mutex. The link, poller and events of a closed stream never change.
 	if s.poller != nil {
 		// If the removal fails, closing the descriptor removes it.
 		_ = s.poller.epoll.changeEvents(s.socket.descriptor, s.events, 0)
 		s.poller.removeStream(s.socket.descriptor)
 		s.socket.closeDescriptor()
 	}
-	s.mutex.Unlock()
 	s.owner.handleClose(err)
 }

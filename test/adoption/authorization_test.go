@@ -2,9 +2,11 @@ package adoption
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,22 +60,40 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 func TestNodesEnforceTheNamePrefix(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	cluster.MustRunPicket("cluster", "add-client", "--dir", cluster.Directory, "shop", "--prefix", "shop/")
-	configPath := filepath.Join(cluster.Directory, "shop.json")
+	checkNamePrefix(t, cluster, "shop/", "shopping", "shop/orders")
+	checkNamePrefix(t, cluster, "tenants/1", "tenants/10", "tenants/1", "tenants/1/orders")
+
+	monitor := cluster.LoadClientConfig()
+	monitor.CertificateFile = filepath.Join(cluster.Directory, "certificates", "monitor-0.crt")
+	monitor.KeyFile = filepath.Join(cluster.Directory, "certificates", "monitor-0.key")
+	checkDatabaseIsInaccessible(t, cluster, cluster.SaveClientConfig(monitor), "ledger", "allows no database")
+}
+
+// checkNamePrefix checks that a certificate with prefix reaches ownNames, which are sorted, and not foreignName.
+func checkNamePrefix(t *testing.T, cluster *harness.Cluster, prefix, foreignName string, ownNames ...string) {
+	clientName := strings.ReplaceAll(prefix, "/", "")
+	cluster.MustRunPicket("cluster", "add-client", "--dir", cluster.Directory, clientName, "--prefix", prefix)
+	expectedError := fmt.Sprintf("names that start with %q", strings.TrimSuffix(prefix, "/")+"/")
+	checkDatabaseIsInaccessible(t, cluster, filepath.Join(cluster.Directory, clientName+".json"), foreignName, expectedError, ownNames...)
+}
+
+func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configPath, foreignName, expectedError string, ownNames ...string) {
 	startLimitedClient := func(name string) *harness.Client {
 		return cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name, ConfigPath: configPath})
 	}
-	const foreignName = "shopping"
 	owner := cluster.StartClient(harness.Driver, foreignName)
 	owner.MustExecute(createTable, insertRows(1, 10))
-	startLimitedClient("shop/orders").MustExecute(createTable, insertRows(1, 10))
-	_, err := startLimitedClient(foreignName).Execute(selectRows)
-	expectError(t, err, `only names that start with "shop/"`)
-	expectPicketError(t, cluster, `only names that start with "shop/"`, "db", "delete", foreignName, "--config", configPath)
-	summaries := queryPicket[[]catalog.Summary](t, cluster, "list", "--config", configPath)
-	if len(summaries) != 1 || summaries[0].Name != "shop/orders" {
-		t.Errorf("the list is %+v, expected only shop/orders", summaries)
+	for _, name := range ownNames {
+		startLimitedClient(name).MustExecute(createTable, insertRows(1, 10))
 	}
+	_, err := startLimitedClient(foreignName).Execute(selectRows)
+	expectError(t, err, expectedError)
+	expectPicketError(t, cluster, expectedError, "db", "delete", foreignName, "--config", configPath)
+	var listedNames []string
+	for _, summary := range queryPicket[[]catalog.Summary](t, cluster, "list", "--config", configPath) {
+		listedNames = append(listedNames, summary.Name)
+	}
+	require.Equal(t, ownNames, listedNames)
 
 	// The requests carry the owner's real epoch and token, so only the certificate is wrong.
 	network := cluster.ConnectNetwork(configPath)

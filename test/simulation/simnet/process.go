@@ -183,6 +183,8 @@ func (r *responder) QueueReply(reply *wire.Reply) {
 	r.queued.Store(new(encodeMessage(reply)))
 }
 
+func (r *responder) GetLane() transport.Lane { return r.call.lane }
+
 func (r *responder) FlushReplies() {
 	encoding := r.queued.Swap(nil)
 	if encoding == nil {
