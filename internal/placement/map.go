@@ -54,12 +54,18 @@ type Node struct {
 	// BootID identifies the node's registered process. The map version that
 	// registered it raised the generation of each of the node's groups.
 	BootID uint64
+	// HostLabel is the operator's name for the node's host, if any, and MachineID identifies
+	// the kernel that runs its registered process. NewHostTable interprets both.
+	HostLabel string
+	MachineID uint64
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
 func (n *Node) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		n.codeFormat1Fields(c)
+		codec.CodeString(c, &n.HostLabel)
+		codec.CodeFixed64(c, &n.MachineID)
 	})
 }
 

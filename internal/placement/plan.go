@@ -39,19 +39,21 @@ type planner struct {
 	// isTarget and incomingCounts are indexed by NodeID.
 	isTarget       []bool
 	incomingCounts []int
-	activeCount    int
+	// groupSize is the number of members that the active nodes allow.
+	groupSize int
 }
 
 // Plan takes each group at most one step towards its goal: three replicas
 // that are up, no lost or draining member, as many members as the cluster
-// allows, different racks and even load. It skips the groups that editor has
-// already changed. The result depends only on the map and on observer.
+// allows, different hosts and racks, and even load. It skips the groups that editor
+// has already changed. The result depends only on the map and on observer.
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
 	for _, steps := range [][]func(Group) bool{
 		{p.finishSteps, p.promoteStandby},
 		{p.evictMember, p.addMember},
+		{p.separateHosts},
 		{p.rebalanceGroup},
 	} {
 		for index := range p.base.Groups {
@@ -72,15 +74,12 @@ func newPlanner(editor *Editor, observer Observer) *planner {
 	}
 	var targets []NodeID
 	for _, node := range base.Nodes {
-		if node.State != NodeActive {
-			continue
-		}
-		p.activeCount++
-		if node.IsUp && observer.HasFreeSpace(node.ID) {
+		if node.State == NodeActive && node.IsUp && observer.HasFreeSpace(node.ID) {
 			targets, p.isTarget[node.ID] = append(targets, node.ID), true
 		}
 	}
 	p.balancer = newBalancer(base, targets)
+	p.groupSize = p.computeGroupSize()
 	for _, group := range base.Groups {
 		for index, member := range group.Members {
 			if member.Joined == group.ChangeGeneration || group.Leaving != 0 && index == incomingReplicaIndex {
@@ -196,8 +195,13 @@ func (p *planner) promoteStandby(group Group) bool {
 		if p.isUp(replica) || !p.observer.IsOverdue(replica.Node) || !p.canMoveReplica(&group, index) {
 			continue
 		}
-		if promotion := p.findMove(group.Members, index, moveFilter{standbys: p.listPromotable(&group)}); promotion.target != 0 {
+		standbys := p.listPromotable(&group)
+		if promotion := p.findMove(group.Members, index, moveFilter{standbys: standbys}); promotion.target != 0 {
 			p.startMove(group, promotion)
+			return true
+		}
+		// If every standby shares a host with another replica, only a new member can take the copy.
+		if len(standbys) > 0 && p.canChangeMember(&group, index) && p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true})) {
 			return true
 		}
 	}
@@ -212,32 +216,55 @@ func (p *planner) evictMember(group Group) bool {
 		if state == NodeActive || !p.canChangeMember(&group, index) || isReplica && !p.canMoveReplica(&group, index) {
 			continue
 		}
-		isShrinking := state == NodeDraining && len(group.Members) > max(p.activeCount, ReplicaCount)
+		isShrinking := state == NodeDraining && len(group.Members) > max(p.groupSize, ReplicaCount)
 		filter := moveFilter{allowsSwap: true}
 		if isShrinking {
 			filter.standbys = p.listPromotable(&group)
 		}
 		eviction := p.findMove(group.Members, index, filter)
-		if p.tryMove(group, eviction) {
-			return true
+		if eviction.target == 0 && state == NodeDraining {
+			// The only host without a replica may have no other nodes than standbys.
+			eviction = p.findMove(group.Members, index, moveFilter{standbys: p.listPromotable(&group)})
 		}
-		// After a removal every remaining member must merge, from all the others.
-		if eviction.target == 0 && isShrinking && !isReplica && p.countVoters(&group, index) == len(group.Members)-1 {
-			p.memberLoad.addLoad(member.Node, -1)
-			p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
+		if p.tryMove(group, eviction) || eviction.target == 0 && isShrinking && p.tryRemoval(group, index) {
 			return true
 		}
 	}
 	return false
 }
 
+// tryRemoval removes the member at index if it is a standby and all others vote:
+// afterwards every remaining member must merge, from all the others.
+func (p *planner) tryRemoval(group Group, index int) bool {
+	if index < ReplicaCount || p.countVoters(&group, index) < len(group.Members)-1 {
+		return false
+	}
+	p.memberLoad.addLoad(group.Members[index].Node, -1)
+	p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
+	return true
+}
+
 func (p *planner) addMember(group Group) bool {
 	index := len(group.Members)
-	return index < min(MaxMemberCount, p.activeCount) && p.canChangeMember(&group, index) &&
+	return index < p.groupSize && p.canChangeMember(&group, index) &&
 		p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true}))
 }
 
-// rebalanceGroup improves the racks or the load of a group whose replicas are complete.
+// separateHosts moves a copy off a host that has too many. If the other hosts have too few nodes for that, it removes a member.
+func (p *planner) separateHosts(group Group) bool {
+	if !p.hosts.hasViolation(group.Members) {
+		return false
+	}
+	for index, member := range group.Members {
+		isExcess := len(group.Members) > max(p.groupSize, ReplicaCount+1) && p.hosts.countColocated(group.Members, member.Node) > maxHostMemberCount
+		if isExcess && p.canChangeMember(&group, index) && p.tryRemoval(group, index) {
+			return true
+		}
+	}
+	return p.rebalanceGroup(group)
+}
+
+// rebalanceGroup improves the hosts, the racks or the load of a group whose replicas are complete.
 func (p *planner) rebalanceGroup(group Group) bool {
 	if group.ChangeGeneration != 0 || group.Leaving != 0 {
 		return false

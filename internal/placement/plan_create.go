@@ -12,8 +12,8 @@ const (
 	MaxNodeID = 1 << 14
 )
 
-// CreateMap returns the first map of a cluster. It reads the Address and Rack
-// of nodes, and numbers them from 1.
+// CreateMap returns the first map of a cluster. It reads the Address, Rack
+// and HostLabel of nodes, and numbers them from 1.
 func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, error) {
 	switch {
 	case len(nodes) < ReplicaCount || len(nodes) > MaxNodeID:
@@ -29,13 +29,13 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 	targets := make([]NodeID, len(nodes))
 	for index, node := range nodes {
 		targets[index] = NodeID(index + 1)
-		m.Nodes = append(m.Nodes, Node{ID: targets[index], Version: InitialVersion, Address: node.Address, Rack: node.Rack})
+		m.Nodes = append(m.Nodes, Node{ID: targets[index], Version: InitialVersion, Address: node.Address, Rack: node.Rack, HostLabel: node.HostLabel})
 	}
-	memberCount := min(len(nodes), MaxMemberCount)
+	memberCount := newTopology(m).computeGroupSize()
 	for index := range m.Groups {
 		m.Groups[index] = &Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountMergeSources(memberCount)}
 	}
-	// The standbys are placed last, so that they even out what the racks force on the replicas.
+	// The standbys are placed last, so that they even out what hosts and racks force on the replicas.
 	balancer := newBalancer(m, targets)
 	balancer.fillGroups(m.Groups, ReplicaCount)
 	balancer.fillGroups(m.Groups, memberCount)

@@ -7,66 +7,31 @@ import (
 )
 
 const (
-	// maxRackMemberCount is how many members of a group a rack can take with it and leave a majority.
-	maxRackMemberCount = 2
-	// sharedReplicaRackPenalty outweighs every penalty for standbys.
-	sharedReplicaRackPenalty = 100
-	// candidateSpan is how many nodes of a rack, and how many racks, include one that a group does not use.
+	// candidateSpan is how many nodes of a host, how many hosts of a rack, and how many racks include one that a group does not use.
 	candidateSpan = MaxMemberCount + 1
 	// toleranceDivisor bounds the difference between two nodes' loads to this fraction of the mean.
 	toleranceDivisor = 16
 )
 
-// rackTable maps a NodeID to a rack number. A node without a rack name is alone in its rack.
-type rackTable []int
-
-func newRackTable(nodes []Node) rackTable {
-	racks := make(rackTable, len(nodes)+1)
-	numbers := map[string]int{}
-	for _, node := range nodes {
-		if numbers[node.Rack] == 0 || node.Rack == "" {
-			numbers[node.Rack] = int(node.ID)
-		}
-		racks[node.ID] = numbers[node.Rack]
-	}
-	return racks
-}
-
-// computePenalty is 0 if the replicas are in different racks and no rack has
-// more than maxRackMemberCount members.
-func (r rackTable) computePenalty(members []Member) int {
-	penalty := 0
-	for index, member := range members {
-		sharedCount := 0
-		for _, earlier := range members[:index] {
-			if r[earlier.Node] == r[member.Node] {
-				sharedCount++
-			}
-		}
-		if index < ReplicaCount {
-			penalty += sharedCount * sharedReplicaRackPenalty
-		}
-		penalty += max(0, sharedCount+1-maxRackMemberCount)
-	}
-	return penalty
-}
-
 // loadTable counts one kind of role per node, and orders the nodes that accept more.
 type loadTable struct {
-	racks rackTable
+	topology *topology
 	// counts is indexed by NodeID.
 	counts []int
 	// targets is ordered by compareNodes.
 	targets []NodeID
 	// candidates caches listCandidates.
 	candidates []NodeID
+	// hostNodeCounts and rackHostCounts are the scratch space of listCandidates.
+	hostNodeCounts, rackHostCounts []int
 	// tolerance is the largest difference between two counts that is not worth a move.
 	tolerance int
 }
 
 // newLoadTable counts the first roleCount members of each group.
-func newLoadTable(groups []*Group, roleCount int, racks rackTable, targets []NodeID) *loadTable {
-	table := &loadTable{racks: racks, counts: make([]int, len(racks)), targets: slices.Clone(targets)}
+func newLoadTable(groups []*Group, roleCount int, topology *topology, targets []NodeID) *loadTable {
+	table := &loadTable{topology: topology, counts: make([]int, len(topology.hosts)), targets: slices.Clone(targets)}
+	table.hostNodeCounts, table.rackHostCounts = make([]int, len(table.counts)), make([]int, len(table.counts))
 	totalCount := 0
 	for _, group := range groups {
 		for _, member := range group.Members[:min(roleCount, len(group.Members))] {
@@ -110,12 +75,23 @@ func (t *loadTable) listCandidates() []NodeID {
 	if len(t.candidates) > 0 {
 		return t.candidates
 	}
-	rackCounts := make(map[int]int, candidateSpan*candidateSpan)
+	clear(t.hostNodeCounts)
+	clear(t.rackHostCounts)
+	rackCount := 0
 	for _, node := range t.targets {
-		if rackCounts[t.racks[node]]++; rackCounts[t.racks[node]] <= candidateSpan {
-			t.candidates = append(t.candidates, node)
+		// A host counts in the rack of its least loaded node.
+		nodeCount, hostCount := &t.hostNodeCounts[t.topology.hosts[node]], &t.rackHostCounts[t.topology.racks[node]]
+		if *nodeCount == candidateSpan || *nodeCount == 0 && *hostCount == candidateSpan {
+			continue
 		}
-		if len(t.candidates) == candidateSpan*candidateSpan {
+		t.candidates = append(t.candidates, node)
+		if *nodeCount++; *nodeCount > 1 {
+			continue
+		}
+		if *hostCount++; *hostCount == 1 {
+			rackCount++
+		}
+		if rackCount == candidateSpan {
 			break
 		}
 	}

@@ -29,12 +29,22 @@ func getRack(index, rackCount int) string {
 	return fmt.Sprintf("rack-%d", index%rackCount)
 }
 
+func describeHostNode(hostIndex, rackCount int) Node {
+	return Node{Address: fmt.Sprintf("host-%d:1", hostIndex), Rack: getRack(hostIndex, rackCount)}
+}
+
+// newModel returns a cluster with one node on each host.
 func newModel(t failer, nodeCount, rackCount, groupCount int) *model {
 	t.Helper()
 	nodes := make([]Node, nodeCount)
 	for index := range nodes {
-		nodes[index] = Node{Address: "host:1", Rack: getRack(index, rackCount)}
+		nodes[index] = describeHostNode(index, rackCount)
 	}
+	return newModelWithNodes(t, nodes, groupCount)
+}
+
+func newModelWithNodes(t failer, nodes []Node, groupCount int) *model {
+	t.Helper()
 	initial, err := CreateMap(Layout{GroupCount: uint32(groupCount), StripeBlockCount: 1, ShardCount: 1}, time.Second, nodes)
 	if err != nil {
 		t.Fatalf("CreateMap: %v", err)
@@ -61,17 +71,23 @@ func (*model) HasFreeSpace(NodeID) bool { return true }
 func (m *model) setNode(id NodeID, state NodeState, isUp bool) {
 	node := *m.current.GetNode(id)
 	node.State, node.IsUp = state, isUp
+	m.storeNode(node)
+}
+
+func (m *model) storeNode(node Node) {
 	editor := NewEditor(m.current)
 	editor.SetNode(node)
 	m.current = editor.GetMap()
 }
 
 func (m *model) addNode(rackCount int) NodeID {
-	index := len(m.current.Nodes)
-	editor := NewEditor(m.current)
-	editor.SetNode(Node{ID: NodeID(index + 1), Address: "host:1", Rack: getRack(index, rackCount), IsUp: true})
-	m.current = editor.GetMap()
-	return NodeID(index + 1)
+	return m.addNodeAt(describeHostNode(len(m.current.Nodes), rackCount))
+}
+
+func (m *model) addNodeAt(location Node) NodeID {
+	location.ID, location.IsUp = NodeID(len(m.current.Nodes)+1), true
+	m.storeNode(location)
+	return location.ID
 }
 
 // runPlan makes one version, checks it, and reports whether it changed anything.
@@ -144,6 +160,8 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "a replica moved without tracking the copy"
 	case previous.Leaving != 0 && next.Leaving != previous.Leaving && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
 		return "the leaving replica was released before its successor was complete"
+	case m.survivesHostLoss(previous) && !m.survivesHostLoss(next) && m.countHosts(NodeActive, NodeLost) >= ReplicaCount:
+		return "a host received too many copies"
 	}
 	return ""
 }
@@ -152,17 +170,27 @@ func (m *model) findViolation(previous, next *Group) string {
 func (m *model) checkSettled() {
 	m.t.Helper()
 	racks, activeCount := newRackTable(m.current.Nodes), 0
-	activeRacks := map[int]bool{}
+	activeRacks, hostSizes, capacity := map[int]bool{}, map[string]int{}, 0
 	for _, node := range m.current.Nodes {
 		if node.State == NodeActive {
 			activeCount++
 			activeRacks[racks[node.ID]] = true
+			if hostSizes[node.Address]++; hostSizes[node.Address] < ReplicaCount {
+				capacity++
+			}
 		}
 	}
+	expectedSize := min(activeCount, MaxMemberCount)
+	if len(hostSizes) > 1 && capacity < MaxMemberCount {
+		expectedSize = min(activeCount, MaxMemberCount-1)
+	}
 	for _, group := range m.current.Groups {
-		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Members) != min(activeCount, MaxMemberCount) ||
+		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Members) != expectedSize ||
 			group.SourceCount != CountMergeSources(len(group.Members)) {
-			m.t.Fatalf("group %+v has not settled with %d active nodes", group, activeCount)
+			m.t.Fatalf("group %+v has not settled with %d active nodes: %+v", group, activeCount, m.current.Nodes)
+		}
+		if len(hostSizes) >= ReplicaCount && !m.survivesHostLoss(group) {
+			m.t.Fatalf("group %+v has too many copies on one host: %+v", group, m.current.Nodes)
 		}
 		if slices.ContainsFunc(group.Members, func(member Member) bool { return m.current.GetNode(member.Node).State != NodeActive }) {
 			m.t.Fatalf("group %+v has a member that is not active", group)
@@ -175,7 +203,7 @@ func (m *model) checkSettled() {
 
 // measureImbalance returns the largest relative difference between the mean and an active node's count of the first roleCount roles.
 func (m *model) measureImbalance(roleCount int) float64 {
-	load := newLoadTable(m.current.Groups, roleCount, newRackTable(m.current.Nodes), nil)
+	load := newLoadTable(m.current.Groups, roleCount, newTopology(m.current), nil)
 	var counts []int
 	totalCount := 0
 	for _, node := range m.current.Nodes {

@@ -8,7 +8,7 @@ import "slices"
 type move struct {
 	index  int
 	target NodeID
-	// penalty is the rack penalty of the group after the move.
+	// penalty is the penalty of the group after the move.
 	penalty int
 }
 
@@ -30,19 +30,19 @@ func findMemberIndex(members []Member, node NodeID) int {
 	return slices.IndexFunc(members, func(member Member) bool { return member.Node == node })
 }
 
-// balancer chooses moves by rack penalty first and by load second.
+// balancer chooses moves by the penalty for hosts and racks first, and by load second.
 type balancer struct {
-	racks       rackTable
+	*topology
 	replicaLoad *loadTable
 	memberLoad  *loadTable
 }
 
 func newBalancer(m *Map, targets []NodeID) *balancer {
-	racks := newRackTable(m.Nodes)
+	topology := newTopology(m)
 	return &balancer{
-		racks:       racks,
-		replicaLoad: newLoadTable(m.Groups, ReplicaCount, racks, targets),
-		memberLoad:  newLoadTable(m.Groups, MaxMemberCount, racks, targets),
+		topology:    topology,
+		replicaLoad: newLoadTable(m.Groups, ReplicaCount, topology, targets),
+		memberLoad:  newLoadTable(m.Groups, MaxMemberCount, topology, targets),
 	}
 }
 
@@ -69,9 +69,11 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 	var buffer [MaxMemberCount]Member
 	considerTarget := func(target NodeID) {
 		candidate := move{index: index, target: target}
-		candidate.penalty = b.racks.computePenalty(candidate.applyTo(buffer[:], members, 0))
-		if best.target == 0 || candidate.penalty < best.penalty ||
-			candidate.penalty == best.penalty && load.counts[target] < load.counts[best.target] {
+		next := candidate.applyTo(buffer[:], members, 0)
+		candidate.penalty = b.computePenalty(next)
+		isBetter := best.target == 0 || candidate.penalty < best.penalty ||
+			candidate.penalty == best.penalty && load.counts[target] < load.counts[best.target]
+		if isBetter && b.allowsChange(members, next) {
 			best = candidate
 		}
 	}
@@ -93,14 +95,16 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 	return best
 }
 
-// findImprovements returns the moves that lower the rack penalty, or keep it
+// findImprovements returns the moves that lower the penalty, or keep it
 // and narrow a difference in load that exceeds the tolerance; best first. Each
 // lowers (penalty, replica variance, member variance) lexicographically, so
 // repeating them terminates.
 func (b *balancer) findImprovements(members []Member, filter moveFilter) []move {
-	penalty := b.racks.computePenalty(members)
+	penalty := b.computePenalty(members)
 	var moves []move
-	for index, member := range members {
+	// Moving a standby copies no shards, so a replica moves for the penalty only if that gains more.
+	standbyPenalty := penalty
+	for index, member := range slices.Backward(members) {
 		load := b.getLoad(index)
 		if len(load.targets) == 0 {
 			continue
@@ -110,8 +114,15 @@ func (b *balancer) findImprovements(members []Member, filter moveFilter) []move 
 			continue
 		}
 		candidate := b.findMove(members, index, filter)
-		if candidate.target != 0 && (candidate.penalty < penalty || candidate.penalty == penalty && isOverloaded(candidate.target)) {
-			moves = append(moves, candidate)
+		if candidate.target == 0 {
+			continue
+		}
+		lowersPenalty := candidate.penalty < standbyPenalty
+		if index >= ReplicaCount {
+			lowersPenalty, standbyPenalty = candidate.penalty < penalty, min(standbyPenalty, candidate.penalty)
+		}
+		if lowersPenalty || candidate.penalty <= penalty && isOverloaded(candidate.target) {
+			moves = slices.Insert(moves, 0, candidate)
 		}
 	}
 	// Replicas come first among equal penalties: moving one also moves a membership.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -28,30 +29,38 @@ func TestRandomHistoriesAreSafeAndConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.IntRange(0, 5).Draw(t, "rackCount")
 		cluster := newModel(t, rapid.IntRange(3, 9).Draw(t, "nodeCount"), rackCount, 24)
-		drawNode := func(t *rapid.T) Node { return rapid.SampledFrom(cluster.current.Nodes).Draw(t, "node") }
-		t.Repeat(map[string]func(*rapid.T){
-			"":      func(*rapid.T) { cluster.runPlan() },
-			"plan":  func(*rapid.T) { cluster.runPlan() },
-			"add":   func(*rapid.T) { cluster.addNode(rackCount) },
-			"stall": func(t *rapid.T) { cluster.stalled[drawNode(t).ID] = rapid.Bool().Draw(t, "isStalled") },
-			"set state": func(t *rapid.T) {
-				state := rapid.SampledFrom([]NodeState{NodeActive, NodeActive, NodeDraining, NodeLost}).Draw(t, "state")
-				cluster.setNode(drawNode(t).ID, state, state != NodeLost && rapid.Bool().Draw(t, "isUp"))
-			},
-		})
-		clear(cluster.stalled)
-		activeCount := 0
-		for _, node := range cluster.current.Nodes {
-			if node.State == NodeLost || activeCount < ReplicaCount {
-				node.State = NodeActive
-			}
-			if cluster.setNode(node.ID, node.State, true); node.State == NodeActive {
-				activeCount++
-			}
-		}
-		cluster.runUntilSettled()
-		cluster.checkSettled()
+		cluster.runRandomHistory(t, map[string]func(*rapid.T){"add": func(*rapid.T) { cluster.addNode(rackCount) }})
 	})
+}
+
+func (m *model) drawNode(t *rapid.T) NodeID {
+	return rapid.SampledFrom(m.current.Nodes).Draw(t, "node").ID
+}
+
+// runRandomHistory mixes actions with failures, stalls and drains, then repairs the nodes and requires convergence.
+func (m *model) runRandomHistory(t *rapid.T, actions map[string]func(*rapid.T)) {
+	maps.Copy(actions, map[string]func(*rapid.T){
+		"":      func(*rapid.T) { m.runPlan() },
+		"plan":  func(*rapid.T) { m.runPlan() },
+		"stall": func(t *rapid.T) { m.stalled[m.drawNode(t)] = rapid.Bool().Draw(t, "isStalled") },
+		"set state": func(t *rapid.T) {
+			state := rapid.SampledFrom([]NodeState{NodeActive, NodeActive, NodeDraining, NodeLost}).Draw(t, "state")
+			m.setNode(m.drawNode(t), state, state != NodeLost && rapid.Bool().Draw(t, "isUp"))
+		},
+	})
+	t.Repeat(actions)
+	clear(m.stalled)
+	activeCount := 0
+	for _, node := range m.current.Nodes {
+		if node.State == NodeLost || activeCount < ReplicaCount {
+			node.State = NodeActive
+		}
+		if m.setNode(node.ID, node.State, true); node.State == NodeActive {
+			activeCount++
+		}
+	}
+	m.runUntilSettled()
+	m.checkSettled()
 }
 
 func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
@@ -104,7 +113,7 @@ func TestStalledNodeReceivesALimitedNumberOfGroups(t *testing.T) {
 	added := cluster.addNode(0)
 	cluster.stalled[added] = true
 	cluster.runUntilSettled()
-	load := newLoadTable(cluster.current.Groups, MaxMemberCount, newRackTable(cluster.current.Nodes), nil)
+	load := newLoadTable(cluster.current.Groups, MaxMemberCount, newTopology(cluster.current), nil)
 	if load.counts[added] != maxIncomingCount {
 		t.Fatalf("the new node is in %d groups, expected %d", load.counts[added], maxIncomingCount)
 	}
