@@ -42,8 +42,9 @@ func newInitCommand() *cobra.Command {
 			}
 			for index := range nodeCount {
 				hostIndex := index % len(hosts)
-				arguments = append(arguments, "--node", fmt.Sprintf("%s:%d,rack=rack-%d,%s",
-					hosts[hostIndex], firstPort+index/len(hosts), hostIndex%rackCount, formatDataOption(transport.RoleNode, index)))
+				// Each node emulates a host of the fleet, however few machines run them.
+				arguments = append(arguments, "--node", fmt.Sprintf("%s:%d,rack=rack-%d,host=host-%d,%s",
+					hosts[hostIndex], firstPort+index/len(hosts), hostIndex%rackCount, index, formatDataOption(transport.RoleNode, index)))
 			}
 			for index, monitor := range monitors {
 				arguments = append(arguments, "--monitor", monitor+","+formatDataOption(transport.RoleMonitor, index))

@@ -19,6 +19,7 @@ func newClusterInitCommand(directory *string) *cobra.Command {
 		Long: fmt.Sprintf(`Write the configuration and certificates of a new cluster to DIR.
 
 A SERVER is %s, or @FILE with one server per line.
+Nodes with the same HOST, or on the same kernel, are one failure domain; host=NAME overrides that.
 The default port is %d for a node and %d for a monitor. Monitors also reach each other on
 PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.ServerSyntax,
 			deployment.DefaultNodePort, deployment.DefaultMonitorPort, deployment.PeerPortOffset, deployment.MetricsPortOffset),
@@ -47,7 +48,7 @@ Keep authority/ and certificates/admin.key secret.
 			return nil
 		},
 	}
-	command.Flags().StringArrayVar(&nodeTexts, "node", nil, "a storage node's `SERVER`; 3 or more")
+	command.Flags().StringArrayVar(&nodeTexts, "node", nil, "a storage node's `SERVER`; on 3 or more hosts")
 	command.Flags().StringArrayVar(&monitorTexts, "monitor", nil, "a monitor's `SERVER`; usually 3 or 5")
 	addSettingsFlags(command.Flags(), &settings)
 	return command

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 )
 
@@ -16,6 +17,8 @@ func explainHealth(cluster *status.Cluster) string {
 	switch {
 	case groups.Unavailable > 0:
 		return fmt.Sprintf("%d of %d groups lack a majority, and operations on their databases fail", groups.Unavailable, groups.Total)
+	case groups.Degraded > 0 && groups.Degraded == groups.Colocated:
+		return fmt.Sprintf("%d of %d groups could lose data with one host; every database is available", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:
 		return fmt.Sprintf("%d of %d groups lack a member or a copy; every database is available", groups.Degraded, groups.Total)
 	case cluster.Health == status.Degraded:
@@ -57,6 +60,9 @@ func formatSummary(cluster *status.Cluster) string {
 	addLine("Groups", "%s", formatCounts(
 		labeledCount{"healthy", groups.Healthy}, labeledCount{"rebalancing", groups.Rebalancing},
 		labeledCount{"degraded", groups.Degraded}, labeledCount{"unavailable", groups.Unavailable}))
+	if groups.Colocated > 0 {
+		addLine("Hosts", "%d groups have too many copies on one host; %s", groups.Colocated, describeHostRemedy(cluster.HostCount))
+	}
 	if groups.TwoCopy > 0 {
 		addLine("Warning", "%d groups commit on two copies, since they have no standby", groups.TwoCopy)
 	}
@@ -73,6 +79,13 @@ func formatSummary(cluster *status.Cluster) string {
 	}
 	addLine("Capacity", "%s free of %s", humanize.IBytes(cluster.DiskAvailable), humanize.IBytes(cluster.DiskCapacity))
 	return text.String()
+}
+
+func describeHostRemedy(hostCount int) string {
+	if hostCount < placement.ReplicaCount {
+		return fmt.Sprintf("the active nodes are on %d hosts, and a cluster needs %d", hostCount, placement.ReplicaCount)
+	}
+	return "the monitors move them to other hosts"
 }
 
 func formatMonitors(monitors []status.Monitor) string {

@@ -75,8 +75,9 @@ type InitialMap struct {
 
 // InitialNode is one node of the first map.
 type InitialNode struct {
-	Address string `json:"address"`
-	Rack    string `json:"rack,omitempty"`
+	Address   string `json:"address"`
+	Rack      string `json:"rack,omitempty"`
+	HostLabel string `json:"host,omitempty"`
 }
 
 // CreateMap returns the cluster's first map.
@@ -89,7 +90,7 @@ func (i *InitialMap) CreateMap() (*placement.Map, error) {
 	}
 	nodes := make([]placement.Node, len(i.Nodes))
 	for index, node := range i.Nodes {
-		nodes[index] = placement.Node{Address: node.Address, Rack: node.Rack}
+		nodes[index] = placement.Node{Address: node.Address, Rack: node.Rack, HostLabel: node.HostLabel}
 	}
 	layout := placement.Layout{GroupCount: i.GroupCount, StripeBlockCount: uint32(i.StripeSize / placement.BlockSize), ShardCount: i.ShardCount}
 	return placement.CreateMap(layout, time.Duration(i.Lease), nodes)

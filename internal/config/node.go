@@ -16,7 +16,9 @@ type Node struct {
 	ListenAddress string `json:"listen_address,omitempty"`
 	// Address is the one that clients and other nodes dial.
 	Address string `json:"address"`
-	// Rack is the failure domain.
+	// HostLabel names the node's host, where its address and its kernel do not identify it.
+	HostLabel string `json:"host,omitempty"`
+	// Rack is the failure domain above the host.
 	Rack          string   `json:"rack,omitempty"`
 	DataDirectory string   `json:"data_directory"`
 	Monitors      []string `json:"monitors"`

@@ -22,8 +22,9 @@ const (
 type Server struct {
 	Host string
 	Port int
-	// Rack is used by nodes only.
-	Rack string
+	// Rack and HostLabel are used by nodes only.
+	Rack      string
+	HostLabel string
 	// DataDirectory defaults to the server's name, beside its configuration.
 	DataDirectory string
 }

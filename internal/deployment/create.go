@@ -49,10 +49,10 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	initialMap := settings.InitialMap
 	initialMap.GroupCount = cmp.Or(initialMap.GroupCount, uint32(min(groupsPerNode*len(nodes), placement.MaxGroupCount)))
 	for index, node := range nodes {
-		initialMap.Nodes = append(initialMap.Nodes, config.InitialNode{Address: node.GetAddress(0), Rack: node.Rack})
+		initialMap.Nodes = append(initialMap.Nodes, config.InitialNode{Address: node.GetAddress(0), Rack: node.Rack, HostLabel: node.HostLabel})
 		files = append(files, describeNode(index, node, client.Monitors))
 	}
-	if _, err := initialMap.CreateMap(); err != nil {
+	if err := checkInitialMap(&initialMap); err != nil {
 		return err
 	}
 	seedCount := min(len(nodes), maxSeedCount)
@@ -80,11 +80,23 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	return d.writeFiles(authority, files...)
 }
 
+func checkInitialMap(initialMap *config.InitialMap) error {
+	m, err := initialMap.CreateMap()
+	if err != nil {
+		return err
+	}
+	if hostCount := placement.NewHostTable(m.Nodes).CountHosts(m.ListNodesInState(placement.NodeActive)); hostCount < placement.ReplicaCount {
+		return fmt.Errorf("the nodes are on %d hosts, expected %d or more, one for each copy; to emulate hosts in a test, give each node its own host=NAME",
+			hostCount, placement.ReplicaCount)
+	}
+	return nil
+}
+
 func describeNode(index int, node Server, monitors []string) configFile {
 	name, id := GetServerName(transport.RoleNode, index), placement.NodeID(index+1)
 	return configFile{name, transport.Peer{Role: transport.RoleNode, Node: id}, &config.Node{
 		Credentials: getCredentials(name), ID: id, Address: node.GetAddress(0), ListenAddress: node.getListenAddress(0), Rack: node.Rack,
-		DataDirectory: cmp.Or(node.DataDirectory, name), Monitors: monitors, MetricsAddress: node.getMetricsAddress(),
+		HostLabel: node.HostLabel, DataDirectory: cmp.Or(node.DataDirectory, name), Monitors: monitors, MetricsAddress: node.getMetricsAddress(),
 	}}
 }
 

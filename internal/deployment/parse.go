@@ -12,14 +12,14 @@ import (
 )
 
 // ServerSyntax is what ParseServer accepts.
-const ServerSyntax = "HOST[:PORT][,rack=NAME][,data=DIRECTORY]"
+const ServerSyntax = "HOST[:PORT][,rack=NAME][,host=NAME][,data=DIRECTORY]"
 
 const maxPort = 1<<16 - 1 - MetricsPortOffset
 
 var (
 	// The last label has a letter, so that a mistyped IPv4 address is no host name.
 	hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
-	rackPattern     = regexp.MustCompile(`^[\pL\pN._/:-]+$`)
+	labelPattern    = regexp.MustCompile(`^[\pL\pN._/:-]+$`)
 	commentPattern  = regexp.MustCompile(`(^|\s)#.*`)
 )
 
@@ -101,19 +101,28 @@ func parseAddress(text string, defaultPort int) (server Server, err error) {
 	return server, nil
 }
 
+// validateLabel rejects a stray character, which would split a failure domain in two.
+func validateLabel(key, value string) error {
+	if !labelPattern.MatchString(value) {
+		return fmt.Errorf("%s is %q, expected letters, digits and . _ / : -", key, value)
+	}
+	return nil
+}
+
 func (s *Server) setOption(key, value string) error {
 	switch {
 	case key == "rack" && s.Rack == "":
-		// A stray character would make a rack of its own, and put two copies in one real rack.
-		if s.Rack = value; !rackPattern.MatchString(value) {
-			return fmt.Errorf("rack is %q, expected letters, digits and . _ / : -", value)
-		}
+		s.Rack = value
+		return validateLabel(key, value)
+	case key == "host" && s.HostLabel == "":
+		s.HostLabel = value
+		return validateLabel(key, value)
 	case key == "data" && s.DataDirectory == "":
 		if s.DataDirectory = value; value == "" || value[0] == '~' || strings.ContainsFunc(value, unicode.IsControl) {
 			return fmt.Errorf("data is %q, expected a path without control characters or a leading ~", value)
 		}
 	default:
-		return fmt.Errorf("option is %q, expected rack=NAME or data=DIRECTORY, each at most once", key)
+		return fmt.Errorf("option is %q, expected rack=NAME, host=NAME or data=DIRECTORY, each at most once", key)
 	}
 	return nil
 }

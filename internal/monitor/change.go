@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
@@ -91,6 +92,7 @@ func (c *change) buildMap() *placement.Map {
 func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node {
 	row.IsUp, row.IsInitialized, row.BootID = true, true, heartbeat.Report.BootID
 	row.Address, row.Rack = heartbeat.Address, heartbeat.Rack
+	row.HostLabel, row.MachineID = heartbeat.HostLabel, heartbeat.MachineID
 	if row.State == placement.NodeLost {
 		row.State = placement.NodeActive
 	}
@@ -99,7 +101,9 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 
 // applyHeartbeat adds or updates the node's row, and reports whether it registers a new process.
 func applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
-	row := placement.Node{ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, State: placement.NodeLost}
+	row := placement.Node{
+		ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, HostLabel: heartbeat.HostLabel, State: placement.NodeLost,
+	}
 	if existing := editor.GetMap().GetNode(row.ID); existing != nil && existing.Address != "" {
 		row = *existing
 	}
@@ -125,15 +129,15 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 		}
 		return nil
 	}
-	remainingCount := 0
-	for _, node := range m.Nodes {
-		if node.State == placement.NodeActive && node.ID != row.ID {
-			remainingCount++
-		}
-	}
-	if remainingCount < placement.ReplicaCount {
+	remaining := slices.DeleteFunc(m.ListNodesInState(placement.NodeActive), func(id placement.NodeID) bool { return id == row.ID })
+	if len(remaining) < placement.ReplicaCount {
 		return fmt.Errorf("%w: draining node ID %d would leave %d active nodes, and a cluster needs %d; add a node first",
-			wire.StatusInvalid, row.ID, remainingCount, placement.ReplicaCount)
+			wire.StatusInvalid, row.ID, len(remaining), placement.ReplicaCount)
+	}
+	hosts := placement.NewHostTable(m.Nodes)
+	if hostCount := hosts.CountHosts(remaining); hostCount < min(placement.ReplicaCount, hosts.CountHosts(append(remaining, row.ID))) {
+		return fmt.Errorf("%w: draining node ID %d would leave %d hosts with active nodes, and a cluster needs %d; add a node on another host first",
+			wire.StatusInvalid, row.ID, hostCount, placement.ReplicaCount)
 	}
 	row.State = placement.NodeDraining
 	editor.SetNode(row)

@@ -33,6 +33,7 @@ func (n *Node) runHeartbeats() {
 	updates := make(chan *placement.Update, maxQueuedUpdateCount)
 	for n.handleMonitorUpdates(updates) {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
+		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		if silentIndex >= 0 && silentIndex != monitorIndex {
 			// It may only be overloaded, and would count the search for another leader as silence.
 			n.sendHeartbeat(n.options.Monitors[silentIndex], request, updates)

@@ -32,6 +32,8 @@ type Options struct {
 	ClusterID  string
 	Address    string
 	Rack       string
+	HostLabel  string
+	MachineID  uint64
 	FileSystem disk.FileSystem
 	Network    transport.Network
 	Clock      clock.Clock

@@ -44,6 +44,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	var server atomic.Pointer[transport.Server]
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
+		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0)},
 		Monitors:           configuration.ListMonitorEndpoints(),

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -68,11 +69,8 @@ func hasSeveralMachines(nodes []Node) bool {
 
 // listHostKeys returns the zero key for each identity that node lacks.
 func listHostKeys(node *Node, usesMachineID bool) [3]hostKey {
-	name, _, err := net.SplitHostPort(node.Address)
-	if err != nil {
-		name = node.Address
-	}
-	if name = strings.ToLower(strings.TrimSuffix(name, ".")); name == "localhost" {
+	name := strings.ToLower(strings.TrimSuffix(removePort(node.Address), "."))
+	if name == "localhost" {
 		name = "127.0.0.1"
 	}
 	if address, err := netip.ParseAddr(name); err == nil {
@@ -83,6 +81,19 @@ func listHostKeys(node *Node, usesMachineID bool) [3]hostKey {
 		keys[2].machineID = node.MachineID
 	}
 	return keys
+}
+
+func removePort(address string) string {
+	if name, _, err := net.SplitHostPort(address); err == nil {
+		return name
+	}
+	return address
+}
+
+// GetHostName returns the label, or else the address, of the first node on the host of node.
+func (h HostTable) GetHostName(m *Map, node NodeID) string {
+	first := m.GetNode(h[node])
+	return cmp.Or(first.HostLabel, removePort(first.Address))
 }
 
 // findRoot and joinHosts are the union-find operations with which NewHostTable fills h.
@@ -106,6 +117,12 @@ func (h HostTable) CountHosts(nodes []NodeID) int {
 	}
 	slices.Sort(hosts)
 	return len(slices.Compact(hosts))
+}
+
+// NeedsAnotherHost reports whether a checkpoint that holders have acknowledged must wait for a replica
+// of group on another host. A replica often moves within its host, and both ends are shard holders.
+func (h HostTable) NeedsAnotherHost(group *Group, holders []NodeID) bool {
+	return h.CountHosts(holders) == 1 && h.countColocated(group.Members[:ReplicaCount], holders[0]) < ReplicaCount
 }
 
 // ListNodesInState returns the nodes that have an address and one of states.

@@ -56,8 +56,11 @@ type Cluster struct {
 	DiskAvailable uint64    `json:"disk_available"`
 	Monitors      []Monitor `json:"monitors"`
 	Nodes         []Node    `json:"nodes"`
+	// HostCount counts the hosts that have an active node.
+	HostCount int `json:"host_count"`
 	// Map is the map that the status describes.
-	Map *placement.Map `json:"-"`
+	Map   *placement.Map `json:"-"`
+	hosts placement.HostTable
 }
 
 // GroupSummary counts the groups by Health, and those with a particular problem.
@@ -73,6 +76,8 @@ type GroupSummary struct {
 	Waiting int `json:"waiting"`
 	// TwoCopy counts the three-member groups that commit on two copies.
 	TwoCopy int `json:"two_copy"`
+	// Colocated counts the groups that have too many copies on one host.
+	Colocated int `json:"colocated"`
 }
 
 // Monitor is the status of one monitor.
@@ -93,6 +98,7 @@ type Node struct {
 	ID           placement.NodeID `json:"id"`
 	Address      string           `json:"address"`
 	Rack         string           `json:"rack"`
+	Host         string           `json:"host"`
 	State        NodeState        `json:"state"`
 	IsReachable  bool             `json:"is_reachable"`
 	MemberCount  int              `json:"member_count"`

@@ -20,8 +20,11 @@ func Evaluate(m *placement.Map, reports Reports) *Cluster {
 		StripeSize: uint64(m.Layout.StripeBlockCount) * placement.BlockSize,
 		Groups:     GroupSummary{Total: len(m.Groups)},
 	}
-	for _, row := range m.Nodes {
+	cluster.hosts = placement.NewHostTable(m.Nodes)
+	cluster.HostCount = cluster.hosts.CountHosts(m.ListNodesInState(placement.NodeActive))
+	for index, row := range m.Nodes {
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
+		cluster.Nodes[index].Host = cluster.hosts.GetHostName(m, row.ID)
 	}
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports)
@@ -112,10 +115,14 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 	if len(group.Members) == placement.ReplicaCount && voterCount == placement.ReplicaCount-1 {
 		c.Groups.TwoCopy++
 	}
+	isColocated := c.hosts.IsColocated(group)
+	if isColocated {
+		c.Groups.Colocated++
+	}
 	switch {
 	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2:
 		c.Groups.Unavailable++
-	case isMemberMissing || completeCopyCount < placement.ReplicaCount:
+	case isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
 	case group.ChangeGeneration != 0 || group.Leaving != 0:
 		c.Groups.Rebalancing++

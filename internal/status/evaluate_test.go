@@ -19,7 +19,7 @@ func newScenario(nodeCount int) *scenario {
 	s := &scenario{m: &placement.Map{Version: 9, Groups: []*placement.Group{{}}}, reports: map[placement.NodeID]*wire.NodeReport{}}
 	s.group = s.m.Groups[0]
 	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
-		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: "host:1", IsUp: true, IsInitialized: true, BootID: 1})
+		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: id.GetName(), IsUp: true, IsInitialized: true, BootID: 1})
 		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond}
 		if id <= placement.MaxMemberCount {
 			s.group.Members = append(s.group.Members, placement.Member{Node: id, Joined: 1})

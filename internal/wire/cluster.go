@@ -125,6 +125,9 @@ type Heartbeat struct {
 	Report  NodeReport
 	Address string
 	Rack    string
+	// HostLabel and MachineID are those of placement.Node.
+	HostLabel string
+	MachineID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -132,6 +135,8 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	h.Report.CodeFields(c)
 	codec.CodeString(c, &h.Address)
 	codec.CodeString(c, &h.Rack)
+	codec.CodeString(c, &h.HostLabel)
+	codec.CodeFixed64(c, &h.MachineID)
 }
 
 // GetType implements Message.

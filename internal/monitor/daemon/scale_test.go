@@ -40,7 +40,7 @@ func (n *lightNode) run(ctx context.Context, network transport.Network) {
 		report := wire.NodeReport{Node: n.settings.ID, BootID: n.bootID.Load(), MapVersion: n.mapVersion.Load(), IsInitialized: true}
 		callContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 		reply, err := transport.Fetch[*wire.MapUpdate](callContext, network, endpoint, transport.LaneControl,
-			&wire.Heartbeat{Report: report, Address: n.settings.Address, Rack: n.settings.Rack})
+			&wire.Heartbeat{Report: report, Address: n.settings.Address, Rack: n.settings.Rack, HostLabel: n.settings.HostLabel})
 		cancel()
 		if err != nil {
 			n.failureCount.Add(1)
@@ -60,7 +60,7 @@ func startFleet(b *testing.B) []*lightNode {
 	directory, host := deployment.Directory(b.TempDir()), fmt.Sprintf("127.1.%d.%d", rand.N(256), 1+rand.N(254))
 	servers := make([]deployment.Server, scaleNodeCount)
 	for index := range servers {
-		servers[index] = deployment.Server{Host: host, Port: 10000 + index, Rack: fmt.Sprint(index % 25)}
+		servers[index] = deployment.Server{Host: host, Port: 10000 + index, Rack: fmt.Sprint(index % 25), HostLabel: fmt.Sprint(index)}
 	}
 	require.NoError(b, directory.Create(deployment.Settings{
 		InitialMap: config.InitialMap{Lease: config.Duration(time.Second), StripeSize: placement.BlockSize, ShardCount: 1},
