@@ -43,8 +43,12 @@ enum {
     ABI_IOCAP_SEQUENTIAL = 0x400,
     ABI_IOCAP_POWERSAFE_OVERWRITE = 0x1000,
 
+    ABI_FCNTL_LOCKSTATE = 1,
+    ABI_FCNTL_CHUNK_SIZE = 6,
     ABI_FCNTL_FILE_POINTER = 7,
+    ABI_FCNTL_PERSIST_WAL = 10,
     ABI_FCNTL_VFSNAME = 12,
+    ABI_FCNTL_POWERSAFE_OVERWRITE = 13,
     ABI_FCNTL_PRAGMA = 14,
     ABI_FCNTL_TEMPFILENAME = 16,
     ABI_FCNTL_SYNC = 21,
@@ -87,6 +91,7 @@ enum {
     SLOT_uri_parameter = 189,
     SLOT_auto_extension = 192,
     SLOT_uri_key = 245,
+    SLOT_filename_journal = 247,
     SLOT_database_file_object = 251,
     SLOT_txn_state = 252,
     SLOT_db_name = 264,
@@ -165,6 +170,7 @@ struct abi_vfs {
     X(const char *, uri_key, (const char *, int))                                                  \
     X(const char *, db_filename, (sqlite3 *, const char *))                                        \
     X(abi_file *, database_file_object, (const char *))                                            \
+    X(const char *, filename_journal, (const char *))                                              \
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
     X(const char *, db_name, (sqlite3 *, int))
 

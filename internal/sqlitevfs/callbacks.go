@@ -27,6 +27,13 @@ const (
 	lockExclusive lockLevel = C.ABI_LOCK_EXCLUSIVE
 
 	indexSlotCount = C.ABI_SHM_NLOCK
+
+	commitNow      commitMode = C.COMMIT_NOW
+	commitDeferred commitMode = C.COMMIT_DEFERRED
+	commitRefused  commitMode = C.COMMIT_REFUSED
+
+	walHeaderSize   = C.WAL_HEADER_SIZE
+	frameHeaderSize = C.WAL_FRAME_HEADER_SIZE
 )
 
 // GetOpenResultCode returns the SQLite result code for an error of Acquire.
@@ -176,23 +183,68 @@ func picketGetSize(handle C.uintptr_t, size *C.abi_int64) C.int {
 }
 
 //export picketCommit
-func picketCommit(handle C.uintptr_t, hasOtherWriter C.bool) C.int {
-	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error { return f.commit(bool(hasOtherWriter)) })
+func picketCommit(handle C.uintptr_t, mode C.picket_commit_mode) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error { return f.commit(commitMode(mode)) })
 }
 
-// picketCommitTruncation commits the truncation that follows a shrinking
-// commit. That commit is durable already, so a failure is only reported.
+// picketConfirmCommit stores a deferred commit, or else the truncation that follows
+// a shrinking commit. That commit is durable already, so a failure is only reported.
 //
-//export picketCommitTruncation
-func picketCommitTruncation(handle C.uintptr_t) C.int {
-	picketCommit(handle, false)
-	return C.ABI_OK
+//export picketConfirmCommit
+func picketConfirmCommit(handle C.uintptr_t, isDeferred C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error {
+		if err := f.checkSynced(); err != nil {
+			return err
+		}
+		err := f.commit(commitNow)
+		if err != nil && !isDeferred {
+			f.reportError(C.ABI_IOERR_TRUNCATE, err)
+			return nil
+		}
+		return err
+	})
 }
 
-//export picketConfirmCommit
-func picketConfirmCommit(handle C.uintptr_t) C.int {
-	return callFile(handle, C.ABI_IOERR, func(f *openFile) error {
-		f.wal.isUnconfirmed = false
+//export picketConfirmWALCommit
+func picketConfirmWALCommit(handle C.uintptr_t, hasPartialFrame C.bool) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error { return f.wal.confirmCommit(bool(hasPartialFrame)) })
+}
+
+//export picketCheckSynced
+func picketCheckSynced(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, (*openFile).checkSynced)
+}
+
+//export picketRevokeCommit
+func picketRevokeCommit(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(f *openFile) error {
+		f.wal.endDeferredCommit(errTwoDatabases)
+		return errTwoDatabases
+	})
+}
+
+//export picketRefuseCommit
+func picketRefuseCommit(handle C.uintptr_t) C.int {
+	return callFile(handle, C.ABI_IOERR_FSYNC, func(*openFile) error { return errTwoDatabases })
+}
+
+//export picketRefuseLocalCommit
+func picketRefuseLocalCommit(vfs *C.picket_vfs) C.int {
+	logError(vfs, C.ABI_IOERR_FSYNC, setLastError(errTwoDatabases))
+	return C.ABI_IOERR_FSYNC
+}
+
+//export picketRefuseWALWrite
+func picketRefuseWALWrite(handle C.uintptr_t, size C.int, offset C.abi_int64) C.int {
+	return callFile(handle, C.ABI_IOERR_WRITE, func(*openFile) error {
+		return fmt.Errorf("%w: a write of %d bytes at WAL offset %d", errCallOrder, size, offset)
+	})
+}
+
+//export picketGetLockLevel
+func picketGetLockLevel(handle C.uintptr_t, level *C.int) C.int {
+	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error {
+		*level = C.int(f.level)
 		return nil
 	})
 }
@@ -207,7 +259,7 @@ func picketDiscardWrites(handle C.uintptr_t) C.int {
 
 //export picketCheckFailure
 func picketCheckFailure(handle C.uintptr_t) C.int {
-	return callFile(handle, C.ABI_IOERR, func(f *openFile) error { return f.database.GetFailure() })
+	return callFile(handle, C.ABI_IOERR, (*openFile).checkFailure)
 }
 
 //export picketLock
@@ -217,10 +269,7 @@ func picketLock(handle C.uintptr_t, level C.int) C.int {
 
 //export picketUnlock
 func picketUnlock(handle C.uintptr_t, level C.int) C.int {
-	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error {
-		f.unlock(lockLevel(level))
-		return nil
-	})
+	return callFile(handle, C.ABI_IOERR_LOCK, func(f *openFile) error { return f.unlock(lockLevel(level)) })
 }
 
 //export picketCheckReservedLock
@@ -277,7 +326,7 @@ func picketReadWAL(handle C.uintptr_t, data unsafe.Pointer, size C.int, offset C
 }
 
 //export picketWriteWAL
-func picketWriteWAL(handle C.uintptr_t, header, data unsafe.Pointer, size C.int, offset C.abi_int64, hasOtherWriter C.bool) C.int {
+func picketWriteWAL(handle C.uintptr_t, header, data unsafe.Pointer, size C.int, offset C.abi_int64, mode C.picket_commit_mode) C.int {
 	return callFile(handle, C.ABI_IOERR_WRITE, func(f *openFile) error {
 		switch {
 		case offset == 0:
@@ -285,7 +334,7 @@ func picketWriteWAL(handle C.uintptr_t, header, data unsafe.Pointer, size C.int,
 		case header == nil:
 			return f.wal.rewriteFrame(getBytes(data, size), int64(offset))
 		default:
-			return f.wal.appendFrame(getBytes(header, frameHeaderSize), getBytes(data, size), int64(offset), bool(hasOtherWriter))
+			return f.wal.appendFrame(getBytes(header, frameHeaderSize), getBytes(data, size), int64(offset), commitMode(mode))
 		}
 	})
 }

@@ -1,76 +1,64 @@
 // The sqlite3_io_methods of a main database file.
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <strings.h>
 
 #include "_cgo_export.h"
 
-enum { FIRST_ATTACHED_INDEX = 2 }; // After main and temp.
-
 static const abi_io_methods methods;
 
-static abi_file *get_schema_file(picket_file *file, const char *schema, int opcode) {
-    abi_file *result = NULL;
-    file->vfs->sqlite.file_control(*file->connection, schema, opcode, &result);
-    return result;
-}
+static LIST_HEAD(, picket_file) open_files;
+static pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
 
-// Reports whether file's connection has a write transaction on a Picket database that is file
-// itself (is_self) or another one, and whose journal or WAL is open (has_journal) or closed.
-// It is false on a connection without attached databases.
-static bool has_writer(picket_file *file, bool is_self, bool has_journal) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    if (file->connection == NULL || !sqlite->db_name(*file->connection, FIRST_ATTACHED_INDEX)) {
-        return false;
+// Compares addresses, which tell the connections to one database apart. The result may be NULL.
+picket_file *picket_find_database(const char *journal_name) {
+    pthread_mutex_lock(&open_files_mutex);
+    picket_file *file = LIST_FIRST(&open_files);
+    while (file != NULL && file->journal_name != journal_name) {
+        file = LIST_NEXT(file, link);
     }
-    const char *schema;
-    for (int index = 0; (schema = sqlite->db_name(*file->connection, index)) != NULL; index++) {
-        if (sqlite->txn_state(*file->connection, schema) != ABI_TXN_WRITE) {
-            continue;
-        }
-        abi_file *database = get_schema_file(file, schema, ABI_FCNTL_FILE_POINTER);
-        abi_file *journal = get_schema_file(file, schema, ABI_FCNTL_JOURNAL_POINTER);
-        if (picket_is_database(database) && (database == &file->base) == is_self &&
-            (journal->pMethods != NULL) == has_journal) {
-            return true;
-        }
-    }
-    return false;
+    pthread_mutex_unlock(&open_files_mutex);
+    return file;
 }
-
-// SQLite opens a rollback journal at the first change, so BEGIN IMMEDIATE alone does not count.
-// A WAL is always open, and nothing reveals whether its transaction has changed a page.
-bool picket_has_other_writer(picket_file *file) { return has_writer(file, false, true); }
 
 // file may be NULL, or the file of a VFS that wraps this one.
 bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
 
+// database is a main database file, that of a VFS that wraps this one, or NULL.
+static picket_file *unwrap_database(abi_file *database) {
+    picket_file *file = NULL;
+    if (database != NULL && database->pMethods != NULL) {
+        database->pMethods->xFileControl(database, PICKET_FCNTL_FILE, &file);
+    }
+    return file;
+}
+
 int picket_discard_writes(abi_file *database) {
-    picket_file *file = (picket_file *)database;
-    if (!picket_is_database(database) || !file->has_writes) {
+    picket_file *file = unwrap_database(database);
+    if (file == NULL || !file->has_writes) {
         return ABI_OK;
     }
-    file->has_writes = false;
     return CALL_GO(file->vfs, picketDiscardWrites(file->handle));
 }
 
-// Returns an error if a Picket database of file's connection has failed.
-static int check_connection(picket_file *file) {
-    int code = ABI_OK;
-    const char *schema;
-    for (int index = 0;
-         code == ABI_OK && (schema = file->vfs->sqlite.db_name(*file->connection, index)) != NULL;
-         index++) {
-        abi_file *database = get_schema_file(file, schema, ABI_FCNTL_FILE_POINTER);
-        if (picket_is_database(database)) {
-            code = CALL_GO(file->vfs, picketCheckFailure(((picket_file *)database)->handle));
-        }
+// Is called wherever SQLite shows that it takes its writes for stored, and fails if they are not.
+int picket_check_synced(abi_file *database) {
+    picket_file *file = unwrap_database(database);
+    if (file == NULL || !file->has_writes) {
+        return ABI_OK;
     }
-    return code;
+    return CALL_GO(file->vfs, picketCheckSynced(file->handle));
 }
 
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
+    if (picket_is_forked(file->vfs)) { // A thread of the parent may have held the mutex.
+        return ABI_IOERR;
+    }
+    pthread_mutex_lock(&open_files_mutex);
+    LIST_REMOVE(file, link);
+    pthread_mutex_unlock(&open_files_mutex);
     return CALL_GO(file->vfs, picketClose(file->handle));
 }
 
@@ -81,19 +69,22 @@ static int read_database(abi_file *base, void *data, int size, abi_int64 offset)
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
-    // An unqualified PRAGMA journal_mode=OFF reaches only the main database's VFS but applies to
-    // attached databases too. SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
-    bool is_unjournaled = !file->has_wal && offset > 0 && has_writer(file, true, false);
-    file->has_writes = true;
-    return CALL_GO(file->vfs,
-                   picketWrite(file->handle, (void *)data, size, offset, is_unjournaled));
+    // SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
+    bool is_unjournaled = file->wal == NULL && offset > 0 && picket_is_unjournaled(file);
+    file->has_writes = file->wal == NULL;
+    int code =
+        CALL_GO(file->vfs, picketWrite(file->handle, (void *)data, size, offset, is_unjournaled));
+    // A VFS that has withheld SQLITE_FCNTL_PDB would withhold the commit too.
+    return code == ABI_OK && file->connection == NULL ? picket_check_synced(base) : code;
 }
 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
-    file->has_writes = file->is_truncated = true;
+    file->has_writes = file->wal == NULL;
     return CALL_GO(file->vfs, picketTruncate(file->handle, size));
 }
+
+static int sync_database(abi_file *base, int flags) { return picket_check_synced(base); }
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
@@ -107,6 +98,7 @@ static int lock_database(abi_file *base, int level) {
 
 static int unlock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
+    file->is_undoable = false;
     return CALL_GO(file->vfs, picketUnlock(file->handle, level));
 }
 
@@ -126,7 +118,7 @@ static int handle_pragma(picket_file *file, char **arguments) {
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
-        int code = check_connection(file);
+        int code = picket_check_connection(file);
         if (code == ABI_OK) {
             // The result also names the column. Python reports a NULL name as MemoryError.
             arguments[0] = file->vfs->sqlite.mprintf("ok");
@@ -145,21 +137,67 @@ static int handle_pragma(picket_file *file, char **arguments) {
     return code;
 }
 
+// Handles the end of the first phase of a commit, or of a rollback. With a super-journal, SQLite
+// ignores errors of the second phase, so the commit cannot be deferred. If a later database refuses
+// it, the rollback stores the old pages again.
+static int sync_transaction(picket_file *file, bool has_super_journal) {
+    picket_commit_mode mode = file->is_undoable ? COMMIT_NOW : picket_choose_commit_mode(file);
+    if (mode == COMMIT_DEFERRED && has_super_journal) {
+        mode = COMMIT_NOW;
+    }
+    int code = CALL_GO(file->vfs, picketCommit(file->handle, mode));
+    file->has_writes = false;
+    file->is_deferred = code == ABI_OK && mode == COMMIT_DEFERRED;
+    file->is_undoable = code == ABI_OK && has_super_journal;
+    if (code != ABI_OK) {
+        picket_revoke_deferred_commits(file);
+    }
+    return code;
+}
+
+// Handles the last call before SQLite reports a commit.
+static int confirm_commit(picket_file *file) {
+    bool is_deferred = file->is_deferred, has_writes = file->has_writes;
+    file->has_writes = file->is_deferred = file->is_undoable = false;
+    if (file->wal != NULL) {
+        return CALL_GO(file->vfs,
+                       picketConfirmWALCommit(file->handle, file->wal->needs_second_half));
+    }
+    return is_deferred || has_writes
+               ? CALL_GO(file->vfs, picketConfirmCommit(file->handle, is_deferred))
+               : ABI_OK;
+}
+
+// A negative argument is a query.
+static int access_setting(bool *setting, int *argument) {
+    if (*argument < 0) {
+        *argument = *setting;
+    } else {
+        *setting = *argument;
+    }
+    return ABI_OK;
+}
+
 static int control_database(abi_file *base, int opcode, void *argument) {
     picket_file *file = (picket_file *)base;
     switch (opcode) {
     case ABI_FCNTL_SYNC:
-        file->has_writes = false;
-        return CALL_GO(file->vfs, picketCommit(file->handle, picket_has_other_writer(file)));
+        return file->wal != NULL ? ABI_OK : sync_transaction(file, argument != NULL);
     case ABI_FCNTL_COMMIT_PHASETWO:
-        if (file->has_wal) {
-            return CALL_GO(file->vfs, picketConfirmCommit(file->handle));
-        }
-        if (!file->is_truncated) {
-            return ABI_OK;
-        }
-        file->has_writes = file->is_truncated = false;
-        return CALL_GO(file->vfs, picketCommitTruncation(file->handle));
+        return confirm_commit(file);
+    case PICKET_FCNTL_FILE:
+        *(picket_file **)argument = file;
+        return ABI_OK;
+    case ABI_FCNTL_LOCKSTATE:
+        return CALL_GO(file->vfs, picketGetLockLevel(file->handle, argument));
+    case ABI_FCNTL_CHUNK_SIZE: // A volume allocates no space in advance.
+        return ABI_OK;
+    case ABI_FCNTL_TEMPFILENAME:
+        return picket_get_temporary_path(file->vfs, argument);
+    case ABI_FCNTL_PERSIST_WAL:
+        return access_setting(&file->persists_wal, argument);
+    case ABI_FCNTL_POWERSAFE_OVERWRITE:
+        return access_setting(&file->is_powersafe, argument);
     case ABI_FCNTL_CKPT_START:
     case ABI_FCNTL_CKPT_DONE:
         return CALL_GO(file->vfs,
@@ -184,6 +222,7 @@ static int map_index(abi_file *base, int region, int size, int extends, void vol
 
 static int lock_index(abi_file *base, int first_slot, int slot_count, int flags) {
     picket_file *file = (picket_file *)base;
+    file->is_deferred = false; // The release of the write lock stores a deferred commit.
     return CALL_GO(file->vfs, picketLockIndex(file->handle, first_slot, slot_count, flags));
 }
 
@@ -198,7 +237,7 @@ static const abi_io_methods methods = {
     .xRead = read_database,
     .xWrite = write_database,
     .xTruncate = truncate_database,
-    .xSync = picket_sync_nothing,
+    .xSync = sync_database,
     .xFileSize = get_database_size,
     .xLock = lock_database,
     .xUnlock = unlock_database,
@@ -214,10 +253,15 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file) {
-    *file = (picket_file){.vfs = vfs};
+    *file = (picket_file){.vfs = vfs,
+                          .journal_name = vfs->sqlite.filename_journal(request->name),
+                          .is_powersafe = true};
     int code = CALL_GO(vfs, picketOpen(vfs, request, &file->handle));
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
+        pthread_mutex_lock(&open_files_mutex);
+        LIST_INSERT_HEAD(&open_files, file, link);
+        pthread_mutex_unlock(&open_files_mutex);
     }
     return code;
 }

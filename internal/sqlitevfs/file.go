@@ -23,9 +23,15 @@ var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
 	errRecentOutage = errors.New("the cluster was unavailable a moment ago")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
-	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, because its commit would not be atomic")
+	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
 	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
+
+	errCallOrder      = fmt.Errorf("%w: SQLite or a VFS that wraps picket used an unknown call order", quorum.ErrFailed)
+	errUnstoredCommit = fmt.Errorf("%w: it completed a commit that is not stored", errCallOrder)
 )
+
+// commitMode is a picket_commit_mode.
+type commitMode int
 
 // file is one connection's view of a main database file. SQLite serializes its calls.
 //
@@ -36,6 +42,9 @@ type file struct {
 	level       lockLevel
 	transaction *volume.Transaction // Nil unless there are uncommitted writes.
 	wal         *walHandle          // Nil in the rollback modes.
+	// hasUnsyncedPages lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an
+	// error or discarded its page cache.
+	hasUnsyncedPages bool
 
 	lastError      error
 	lastErrorTime  time.Time
@@ -50,13 +59,8 @@ func (f *file) checkLease() error {
 	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
 		return errRecentOutage
 	}
-	if f.wal != nil {
-		if err := f.wal.checkConfirmed(); err != nil {
-			return err
-		}
-	}
-	if time.Since(f.leaseCheckTime) < leaseCheckInterval {
-		return f.database.GetFailure()
+	if err := f.checkFailure(); err != nil || time.Since(f.leaseCheckTime) < leaseCheckInterval {
+		return err
 	}
 	return f.checkLeaseNow()
 }
@@ -70,9 +74,18 @@ func (f *file) checkLeaseNow() error {
 	return err
 }
 
+// checkFailure does not block.
+func (f *file) checkFailure() error {
+	if f.wal != nil {
+		if err := f.wal.checkConfirmed(); err != nil {
+			return err
+		}
+	}
+	return f.database.GetFailure()
+}
+
 func (f *file) close() error {
-	f.unlock(lockNone)
-	return f.database.Release()
+	return errors.Join(f.unlock(lockNone), f.database.Release())
 }
 
 func (f *file) read(data []byte, offset int64) (err error) {
@@ -85,6 +98,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	case f.wal != nil:
 		err = f.wal.readBase(data, offset)
 	default:
+		f.hasUnsyncedPages = false // In exclusive mode, this read is the only sign of a discarded cache.
 		err = readPadded(f.database.volume, data, offset)
 	}
 	f.announceChildren(data)
@@ -127,6 +141,7 @@ func (f *file) write(data []byte, offset int64) error {
 	}
 	err := f.beginTransaction()
 	if err == nil {
+		f.hasUnsyncedPages = true
 		_, err = f.transaction.WriteAt(data, offset)
 	}
 	return f.discardOnError(err)
@@ -160,12 +175,23 @@ func (f *file) beginTransaction() error {
 	return nil
 }
 
-func (f *file) commit(hasOtherWriter bool) error {
-	if f.transaction == nil {
-		return nil
+func (f *file) checkSynced() error {
+	if f.hasUnsyncedPages {
+		return f.discardOnError(errUnstoredCommit)
 	}
-	if hasOtherWriter {
+	return nil
+}
+
+func (f *file) commit(mode commitMode) error {
+	if f.transaction == nil {
+		return f.checkSynced() // The close of the journal may have discarded the pages.
+	}
+	f.hasUnsyncedPages = false
+	if mode == commitRefused {
 		return f.discardOnError(errTwoDatabases)
+	}
+	if mode == commitDeferred {
+		return nil
 	}
 	transaction := f.transaction
 	f.transaction = nil
@@ -178,6 +204,7 @@ func (f *file) commit(hasOtherWriter bool) error {
 // write, but may be unable to play back the journal.
 func (f *file) discardOnError(err error) error {
 	if err != nil {
+		f.hasUnsyncedPages = false
 		f.discardTransaction()
 	}
 	return err
@@ -200,9 +227,15 @@ func (f *file) lock(level lockLevel) (err error) {
 	return err
 }
 
-func (f *file) unlock(level lockLevel) {
+// unlock goes to lockShared after a complete commit or rollback, and straight to lockNone after an error.
+func (f *file) unlock(level lockLevel) (err error) {
+	if level == lockShared {
+		err = f.checkSynced()
+	}
+	f.hasUnsyncedPages = false
 	f.discardTransaction()
 	f.level = f.database.locks.lowerLevel(f.level, level)
+	return err
 }
 
 func (f *file) runPragma(name string) (string, error) {

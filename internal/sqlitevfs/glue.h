@@ -5,6 +5,7 @@
 
 #include <stdbool.h>
 #include <stdint.h>
+#include <sys/queue.h>
 
 #include "abi.h"
 #include "default_methods.h"
@@ -19,28 +20,71 @@ typedef struct {
     abi_routines sqlite;
 } picket_vfs;
 
+typedef struct picket_wal picket_wal;
+
 // One connection's main database file.
+typedef struct picket_file {
+    abi_file base;
+    picket_vfs *vfs;
+    uintptr_t handle;         // Of the Go file, in openFiles.
+    sqlite3 **connection;     // From SQLITE_FCNTL_PDB.
+    picket_wal *wal;          // NULL in the rollback modes.
+    const char *journal_name; // SQLite's own copy.
+    LIST_ENTRY(picket_file) link;
+    bool has_writes;  // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
+    bool is_deferred; // The commit in progress has COMMIT_DEFERRED.
+    bool is_undoable; // The commit in progress has a super-journal, and is stored.
+    bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
+} picket_file;
+
+// Returns a file's picket_file, also through a VFS that wraps this one.
+enum { PICKET_FCNTL_FILE = 0x5049434b };
+
+// What the first phase of a commit does.
+typedef enum {
+    COMMIT_NOW,
+    COMMIT_DEFERRED, // Until the second phase, because another database may have changes.
+    COMMIT_REFUSED,  // Another database has changes.
+} picket_commit_mode;
+
+// A database on which a connection has a write transaction.
+typedef struct {
+    picket_file *file; // NULL for a local file.
+    abi_file *journal; // Its rollback journal, which may be closed, or its WAL.
+    int next_index;
+} picket_writer;
+
+// https://www.sqlite.org/fileformat2.html#wal_file_format
+enum { WAL_HEADER_SIZE = 32, WAL_FRAME_HEADER_SIZE = 24 };
+
+// One connection's WAL file. It holds the first half of a frame until the second arrives.
+struct picket_wal {
+    abi_file base;
+    picket_file *database;
+    enum { ORDER_UNKNOWN, ORDER_HEADER_FIRST, ORDER_PAGE_FIRST } order;
+    abi_int64 held_offset;     // Of the page of the frame whose half is held, or 0.
+    bool needs_second_half;    // False if the half is a page that Go has as a rewrite.
+    abi_int64 uncommitted_end; // The offset after the last frame, or 0 if that was a commit frame.
+    unsigned char header[WAL_FRAME_HEADER_SIZE];
+    void *page;
+    int page_size;
+};
+
+// Replaces the methods of a local file's journal for the first phase of a commit.
+typedef struct {
+    abi_io_methods methods;
+    const abi_io_methods *original;
+    abi_file *journal;
+} picket_journal_filter;
+
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
-    uintptr_t handle;     // Of the Go file, in openFiles.
-    sqlite3 **connection; // From SQLITE_FCNTL_PDB.
-    bool has_wal;
-    bool has_writes;   // Since the last SQLITE_FCNTL_SYNC.
-    bool is_truncated; // Since the last SQLITE_FCNTL_COMMIT_PHASETWO.
-} picket_file;
+    picket_file *member; // Any Picket database of the transaction.
+    picket_journal_filter filter;
+} picket_super_journal;
 
-enum { WAL_FRAME_HEADER_SIZE = 24 };
-
-// One connection's WAL file.
-typedef struct {
-    abi_file base;
-    picket_file *database;
-    abi_int64 header_end; // The offset after header, or 0 once it has been delivered.
-    unsigned char header[WAL_FRAME_HEADER_SIZE];
-} picket_wal;
-
-// A rollback journal, a super-journal or a temporary file.
+// A rollback journal or a temporary file.
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
@@ -58,6 +102,8 @@ typedef struct {
 bool picket_is_forked(picket_vfs *vfs);
 void picket_log(picket_vfs *vfs, int code, const char *message);
 int picket_sync_nothing(abi_file *file, int flags);
+int picket_truncate_nothing(abi_file *file, abi_int64 size);
+int picket_get_zero_size(abi_file *file, abi_int64 *size);
 int picket_get_sector_size(abi_file *file);
 int picket_get_characteristics(abi_file *file);
 int picket_ignore_control(abi_file *file, int opcode, void *argument);
@@ -66,10 +112,26 @@ int picket_ignore_control(abi_file *file, int opcode, void *argument);
 extern const int picket_pending_file_size;
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags);
 
+// attached.c, superjournal.c
+bool picket_find_next_writer(picket_file *file, picket_writer *writer);
+bool picket_has_known_changes(const picket_writer *writer);
+bool picket_is_unjournaled(picket_file *file);
+picket_commit_mode picket_choose_commit_mode(picket_file *file);
+void picket_revoke_deferred_commits(picket_file *file);
+int picket_check_connection(picket_file *file);
+int picket_open_super_journal(picket_vfs *vfs, picket_super_journal *super);
+const void *picket_void_super_record(const void *data, int size);
+
+// Reports whether the 32-bit integer at field is nonzero.
+static inline bool picket_is_nonzero(const unsigned char *field) {
+    return field[0] | field[1] | field[2] | field[3];
+}
+
 // database.c, wal.c, journal.c
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
 bool picket_is_database(const abi_file *file);
-bool picket_has_other_writer(picket_file *file);
+picket_file *picket_find_database(const char *journal_name);
+int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);
 int picket_open_wal(picket_file *database, picket_wal *wal);
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);

@@ -13,9 +13,6 @@ enum {
     SPILL_WRITE_SIZE = 128 << 10 // Replaces MAX_MEMORY_SIZE once there is a spill file.
 };
 
-static const unsigned char journal_magic[] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
-static const unsigned char zero_magic[sizeof journal_magic];
-
 static abi_int64 get_min(abi_int64 a, abi_int64 b) { return a < b ? a : b; }
 
 static abi_int64 get_max(abi_int64 a, abi_int64 b) { return a > b ? a : b; }
@@ -136,11 +133,13 @@ static bool can_extend_memory(const picket_journal *journal, int size, abi_int64
 
 static int write_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_journal *journal = (picket_journal *)base;
-    // Only the record that names a super-journal ends in a write of the magic alone. Without it
-    // SQLite always rolls back, instead of taking a missing super-journal for a commit.
-    if (journal->database != NULL && size == sizeof journal_magic &&
-        memcmp(data, journal_magic, size) == 0) {
-        data = zero_magic;
+    if (journal->database != NULL) {
+        // SQLite ends a transaction by zeroing the header, or by truncating or closing the journal.
+        int code = offset == 0 ? picket_check_synced(journal->database) : ABI_OK;
+        if (code != ABI_OK) {
+            return code;
+        }
+        data = picket_void_super_record(data, size);
     }
     if (!can_extend_memory(journal, size, offset)) {
         int code = spill_memory(journal);
@@ -167,8 +166,9 @@ static int write_journal(abi_file *base, const void *data, int size, abi_int64 o
 
 static int truncate_journal(abi_file *base, abi_int64 size) {
     picket_journal *journal = (picket_journal *)base;
-    if (size >= journal->size) {
-        return ABI_OK;
+    int sync_code = size == 0 ? picket_check_synced(journal->database) : ABI_OK;
+    if (sync_code != ABI_OK || size >= journal->size) {
+        return sync_code;
     }
     if (journal->has_spill) {
         int code = size == 0 ? close_spill(journal)

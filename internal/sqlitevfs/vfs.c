@@ -51,6 +51,13 @@ void picket_close_databases(void) {
 
 int picket_sync_nothing(abi_file *file, int flags) { return ABI_OK; }
 
+int picket_truncate_nothing(abi_file *file, abi_int64 size) { return ABI_OK; }
+
+int picket_get_zero_size(abi_file *file, abi_int64 *size) {
+    *size = 0;
+    return ABI_OK;
+}
+
 int picket_get_sector_size(abi_file *file) { return SECTOR_SIZE; }
 
 // These flags remove journal syncs, journal header rewrites and the padding of WAL commits.
@@ -96,11 +103,8 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         }
         return picket_open_wal((picket_file *)database, (picket_wal *)file);
     }
-    if ((flags & ABI_OPEN_SUPER_JOURNAL) && (flags & ABI_OPEN_CREATE)) {
-        // SQLite is about to copy this name, a heap buffer, into the journal of each attached local
-        // database. Their VFS would not find the file, conclude that the transaction committed,
-        // and skip the rollback of a partial write. An empty name means "no super-journal".
-        *(char *)name = '\0';
+    if (flags & ABI_OPEN_SUPER_JOURNAL) {
+        return picket_open_super_journal(vfs, (picket_super_journal *)file);
     }
     abi_file *database =
         flags & ABI_OPEN_MAIN_JOURNAL ? vfs->sqlite.database_file_object(name) : NULL;
@@ -112,7 +116,7 @@ static int delete_file(abi_vfs *base, const char *name, int syncs_directory) { r
 
 // No journal is ever hot, since the volume holds only whole transactions, and SQLite learns of WAL
 // mode from the database header. It asks about a super-journal only to find an unused name; see
-// write_journal. The other flags concern the local path of PRAGMA temp_store_directory.
+// superjournal.c. The other flags concern the local path of PRAGMA temp_store_directory.
 static int check_access(abi_vfs *base, const char *name, int flags, int *result) {
     *result = false;
     return flags == ABI_ACCESS_EXISTS
@@ -194,6 +198,7 @@ int picket_register_vfs(const abi_routines *routines) {
         picket_file database;
         picket_wal wal;
         picket_journal journal;
+        picket_super_journal super_journal;
     });
     vfs->local = local;
     vfs->sqlite = *routines;

@@ -1,11 +1,14 @@
 // The sqlite3_io_methods of a WAL file. wal.go describes what it stores.
+#include <stdlib.h>
 #include <string.h>
 
 #include "_cgo_export.h"
 
 static int close_wal(abi_file *base) {
     picket_file *file = ((picket_wal *)base)->database;
-    file->has_wal = false;
+    free(file->wal->page);
+    file->wal = NULL;
+    file->is_deferred = false;
     return CALL_GO(file->vfs, picketCloseWAL(file->handle));
 }
 
@@ -14,38 +17,115 @@ static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
     return CALL_GO(file->vfs, picketReadWAL(file->handle, data, size, offset));
 }
 
-// A frame header is delivered together with the page that follows it. One that no page follows is
-// a checksum rewrite, which only recovery would read.
-static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
-    picket_wal *wal = (picket_wal *)base;
-    if (size == WAL_FRAME_HEADER_SIZE) {
-        memcpy(wal->header, data, size);
-        wal->header_end = offset + size;
-        return ABI_OK;
-    }
-    void *header = offset > 0 && wal->header_end == offset ? wal->header : NULL;
-    wal->header_end = 0;
-    picket_file *file = wal->database;
-    return CALL_GO(file->vfs, picketWriteWAL(file->handle, header, (void *)data, size, offset,
-                                             picket_has_other_writer(file)));
+static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
+    return CALL_GO(wal->database->vfs, picketRefuseWALWrite(wal->database->handle, size, offset));
 }
 
-static int truncate_wal(abi_file *base, abi_int64 size) { return ABI_OK; }
+// Delivers the WAL header, or a new page for an uncommitted frame.
+static int overwrite_bytes(picket_wal *wal, const void *data, int size, abi_int64 offset) {
+    picket_file *file = wal->database;
+    return CALL_GO(file->vfs,
+                   picketWriteWAL(file->handle, NULL, (void *)data, size, offset, COMMIT_NOW));
+}
 
-// SQLite needs the size only to recover a WAL, and a WAL is empty when its first user opens it.
-static int get_wal_size(abi_file *base, abi_int64 *size) {
-    *size = 0;
+static bool is_commit_header(const unsigned char *header) { return picket_is_nonzero(header + 4); }
+
+static int append_frame(picket_wal *wal, const void *header, const void *page, int size) {
+    picket_file *file = wal->database;
+    abi_int64 offset = wal->held_offset;
+    wal->held_offset = 0;
+    wal->needs_second_half = false;
+    picket_commit_mode mode =
+        is_commit_header(header) ? picket_choose_commit_mode(file) : COMMIT_NOW;
+    int code = CALL_GO(
+        file->vfs, picketWriteWAL(file->handle, (void *)header, (void *)page, size, offset, mode));
+    if (code == ABI_OK) {
+        wal->uncommitted_end = is_commit_header(header) ? 0 : offset + size;
+        file->is_deferred = mode == COMMIT_DEFERRED;
+    }
+    return code;
+}
+
+static int write_frame_header(picket_wal *wal, const void *header, abi_int64 offset) {
+    // A header reads as zeros, so this is a rewrite of its checksum, which only recovery would use.
+    if (!picket_is_nonzero(header) && !is_commit_header(header)) {
+        return ABI_OK;
+    }
+    abi_int64 page_offset = offset + WAL_FRAME_HEADER_SIZE;
+    if (wal->order == ORDER_PAGE_FIRST && wal->held_offset == page_offset) {
+        return append_frame(wal, header, wal->page, wal->page_size);
+    }
+    if (wal->order == ORDER_PAGE_FIRST || wal->needs_second_half) {
+        return refuse_write(wal, WAL_FRAME_HEADER_SIZE, offset);
+    }
+    memcpy(wal->header, header, WAL_FRAME_HEADER_SIZE);
+    wal->order = ORDER_HEADER_FIRST;
+    wal->held_offset = page_offset;
+    wal->needs_second_half = true;
     return ABI_OK;
 }
 
+static int hold_page(picket_wal *wal, const void *page, int size, abi_int64 offset) {
+    if (wal->page_size != size) {
+        void *buffer = realloc(wal->page, size);
+        if (buffer == NULL) {
+            return ABI_IOERR_NOMEM;
+        }
+        wal->page = buffer;
+        wal->page_size = size;
+    }
+    memcpy(wal->page, page, size);
+    wal->order = ORDER_PAGE_FIRST;
+    wal->held_offset = offset;
+    // Only a header that follows tells an append after a rollback from a rewrite.
+    wal->needs_second_half = offset >= wal->uncommitted_end;
+    return wal->needs_second_half ? ABI_OK : overwrite_bytes(wal, page, size, offset);
+}
+
+static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int64 offset) {
+    if (wal->order == ORDER_HEADER_FIRST && wal->held_offset == offset) {
+        return append_frame(wal, wal->header, page, size);
+    }
+    bool ends_frame = (offset + size - WAL_HEADER_SIZE) % (WAL_FRAME_HEADER_SIZE + size) == 0;
+    if (wal->needs_second_half || !ends_frame) {
+        return refuse_write(wal, size, offset);
+    }
+    if (wal->order != ORDER_HEADER_FIRST) {
+        return hold_page(wal, page, size, offset);
+    }
+    return offset < wal->uncommitted_end ? overwrite_bytes(wal, page, size, offset)
+                                         : refuse_write(wal, size, offset);
+}
+
+// SQLite appends a frame in two writes, which Go receives as one: the header and then the page, or
+// from 3.55 on the reverse. The first frame sets the order. A write that fits neither that order
+// nor a rewrite makes the database fail.
+static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
+    picket_wal *wal = (picket_wal *)base;
+    int code;
+    if (offset == 0) {
+        wal->uncommitted_end = 0;
+        code = overwrite_bytes(wal, data, size, offset);
+    } else if (size == WAL_FRAME_HEADER_SIZE) {
+        code = write_frame_header(wal, data, offset);
+    } else {
+        code = write_frame_page(wal, data, size, offset);
+    }
+    if (code != ABI_OK) {
+        picket_revoke_deferred_commits(wal->database);
+    }
+    return code;
+}
+
+// SQLite needs the size only to recover a WAL, and a WAL is empty when its first user opens it.
 static const abi_io_methods methods = {
     .iVersion = 1,
     .xClose = close_wal,
     .xRead = read_wal,
     .xWrite = write_wal,
-    .xTruncate = truncate_wal,
+    .xTruncate = picket_truncate_nothing,
     .xSync = picket_sync_nothing,
-    .xFileSize = get_wal_size,
+    .xFileSize = picket_get_zero_size,
     .xFileControl = picket_ignore_control,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,
@@ -56,7 +136,8 @@ int picket_open_wal(picket_file *database, picket_wal *wal) {
     int code = CALL_GO(database->vfs, picketOpenWAL(database->handle));
     if (code == ABI_OK) {
         *wal = (picket_wal){.base.pMethods = &methods, .database = database};
-        database->has_wal = true;
+        database->wal = wal;
+        database->is_deferred = false;
     }
     return code;
 }

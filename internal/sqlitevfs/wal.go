@@ -5,14 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
-)
-
-// https://www.sqlite.org/fileformat2.html#wal_file_format
-const (
-	walHeaderSize   = 32
-	frameHeaderSize = 24
 )
 
 // sharedWAL is the WAL of a database, from its first handle to its last.
@@ -38,6 +31,9 @@ type sharedWAL struct {
 	// blocksOpens is set while publisher's commit has no pre-images.
 	blocksOpens bool
 	published   sync.Cond
+	deferred    *deferredCommit
+	// isCheckpointStale is set if the running checkpoint may have read the index header of a revoked commit.
+	isCheckpointStale bool
 
 	// The fields below change only while the connection that changes them excludes other writers.
 	pageSize       int64
@@ -59,6 +55,10 @@ type walHandle struct {
 	page       []byte // Scratch space for commits.
 	// stream, unless it is nil, has the pages of all uncommitted frames, and frames has none of them.
 	stream *volume.Transaction
+	// firstPage, unless it is nil, replaces the stream's page of the first uncommitted frame.
+	firstPage   []byte
+	hasDeferred bool  // The deferred commit is this handle's.
+	commitError error // Of the last commit, if SQLite has not received it yet.
 	// isUnconfirmed lasts from a commit in locking_mode=EXCLUSIVE to its SQLITE_FCNTL_COMMIT_PHASETWO.
 	isUnconfirmed bool
 
@@ -82,6 +82,7 @@ func (w *sharedWAL) openHandle() *walHandle {
 }
 
 func (h *walHandle) close() {
+	h.endDeferredCommit(errClosed)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.index.unlockSlots(h.heldSlots)
@@ -166,24 +167,30 @@ func (w *sharedWAL) getFrameOffset(frameIndex int) int64 {
 }
 
 // appendFrame stores a frame, dropping any rolled-back frames at or after it, and commits if it is a commit frame.
-func (h *walHandle) appendFrame(header, page []byte, offset int64, hasOtherWriter bool) error {
+func (h *walHandle) appendFrame(header, page []byte, offset int64, mode commitMode) error {
 	pageIndex := binary.BigEndian.Uint32(header) - 1
 	if err := h.storeFrame(page, offset, &pageIndex); err != nil {
 		return err
 	}
-	pageCount := binary.BigEndian.Uint32(header[4:])
-	switch {
-	case pageCount == 0:
+	h.commitError = nil
+	switch size := int64(binary.BigEndian.Uint32(header[4:])) * h.pageSize; {
+	case size == 0:
 		return nil
-	case hasOtherWriter:
+	case mode == commitRefused:
 		return errTwoDatabases
+	case mode == commitDeferred:
+		h.deferCommit(size)
+		return nil
 	default:
-		return h.commit(int64(pageCount) * h.pageSize)
+		return h.commit(size)
 	}
 }
 
 // rewriteFrame replaces the page of an uncommitted frame.
 func (h *walHandle) rewriteFrame(page []byte, offset int64) error {
+	if h.replaceFirstPage(page, offset) {
+		return nil
+	}
 	return h.storeFrame(page, offset, nil)
 }
 
@@ -198,8 +205,8 @@ func (h *walHandle) storeFrame(page []byte, offset int64, appendedPageIndex *uin
 	defer h.mutex.Unlock()
 	frameIndex, isPage := h.findFrameLocked(offset)
 	if !isPage || int64(len(page)) != h.pageSize || frameIndex < h.committedCount || frameIndex > len(h.framePages) {
-		return fmt.Errorf("%w: SQLite wrote %d bytes at WAL offset %d, with page size %d and %d of %d frames committed",
-			quorum.ErrFailed, len(page), offset, h.pageSize, h.committedCount, len(h.framePages))
+		return fmt.Errorf("%w: a write of %d bytes at WAL offset %d, with page size %d and %d of %d frames committed",
+			errCallOrder, len(page), offset, h.pageSize, h.committedCount, len(h.framePages))
 	}
 	h.hasWritten = true
 	if appendedPageIndex != nil {
@@ -235,6 +242,8 @@ func (w *sharedWAL) readFrame(data []byte, offset int64) (baseOffset int64, isFo
 	case !isPage: // SQLite is recomputing checksums.
 		clear(data)
 		return 0, false, nil
+	case frameIndex >= len(w.framePages):
+		return 0, false, fmt.Errorf("%w: a read of WAL frame %d, expected one below %d", errCallOrder, frameIndex, len(w.framePages))
 	case frameIndex < w.foldedCount:
 		return int64(w.framePages[frameIndex]) * w.pageSize, true, nil
 	default:
@@ -266,6 +275,9 @@ func (w *sharedWAL) readBase(data []byte, offset int64) error {
 
 // backfillPage handles a checkpoint's write to the main file. A page without a pre-image is current already.
 func (h *walHandle) backfillPage(page []byte, offset int64) error {
+	if !h.isBackfilling {
+		return fmt.Errorf("%w: a write at database offset %d in WAL mode, outside a checkpoint", errCallOrder, offset)
+	}
 	if h.isFrameFolded {
 		return nil
 	}

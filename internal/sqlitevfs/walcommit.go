@@ -8,7 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
-var errAbandonedCommit = fmt.Errorf("%w: SQLite rolled back a transaction after its commit frame was durable", quorum.ErrFailed)
+var errAbandonedCommit = fmt.Errorf("%w: SQLite reported an error, such as SQLITE_NOMEM, for a commit that is stored", quorum.ErrFailed)
 
 // commit makes the uncommitted frames durable, before SQLite publishes them in the index.
 func (h *walHandle) commit(size int64) error {
@@ -43,6 +43,17 @@ func (h *walHandle) commit(size int64) error {
 	return nil
 }
 
+// confirmCommit returns nil only if the commit that SQLite is about to report is stored.
+func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
+	if hasPartialFrame {
+		return errUnstoredCommit
+	}
+	h.storeDeferredCommit()
+	err := h.commitError
+	h.isUnconfirmed, h.commitError = false, nil
+	return err
+}
+
 // checkConfirmed replaces checkPublishedLocked in exclusive mode, where SQLite
 // releases no lock and may keep the index to itself. It reads no page, takes no
 // lock and restarts no WAL between a commit frame and the confirmation, unless
@@ -71,7 +82,7 @@ func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64
 
 // collectFrames returns a transaction with the pages of the uncommitted frames.
 func (h *walHandle) collectFrames(size int64, isShared bool) (*volume.Transaction, error) {
-	if h.stream != nil && !isShared {
+	if h.stream != nil && h.firstPage == nil && !isShared {
 		return h.stream, nil
 	}
 	if err := h.endStream(); err != nil {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-
-	"github.com/pumice-fleetworks/picket/internal/quorum"
 )
 
 // https://www.sqlite.org/walformat.html#the_wal_index_file_format
@@ -15,6 +13,7 @@ const (
 	checkpointSlot   slotSet = 1 << 1
 	restartSlots     slotSet = 0b1111 << 4 // The read slots from 1, which a restart of the WAL locks together.
 	frameCountOffset         = 16
+	indexHeadersSize         = 96 // Of both copies.
 
 	exclusiveHolder = -1
 )
@@ -110,6 +109,10 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.waitForDeferredCommitLocked()
+	if h.isCheckpointStale && h.heldSlots&checkpointSlot != 0 {
+		return errBusy
+	}
 	if h.heldSlots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
 		h.endWritingLocked()
 	}
@@ -132,30 +135,41 @@ func (h *walHandle) overlapsRestartAndCheckpointLocked(slots slotSet) bool {
 }
 
 func (h *walHandle) unlockIndex(slots slotSet) (err error) {
+	h.storeDeferredCommit()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	slots &= h.heldSlots
+	if slots&writeSlot != 0 {
+		err = h.checkPublishedLocked()
+	}
 	// A connection whose snapshot is stale also takes and releases this lock, but writes nothing.
 	if slots&writeSlot != 0 && h.hasWritten {
-		if h.publisher == h {
-			err = h.checkPublishedLocked()
-		}
 		h.endWritingLocked()
 		h.tryFoldLocked()
+	}
+	if slots&checkpointSlot != 0 {
+		h.isCheckpointStale = false
 	}
 	h.index.unlockSlots(slots)
 	h.heldSlots &^= slots
 	return err
 }
 
-// checkPublishedLocked makes the database fail if SQLite abandoned a transaction
-// that the volume has committed, as it does when it runs out of memory.
-func (w *sharedWAL) checkPublishedLocked() error {
-	publishedCount := int(binary.NativeEndian.Uint32(w.index.regions[0][frameCountOffset:]))
-	if publishedCount == w.committedCount {
+// checkPublishedLocked makes the database fail if the index and the volume disagree about the last
+// commit. SQLite abandons a transaction that the volume has committed when it runs out of memory.
+func (h *walHandle) checkPublishedLocked() (err error) {
+	if len(h.index.regions) == 0 {
 		return nil
 	}
-	err := fmt.Errorf("%w: SQLite published %d WAL frames, but %d are committed", quorum.ErrFailed, publishedCount, w.committedCount)
-	w.database.setFailure(err)
+	switch publishedCount := int(binary.NativeEndian.Uint32(h.index.regions[0][frameCountOffset:])); {
+	case publishedCount > h.committedCount:
+		err = fmt.Errorf("%w: %d WAL frames are published, and %d committed", errUnstoredCommit, publishedCount, h.committedCount)
+		h.commitError = err
+	case publishedCount < h.committedCount && h.publisher == h:
+		err = errAbandonedCommit
+	default:
+		return nil
+	}
+	h.database.setFailure(err)
 	return err
 }

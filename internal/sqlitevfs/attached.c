@@ -1,0 +1,118 @@
+// What the VFS can learn about the other databases of a connection, through SQLite's public API.
+#include <string.h>
+
+#include "_cgo_export.h"
+
+enum {
+    FIRST_ATTACHED_INDEX = 2, // After main and temp.
+    // https://www.sqlite.org/fileformat2.html#the_rollback_journal
+    JOURNAL_PAGE_SIZE_OFFSET = 24,
+    JOURNAL_HEADER_SIZE = 28,
+    FIRST_WAL_BYTE = 0x37,
+};
+
+static const char *get_schema(picket_file *file, int index) {
+    return file->connection == NULL ? NULL : file->vfs->sqlite.db_name(*file->connection, index);
+}
+
+static void *get_schema_pointer(picket_file *file, const char *schema, int opcode) {
+    void *result = NULL;
+    file->vfs->sqlite.file_control(*file->connection, schema, opcode, &result);
+    return result;
+}
+
+// It is false for a temporary or in-memory database, which does not outlive a crash.
+static bool is_persistent(picket_file *file, const char *schema) {
+    const char *path = file->vfs->sqlite.db_filename(*file->connection, schema);
+    abi_vfs *vfs = get_schema_pointer(file, schema, ABI_FCNTL_VFS_POINTER);
+    return path != NULL && path[0] != '\0' && strcmp(vfs->zName, "memdb") != 0;
+}
+
+// SQLite writes the header of a rollback journal at the first change, and closes, truncates or
+// zeroes it at the end of the transaction.
+static bool has_rollback_header(abi_file *journal) {
+    if (journal->pMethods == NULL) {
+        return false;
+    }
+    unsigned char header[JOURNAL_HEADER_SIZE];
+    int code = journal->pMethods->xRead(journal, header, sizeof header, 0);
+    if (code != ABI_OK) {
+        return code != ABI_IOERR_SHORT_READ;
+    }
+    return header[0] != FIRST_WAL_BYTE && picket_is_nonzero(header + JOURNAL_PAGE_SIZE_OFFSET);
+}
+
+// Advances writer, initially zero, to the next persistent database on which file's connection has
+// a write transaction. It finds none on a connection without attached databases.
+bool picket_find_next_writer(picket_file *file, picket_writer *writer) {
+    if (get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        return false;
+    }
+    const char *schema;
+    while ((schema = get_schema(file, writer->next_index++)) != NULL) {
+        if (file->vfs->sqlite.txn_state(*file->connection, schema) == ABI_TXN_WRITE &&
+            is_persistent(file, schema)) {
+            writer->file = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
+            writer->journal = get_schema_pointer(file, schema, ABI_FCNTL_JOURNAL_POINTER);
+            return true;
+        }
+    }
+    return false;
+}
+
+// Nothing reveals a change in WAL mode before the commit frame, or any with journal_mode=OFF.
+bool picket_has_known_changes(const picket_writer *writer) {
+    return writer->file != NULL && writer->file->wal != NULL ? writer->file->is_deferred
+                                                             : has_rollback_header(writer->journal);
+}
+
+// An unqualified PRAGMA journal_mode=OFF reaches only the main database's VFS but applies to
+// attached databases too.
+bool picket_is_unjournaled(picket_file *file) {
+    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (writer.file == file) {
+            return writer.journal->pMethods == NULL;
+        }
+    }
+    return false;
+}
+
+// SQLite runs the first phase of a commit on each database in turn, so a later one in WAL mode has
+// yet to show whether it has changes.
+picket_commit_mode picket_choose_commit_mode(picket_file *file) {
+    picket_commit_mode mode = COMMIT_NOW;
+    bool is_later = false;
+    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (writer.file == file) {
+            is_later = true;
+        } else if (picket_has_known_changes(&writer)) {
+            return COMMIT_REFUSED;
+        } else if (is_later && writer.file != NULL && writer.file->wal != NULL) {
+            mode = COMMIT_DEFERRED;
+        }
+    }
+    return mode;
+}
+
+// Follows an error that makes SQLite roll back. It undoes a rollback mode's commit by itself.
+void picket_revoke_deferred_commits(picket_file *file) {
+    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (writer.file != NULL && writer.file->wal != NULL && writer.file->is_deferred) {
+            writer.file->is_deferred = false;
+            (void)CALL_GO(file->vfs, picketRevokeCommit(writer.file->handle));
+        }
+    }
+}
+
+// Returns an error if a Picket database of file's connection has failed.
+int picket_check_connection(picket_file *file) {
+    int code = ABI_OK;
+    const char *schema;
+    for (int index = 0; code == ABI_OK && (schema = get_schema(file, index)) != NULL; index++) {
+        picket_file *database = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
+        if (database != NULL) {
+            code = CALL_GO(file->vfs, picketCheckFailure(database->handle));
+        }
+    }
+    return code;
+}

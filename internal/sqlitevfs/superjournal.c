@@ -1,0 +1,98 @@
+// The sqlite3_io_methods of the super-journal of a connection whose main database is on Picket.
+//
+// SQLite names it after the main database, so it has no local path and is not stored. If the
+// journal of an attached local file named it, recovery would take its absence for a commit and
+// keep a partial write. A commit may therefore change only one database, and that one's journal
+// gets no valid super-journal record.
+#include <stddef.h>
+#include <string.h>
+
+#include "_cgo_export.h"
+
+// Filters a write to a rollback journal. Only the record that names a super-journal ends in a write
+// of the magic alone. Without the magic, SQLite ignores the record and always rolls back.
+const void *picket_void_super_record(const void *data, int size) {
+    static const unsigned char magic[] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
+    static const unsigned char zeros[sizeof magic];
+    return size == sizeof magic && memcmp(data, magic, size) == 0 ? zeros : data;
+}
+
+static int write_local_journal(abi_file *journal, const void *data, int size, abi_int64 offset) {
+    const picket_journal_filter *filter = (const picket_journal_filter *)journal->pMethods;
+    return filter->original->xWrite(journal, picket_void_super_record(data, size), size, offset);
+}
+
+static void install_filter(picket_journal_filter *filter, abi_file *journal) {
+    filter->journal = journal;
+    filter->original = journal->pMethods;
+    memcpy(&filter->methods, journal->pMethods, offsetof(abi_io_methods, xShmMap));
+    filter->methods.iVersion = 1;
+    filter->methods.xWrite = write_local_journal;
+    journal->pMethods = &filter->methods;
+}
+
+// SQLite closes a super-journal after the first phase, before it closes or replays any journal.
+static int close_super_journal(abi_file *base) {
+    picket_journal_filter *filter = &((picket_super_journal *)base)->filter;
+    if (filter->journal != NULL && filter->journal->pMethods == &filter->methods) {
+        filter->journal->pMethods = filter->original;
+    }
+    return ABI_OK;
+}
+
+static int read_super_journal(abi_file *base, void *data, int size, abi_int64 offset) {
+    return ABI_IOERR_READ;
+}
+
+// Each write is the journal name of one database of the transaction.
+static int write_super_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
+    picket_super_journal *super = (picket_super_journal *)base;
+    if (super->member == NULL && !picket_is_forked(super->vfs)) {
+        super->member = picket_find_database(data);
+    }
+    return ABI_OK;
+}
+
+// The sync precedes the first phase of every database.
+static int sync_super_journal(abi_file *base, int flags) {
+    picket_super_journal *super = (picket_super_journal *)base;
+    if (super->member == NULL) {
+        return CALL_GO(super->vfs, picketRefuseLocalCommit(super->vfs));
+    }
+    int changed_count = 0;
+    for (picket_writer writer = {0}; picket_find_next_writer(super->member, &writer);) {
+        if (!picket_has_known_changes(&writer)) {
+            continue;
+        }
+        if (++changed_count > 1) {
+            return CALL_GO(super->vfs, picketRefuseCommit(super->member->handle));
+        }
+        // SQLite recognizes an in-memory journal by its methods, and writes no record to it.
+        if (writer.file == NULL && writer.journal->pMethods->xSectorSize != NULL) {
+            install_filter(&super->filter, writer.journal);
+        }
+    }
+    return ABI_OK;
+}
+
+// SQLite would skip the sync of a file with SQLITE_IOCAP_SEQUENTIAL.
+static int get_no_characteristics(abi_file *base) { return 0; }
+
+static const abi_io_methods methods = {
+    .iVersion = 1,
+    .xClose = close_super_journal,
+    .xRead = read_super_journal,
+    .xWrite = write_super_journal,
+    .xTruncate = picket_truncate_nothing,
+    .xSync = sync_super_journal,
+    .xFileSize = picket_get_zero_size,
+    .xFileControl = picket_ignore_control,
+    .xSectorSize = picket_get_sector_size,
+    .xDeviceCharacteristics = get_no_characteristics,
+    PICKET_PRIVATE_FILE_METHODS,
+};
+
+int picket_open_super_journal(picket_vfs *vfs, picket_super_journal *super) {
+    *super = (picket_super_journal){.base.pMethods = &methods, .vfs = vfs};
+    return ABI_OK;
+}
