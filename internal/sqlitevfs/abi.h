@@ -88,6 +88,7 @@ enum {
     SLOT_create_function_v2 = 162,
     SLOT_log = 167,
     SLOT_db_filename = 180,
+    SLOT_db_release_memory = 182,
     SLOT_uri_parameter = 189,
     SLOT_auto_extension = 192,
     SLOT_uri_key = 245,
@@ -171,6 +172,7 @@ struct abi_vfs {
     X(const char *, db_filename, (sqlite3 *, const char *))                                        \
     X(abi_file *, database_file_object, (const char *))                                            \
     X(const char *, filename_journal, (const char *))                                              \
+    X(int, db_release_memory, (sqlite3 *))                                                         \
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
     X(const char *, db_name, (sqlite3 *, int))
 

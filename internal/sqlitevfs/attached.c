@@ -100,6 +100,9 @@ void picket_revoke_deferred_commits(picket_file *file) {
         if (writer.file != NULL && writer.file->wal != NULL && writer.file->is_deferred) {
             writer.file->is_deferred = false;
             (void)CALL_GO(file->vfs, picketRevokeCommit(writer.file->handle));
+            // With a private WAL index, SQLite would go on reading the revoked pages from its
+            // cache.
+            file->vfs->sqlite.db_release_memory(*file->connection);
         }
     }
 }

@@ -1,63 +1,188 @@
 package sqlite_test
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-const createOtherItems = "CREATE TABLE other.entry(value)"
+const (
+	createOtherItems = "CREATE TABLE other.entry(value)"
+	countOtherItems  = "SELECT count(*) FROM entry"
+)
+
+func formatLocalAttach(path, schema string) string {
+	return fmt.Sprintf("ATTACH 'file:%s?vfs=unix' AS %s", path, schema)
+}
 
 func formatAttach(cluster *harness.Cluster, name string) string {
 	return fmt.Sprintf("ATTACH 'file:%s?vfs=picket&config=%s' AS other", name, cluster.ClientConfigPath)
 }
 
+// databaseSetup describes one of the two databases of a connection.
+type databaseSetup struct{ vfs, journalMode string }
+
+// openTwoDatabases returns a connection with one row in main.item and one in other.entry.
+func openTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setups [2]databaseSetup) (c *connection) {
+	t.Helper()
+	if setups[0].vfs == "picket" {
+		c = openConnection(t, cluster, name)
+	} else {
+		c = takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
+	}
+	attach := formatAttach(cluster, name+"-other")
+	if setups[1].vfs != "picket" {
+		attach = formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other")
+	}
+	c.executeStatements(attach, "PRAGMA cache_size=5", "PRAGMA main.journal_mode="+setups[0].journalMode, "PRAGMA other.journal_mode="+setups[1].journalMode,
+		createItems, createOtherItems, insertItems("item", 1, 1), "INSERT INTO entry SELECT value FROM item")
+	return c
+}
+
+// getLSN returns 0 for a local main database.
+func (c *connection) getLSN() uint64 {
+	c.t.Helper()
+	var status struct{ LSN uint64 }
+	require.NoError(c.t, json.Unmarshal([]byte(cmp.Or(c.executeStatements("PRAGMA picket_status"), "{}")), &status))
+	return status.LSN
+}
+
 func TestWriteToTwoDatabasesIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	runForEach(t, [][2]string{{"delete", "delete"}, {"memory", "memory"}, {"wal", "delete"}, {"delete", "wal"}, {"wal", "wal"}}, func(t *testing.T, modes [2]string) {
-		name := modes[0] + "-" + modes[1]
-		c := openConnection(t, cluster, name+"?_cache_size=5")
-		c.executeStatements(formatAttach(cluster, name+"-other"), "PRAGMA main.journal_mode="+modes[0], "PRAGMA other.journal_mode="+modes[1],
-			createItems, createOtherItems, insertItems("item", 1, 1), "INSERT INTO entry SELECT value FROM item")
-
-		c.executeStatements("BEGIN", insertItems("item", 100, 1000), insertItems("entry", 100, 1000))
-		c.expectError("COMMIT", sqlite3.ErrIoErr)
-		require.Contains(t, c.executeStatements("PRAGMA picket_last_error"), "two Picket databases")
-		c.expectOutput("SELECT count(*) FROM item, entry", "1")
-
-		expected := "1"
-		if modes[1] != "wal" {
-			c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 1, 1), "COMMIT")
-			expected = "2"
+	setups := []databaseSetup{{"picket", "delete"}, {"picket", "memory"}, {"picket", "wal"}, {"unix", "delete"}, {"unix", "persist"}, {"unix", "memory"}}
+	for _, main := range setups {
+		for _, other := range setups {
+			if main.vfs != "picket" && other.vfs != "picket" {
+				continue
+			}
+			for _, lockingMode := range []string{"normal", "exclusive"} {
+				name := strings.Join([]string{main.vfs, main.journalMode, other.vfs, other.journalMode, lockingMode}, "-")
+				t.Run(name, func(t *testing.T) { checkTwoDatabases(t, cluster, name, [2]databaseSetup{main, other}, lockingMode) })
+			}
 		}
-		c.close()
-		expectStored(cluster, name, countItems, expected)
-		expectStored(cluster, name+"-other", "SELECT count(*) FROM entry", "1")
+	}
+}
+
+func checkTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setups [2]databaseSetup, lockingMode string) {
+	c := openTwoDatabases(t, cluster, name, setups)
+	c.executeStatements("PRAGMA locking_mode=" + lockingMode)
+	previousLSN := c.getLSN()
+	for _, rowCount := range []int{1, 100} {
+		c.executeStatements("BEGIN", insertItems("item", rowCount, 1000), insertItems("entry", rowCount, 1000))
+		c.expectError("COMMIT", sqlite3.ErrIoErr)
+		require.Contains(t, cmp.Or(c.executeStatements("PRAGMA picket_last_error"), c.executeStatements("PRAGMA other.picket_last_error")), "two Picket databases")
+		c.expectOutput("SELECT count(*) FROM item, entry", "1")
+	}
+	require.Equal(t, previousLSN, c.getLSN(), "a crash must not find one half stored")
+
+	c.executeStatements("ATTACH ':memory:' AS scratch",
+		"BEGIN IMMEDIATE", "INSERT INTO item(value) SELECT value FROM entry", "CREATE TABLE scratch.a(b)", "CREATE TABLE temp.c(d)", "COMMIT",
+		"BEGIN IMMEDIATE", insertItems("item", 100, 1000), "ROLLBACK",
+		"BEGIN IMMEDIATE", "INSERT INTO entry SELECT value FROM item", "COMMIT",
+		"BEGIN IMMEDIATE", "COMMIT")
+	c.expectOutput("PRAGMA integrity_check", "ok")
+	c.expectOutput("SELECT count(*) FROM item, entry", "6")
+	c.close()
+	if setups[0].vfs == "picket" {
+		openConnection(t, cluster, name).expectOutput(countItems, "2")
+	}
+	if setups[1].vfs == "picket" {
+		openConnection(t, cluster, name+"-other").expectOutput(countOtherItems, "3")
+	}
+}
+
+// SQLite publishes the first database's WAL commit before the second database refuses it.
+func TestTwoDatabasesHideRefusedCommitFromReaders(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	writer := openTwoDatabases(t, cluster, "orders", [2]databaseSetup{{"picket", "wal"}, {"picket", "wal"}})
+	var group errgroup.Group
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, statement := range []string{"SELECT value FROM item WHERE id = 1", "PRAGMA wal_checkpoint"} {
+		reader := openConnection(t, cluster, "orders")
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				if output, err := sqlclient.QueryRows(t.Context(), reader.Conn, statement); err != nil || output == "refused" {
+					return errors.Join(fmt.Errorf("%s returned %q", statement, output), err)
+				}
+			}
+			return nil
+		})
+	}
+	for range 300 {
+		writer.executeStatements("BEGIN IMMEDIATE", "UPDATE item SET value = 'refused'", insertItems("entry", 1, 1))
+		writer.expectError("COMMIT", sqlite3.ErrIoErr)
+		writer.executeStatements("BEGIN IMMEDIATE", insertItems("item", 1, 100), "COMMIT")
+	}
+	cancel()
+	require.NoError(t, group.Wait())
+	writer.expectOutput("PRAGMA integrity_check", "ok")
+	writer.expectOutput(countItems+" WHERE value != 'refused'", "301")
+}
+
+func TestTwoDatabasesReportFailureOfDeferredCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, harness.Patch{
+		Path: "internal/volume/transaction.go", Function: "Commit", Statement: "if t.GetSize() > 1<<20 { return ErrTooLarge }",
+	})
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath})
+		client.MustExecute("PRAGMA journal_mode="+journalMode, createItems, formatAttach(cluster, journalMode+"-other"), "PRAGMA other.journal_mode=wal",
+			"BEGIN IMMEDIATE", insertItems("item", 1200, 1000))
+		_, err := client.Execute("COMMIT")
+		require.EqualValues(t, sqlite3.ErrFull, sqlclient.GetCode(err))
+		client.ExpectOutput(countItems, "0")
+		client.MustExecute("BEGIN IMMEDIATE", insertItems("item", 1, 1), "COMMIT")
+		client.MustClose()
+		expectStored(cluster, journalMode, countItems, "1")
 	})
 }
 
-func TestWriteToLocalAndPicketDatabases(t *testing.T) {
+// SQLite keeps the WAL index to itself, so the first commit cannot be revoked in place.
+func TestTwoDatabasesWithPrivateIndexFail(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	writeBoth := []string{createItems, createOtherItems, "BEGIN", insertItems("item", 3, 1), insertItems("entry", 5, 1), "COMMIT"}
-
-	c := openConnection(t, cluster, "main")
-	c.executeStatements(fmt.Sprintf("ATTACH 'file:%s?vfs=unix' AS other", filepath.Join(t.TempDir(), "other.db")))
-	c.executeStatements(writeBoth...)
-	c.expectOutput("SELECT count(*) FROM item, entry", "15")
+	c := openConnection(t, cluster, "orders")
+	c.executeStatements("PRAGMA locking_mode=exclusive", "PRAGMA journal_mode=wal", formatAttach(cluster, "other"), "PRAGMA other.journal_mode=wal",
+		createOtherItems, "BEGIN IMMEDIATE", createItems, "COMMIT", "BEGIN", insertItems("item", 1, 1), insertItems("entry", 1, 1))
+	c.expectError("COMMIT", sqlite3.ErrIoErr)
+	c.expectError(countItems, sqlite3.ErrIoErr)
 	c.close()
-	expectStored(cluster, "main", countItems, "3")
+	expectStored(cluster, "orders", countItems, "0")
+}
 
-	c = takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
-	c.executeStatements(formatAttach(cluster, "attached"))
-	c.executeStatements(writeBoth...)
+// SQLite would keep their super-journal beside the main database.
+func TestWriteToTwoLocalFilesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := openTwoDatabases(t, startCluster(t), "orders", [2]databaseSetup{{"picket", "delete"}, {"unix", "delete"}})
+	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "last.db"), "last"))
+	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE"} {
+		c.executeStatements(begin, "CREATE TABLE last.moved AS SELECT * FROM entry", "DELETE FROM entry")
+		c.expectError("COMMIT", sqlite3.ErrIoErr)
+		c.expectOutput("SELECT count(*), (SELECT count(*) FROM last.sqlite_schema) FROM entry", "1|0")
+	}
+}
+
+func TestUnjournaledWriteToAttachedDatabaseIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	c := takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
+	c.executeStatements(formatAttach(cluster, "attached"), createOtherItems, insertItems("entry", 5, 1))
 
 	// An unqualified PRAGMA bypasses the VFS of an attached database.
 	c.executeStatements("PRAGMA journal_mode=OFF")
@@ -66,10 +191,10 @@ func TestWriteToLocalAndPicketDatabases(t *testing.T) {
 	c.executeStatements("PRAGMA journal_mode=MEMORY")
 	c.expectOutput("PRAGMA other.journal_mode=WAL", "wal")
 	c.close()
-	expectStored(cluster, "attached", "SELECT count(*) FROM entry", "5")
+	expectStored(cluster, "attached", countOtherItems, "5")
 }
 
-// The file size limit of the script fails a local database's commit after Picket has committed.
+// The transaction shrinks the Picket database, and its local half would exceed a file size limit.
 func TestFailedLocalCommitUndoesPicketCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

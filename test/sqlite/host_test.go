@@ -105,11 +105,11 @@ func compileC(t *testing.T, sourcePath string) string {
 }
 
 // compileCWithDriverSQLite links a C program with the SQLite of mattn/go-sqlite3.
-func compileCWithDriverSQLite(t *testing.T, sourcePath string) string {
+func compileCWithDriverSQLite(t *testing.T, sourcePath string, flags ...string) string {
 	t.Helper()
 	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
 	listCommand.Dir = harness.GetRootDirectory()
 	directory, programPath := harness.MustRunCommand(t, listCommand), filepath.Join(t.TempDir(), "program")
-	runCommand(t, harness.NewCommand(t, "cc", "-I", directory, "-o", programPath, sourcePath, filepath.Join(directory, "sqlite3-binding.c"), "-lm"))
+	runCommand(t, harness.NewCommand(t, "cc", append(flags, "-I", directory, "-o", programPath, sourcePath, filepath.Join(directory, "sqlite3-binding.c"), "-lm")...))
 	return programPath
 }

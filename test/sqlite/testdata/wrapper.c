@@ -1,26 +1,11 @@
 // Scenarios that intercept the VFS. Usage: wrapper EXTENSION_PATH wrap|restart
-#include <sqlite3.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
+
+#include "connection.h"
 
 static sqlite3_vfs *picket_vfs, wrapper_vfs;
 static sqlite3_io_methods intercepted_methods;
 static sqlite3 *writer;
-
-static void expect_result(sqlite3 *connection, const char *statements, int expected) {
-    int code = sqlite3_exec(connection, statements, NULL, NULL, NULL);
-    if (code != expected) {
-        fprintf(stderr, "%s: result code %d, expected %d\n", statements, code, expected);
-        exit(1);
-    }
-}
-
-static sqlite3 *open_database(const char *name, const char *vfs_name) {
-    sqlite3 *connection;
-    sqlite3_open_v2(name, &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, vfs_name);
-    return connection;
-}
 
 // As in SQLite's own shims, a wrapper's file is followed by the file that it wraps.
 #define FORWARD(method, parameters, ...)                                                           \
@@ -98,9 +83,7 @@ static void restart_in_checkpoint(void) {
 }
 
 int main(int argument_count, char **arguments) {
-    sqlite3 *loader = open_database(":memory:", NULL);
-    sqlite3_enable_load_extension(loader, 1);
-    sqlite3_load_extension(loader, arguments[1], NULL, NULL);
+    load_extension(arguments[1]);
     writer = open_database(arguments[2], "picket");
     expect_result(writer,
                   "PRAGMA journal_mode=WAL; CREATE TABLE item(value); INSERT INTO item VALUES (0)",
