@@ -1,7 +1,8 @@
 // Command fleet is a stand-in for a fleet of storage nodes and application servers.
 //
 // Each subcommand is a fixed job on one machine. The machines coordinate only by
-// their wall clocks, and write records that `fleet report` merges. See docs/scale.md.
+// their wall clocks, and write records that `fleet merge` or `fleet report` merges.
+// See docs/performance.md and docs/scale.md.
 package main
 
 import (
@@ -18,6 +19,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "fleet", Short: "Run a stand-in for a fleet of storage nodes and application servers", SilenceUsage: true}
 	root.AddCommand(newInitCommand(), newServeCommand(), newLoadCommand(), newObserveCommand(), newReportCommand(), newOpenCommand())
+	root.AddCommand(newRunCommand(), newTakeoverCommand(), newMachineCommand(), newMergeCommand(), newWorkerCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -30,24 +28,20 @@ func getSeriesName(role role, key series) string {
 // loadRun reads every record below directories.
 func loadRun(directories []string) (*run, error) {
 	r := &run{apps: map[int]*appRecord{}, series: map[string]*bench.Timeline{}}
-	for _, directory := range directories {
-		if err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-			switch {
-			case err != nil:
+	if err := visitFiles(directories, func(path string) error {
+		switch {
+		case strings.HasSuffix(path, observerRecordSuffix):
+			return loadRecord(path, &r.observations)
+		case strings.HasSuffix(path, appRecordSuffix):
+			record := &appRecord{}
+			if err := loadRecord(path, record); err != nil {
 				return err
-			case strings.HasSuffix(path, observerRecordSuffix):
-				return loadRecord(path, &r.observations)
-			case strings.HasSuffix(path, appRecordSuffix):
-				record := &appRecord{}
-				if err := loadRecord(path, record); err != nil {
-					return err
-				}
-				return r.addApp(record)
 			}
-			return nil
-		}); err != nil {
-			return nil, err
+			return r.addApp(record)
 		}
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	if len(r.apps) == 0 {
 		return nil, fmt.Errorf("%q hold no file *%s", directories, appRecordSuffix)

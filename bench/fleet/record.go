@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -85,6 +86,21 @@ func loadRecord(path string, record any) error {
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// visitFiles calls visit for each path below directories, until it fails.
+func visitFiles(directories []string, visit func(path string) error) error {
+	for _, directory := range directories {
+		if err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil {
+				return err
+			}
+			return visit(path)
+		}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -80,24 +82,49 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
-func runServers(ctx context.Context, directory deployment.Directory, host, picketPath string) error {
+// serverHost is a machine with the indexes of its nodes and monitors.
+type serverHost struct {
+	name    string
+	indexes map[transport.Role][]int
+}
+
+// listHosts returns the hosts of the nodes in order, and then those that have only a monitor.
+func listHosts(directory deployment.Directory) (hosts []serverHost, err error) {
 	settings, err := config.Load[config.Monitor](directory.GetConfigPath(deployment.GetServerName(transport.RoleMonitor, 0)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var servers []*exec.Cmd
 	addServer := func(role transport.Role, index int, address string) {
-		if server, err := deployment.ParseServer(address, 0); err == nil && server.Host == host {
-			command := newChildCommand(ctx, picketPath, string(role), "--config", directory.GetConfigPath(deployment.GetServerName(role, index)))
-			command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
-			servers = append(servers, command)
+		name, _, splitErr := net.SplitHostPort(address)
+		hostIndex := slices.IndexFunc(hosts, func(host serverHost) bool { return host.name == name })
+		if err = errors.Join(err, splitErr); hostIndex < 0 {
+			hostIndex, hosts = len(hosts), append(hosts, serverHost{name, map[transport.Role][]int{}})
 		}
+		hosts[hostIndex].indexes[role] = append(hosts[hostIndex].indexes[role], index)
+	}
+	for index, node := range settings.InitialMap.Nodes {
+		addServer(transport.RoleNode, index, node.Address)
 	}
 	for index, monitor := range settings.Monitors {
 		addServer(transport.RoleMonitor, index, monitor.Address)
 	}
-	for index, node := range settings.InitialMap.Nodes {
-		addServer(transport.RoleNode, index, node.Address)
+	return hosts, err
+}
+
+func runServers(ctx context.Context, directory deployment.Directory, host, picketPath string) error {
+	hosts, err := listHosts(directory)
+	if err != nil {
+		return err
+	}
+	var servers []*exec.Cmd
+	for _, own := range slices.DeleteFunc(hosts, func(other serverHost) bool { return other.name != host }) {
+		for role, indexes := range own.indexes {
+			for _, index := range indexes {
+				command := newChildCommand(ctx, picketPath, string(role), "--config", directory.GetConfigPath(deployment.GetServerName(role, index)))
+				command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+				servers = append(servers, command)
+			}
+		}
 	}
 	if len(servers) == 0 {
 		return fmt.Errorf("%s has no server on --host %q", directory, host)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/stretchr/testify/require"
 )
 
 func createOptions() *Options {
@@ -37,7 +37,7 @@ func runLocalWorkload(t *testing.T, options *Options) *Database {
 }
 
 func TestWorkloadsMatchTheirModel(t *testing.T) {
-	for workload, expectedIncrements := range map[Workload]uint64{WorkloadSmall: 20, WorkloadWide: 20 * wideUpdateCount, WorkloadRead: 0, WorkloadCold: 0} {
+	for workload, expectedIncrements := range map[Workload]uint64{WorkloadSmall: 20, WorkloadWide: 20 * wideUpdateCount, WorkloadReopen: 20, WorkloadIndex: 0, WorkloadRead: 0, WorkloadCold: 0} {
 		options := createOptions()
 		options.Workload, options.DeleteFraction = workload, 0.5
 		d := runLocalWorkload(t, options)
@@ -65,14 +65,25 @@ func TestVerificationDetectsWrongContent(t *testing.T) {
 }
 
 func TestSchedulesKeepTheMeanRate(t *testing.T) {
-	schedules := createSchedules(&Options{DatabaseCount: 3, Rate: 110, DatabaseSkew: 1, BurstSize: 4})
-	for index, expected := range []float64{180, 90, 60} {
-		schedule := schedules[index]
-		if actual := 4 / (schedule.getStartSeconds(4) - schedule.getStartSeconds(0)); math.Abs(actual-expected) > 1e-6 {
-			t.Errorf("database %d has rate %g, expected %g", index, actual, expected)
-		}
-		if first, last := schedule.getStartSeconds(0), schedule.getStartSeconds(3); first != last {
-			t.Errorf("database %d: a burst starts at %g and ends at %g, expected equal times", index, first, last)
+	const burstCount = 100_000
+	for _, isPoisson := range []bool{false, true} {
+		options := &Options{DatabaseCount: 6, ProcessCount: 2, Rate: 165, DatabaseSkew: 1, ProcessSkew: 1, BurstSize: 4, IsPoisson: isPoisson}
+		schedules, random := append(createSchedules(options, 0), createSchedules(options, 1)...), rand.New(rand.NewPCG(1, 2))
+		for index, expectedRate := range []float64{360, 180, 120, 180, 90, 60} {
+			var start, longGapCount float64
+			for range burstCount {
+				previous := start
+				if start = schedules[index].drawStartSeconds(random); start-previous > 2*4/expectedRate {
+					longGapCount++
+				}
+				for range 3 {
+					if next := schedules[index].drawStartSeconds(random); next != start {
+						t.Fatalf("database %d: a burst starts at %g and continues at %g, expected equal times", index, start, next)
+					}
+				}
+			}
+			require.InEpsilon(t, expectedRate, 4*burstCount/start, map[bool]float64{false: 2.0 / burstCount, true: 0.01}[isPoisson])
+			require.InDelta(t, map[bool]float64{true: math.Exp(-2)}[isPoisson], longGapCount/burstCount, 0.005, "the fraction of gaps above twice the mean")
 		}
 	}
 }
@@ -93,29 +104,24 @@ func TestKeySamplerFollowsTheSkew(t *testing.T) {
 
 func TestReportMergesWorkersAndOmitsRestartedNodes(t *testing.T) {
 	options := &Options{TimelineInterval: time.Second}
-	responses := make([]workerResponse, 2)
-	for index := range responses {
+	processes := make([]ProcessResult, 2)
+	for index := range processes {
 		latencies := Timeline{IntervalLength: options.TimelineInterval}
 		for range 100 {
 			latencies.RecordLatency(time.Duration(2*index)*time.Second, time.Duration(1+9*index)*time.Millisecond)
 		}
-		responses[index] = workerResponse{Intervals: latencies.ExportIntervals(), CPUTime: 10 * time.Millisecond}
+		processes[index] = ProcessResult{Index: index, Intervals: latencies.ExportIntervals(), CPUTime: 10 * time.Millisecond}
 	}
-	createNodeReport := func(bootID, value uint64) *wire.NodeReport {
-		return &wire.NodeReport{BootID: bootID, Counters: []wire.Counter{
-			{Name: "cpu_nanoseconds", Value: 1000 * value}, {Name: "a_written_bytes", Value: value}, {Name: "b_written_bytes", Value: value},
-		}}
+	createSample := func(bootID uint64, value float64) NodeSample {
+		return NodeSample{BootID: bootID, Counters: Counters{"cpu_nanoseconds": 1000 * value, "a_written_bytes": value, "b_written_bytes": value}}
 	}
-	usage := usageSample{createNodeReport(1, 3000), createNodeReport(3, 5), nil}.
-		subtractSample(usageSample{createNodeReport(1, 1000), createNodeReport(2, 1000), createNodeReport(4, 1000)})
-	report, err := createReport(options, responses, usage, 4*time.Second)
-	if err != nil {
-		t.Fatal(err)
-	}
+	nodes := subtractSamples([]NodeSample{createSample(1, 3000), createSample(3, 5), {}}, []NodeSample{createSample(1, 1000), createSample(2, 1000), createSample(4, 1000)})
+	report := (&Measurement{Options: *options, Elapsed: 4 * time.Second, Processes: processes, Nodes: nodes}).CreateReport()
 	for name, values := range map[string][2]float64{
 		"commits/s":               {report.CommitsPerSecond, 50},
 		"p50":                     {report.P50Milliseconds, 1},
 		"p99":                     {report.P99Milliseconds, 10},
+		"worst process":           {float64(report.WorstProcess.Index), 1},
 		"client CPU":              {report.ClientCPUMicroseconds, 100},
 		"storage CPU":             {report.StorageCPUMicroseconds, 10},
 		"disk bytes":              {report.DiskBytes, 20},

@@ -13,14 +13,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
-const (
-	payloadSize = 200
-	// counterBase keeps the counter at 4 bytes, so an update never changes a record's size.
-	counterBase = 1_000_000_000
-	// preloadRowCount bounds one transaction of the preload, and with it the spill file.
-	preloadRowCount = 1 << 18
-)
-
 // Database is one connection and the content that its transactions must leave.
 // Its statements use context.Background, because the driver starts a goroutine
 // for each statement whose context can end.
@@ -44,7 +36,7 @@ type Database struct {
 
 // NewDatabase returns the database with index under options.Prefix. It is not open yet.
 func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
-	name := fmt.Sprintf("%s-%d", options.Prefix, index)
+	name := options.getDatabaseName(index)
 	dataSourceName := "file:" + url.PathEscape(name)
 	if options.ConfigPath != "" {
 		dataSourceName += "?config=" + url.PathEscape(options.ConfigPath)
@@ -88,6 +80,15 @@ func (d *Database) openConnection() (err error) {
 	if d.connection, err = d.pool.Conn(context.Background()); err != nil {
 		return errors.Join(err, d.pool.Close())
 	}
+	if script := d.options.formatCacheScript(); script != "" {
+		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
+			return err
+		}
+	}
+	return d.setJournalMode()
+}
+
+func (d *Database) setJournalMode() error {
 	return d.expectResult("PRAGMA journal_mode = "+d.options.JournalMode, d.options.JournalMode)
 }
 
@@ -160,20 +161,12 @@ func (d *Database) preloadRows() error {
 		return fmt.Errorf("the database must be empty without --reuse: %w", err)
 	}
 	d.isCreated = true
-	script := `BEGIN IMMEDIATE;
-		CREATE TABLE account(id INTEGER PRIMARY KEY, counter INTEGER, payload TEXT);
-		CREATE TABLE event(id INTEGER PRIMARY KEY, account_id INTEGER, payload TEXT);
-		CREATE INDEX event_by_account ON event(account_id);`
-	for firstID := 0; firstID < d.options.RowCount; firstID += preloadRowCount {
-		rowCount := min(preloadRowCount, d.options.RowCount-firstID)
-		d.attempted.AccountCount += uint64(rowCount)
-		script += fmt.Sprintf(`WITH RECURSIVE series(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM series LIMIT %d)
-			INSERT INTO account SELECT id, %d, hex(randomblob(%d)) FROM series;
-			COMMIT`, firstID, rowCount, counterBase, payloadSize/2)
+	for _, script := range d.options.listPreloadScripts() {
+		d.attempted.AccountCount = min(d.attempted.AccountCount+preloadRowCount, uint64(d.options.RowCount))
 		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
-			return fmt.Errorf("preload %d rows, at row %d: %w", d.options.RowCount, firstID, err)
+			return fmt.Errorf("preload %d rows, at row %d: %w", d.options.RowCount, d.acknowledged.AccountCount, err)
 		}
-		d.acknowledged, script = d.attempted, "BEGIN IMMEDIATE;"
+		d.acknowledged = d.attempted
 	}
 	return d.reopenConnection()
 }

@@ -4,6 +4,8 @@ package bench
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,6 +16,10 @@ type Workload string
 const (
 	// WorkloadSmall inserts one indexed 200-byte row and updates one row.
 	WorkloadSmall Workload = "small"
+	// WorkloadReopen is WorkloadSmall with a new connection, and so a new lease, for each transaction.
+	WorkloadReopen Workload = "reopen"
+	// WorkloadIndex inserts one row with a random 36-character primary key and two secondary indexes.
+	WorkloadIndex Workload = "index"
 	// WorkloadWide updates 300 rows that are spread evenly over the database.
 	WorkloadWide Workload = "wide"
 	// WorkloadRead selects one row with an empty SQLite page cache.
@@ -22,24 +28,32 @@ const (
 	WorkloadCold Workload = "cold"
 )
 
+const workloadNames = "small, reopen, index, wide, read or cold"
+
 // IsReadOnly reports whether the workload only selects.
 func (w Workload) IsReadOnly() bool { return w == WorkloadRead || w == WorkloadCold }
 
 // Options describes a run.
 type Options struct {
 	// ConfigPath is the client configuration, or "" for $PICKET_CONFIG.
-	ConfigPath    string   `json:"-"`
+	ConfigPath string `json:"-"`
+	// ExtensionPath is the libpicket.so that the workers load, or "" for the Go driver.
+	ExtensionPath string   `json:"extension,omitempty"`
 	Workload      Workload `json:"workload"`
 	DatabaseCount int      `json:"databases"`
 	ProcessCount  int      `json:"processes"`
 	// RowCount is the number of rows that each database starts with.
 	RowCount    int    `json:"rows"`
 	JournalMode string `json:"journal_mode"`
+	// CacheKiB is the size of SQLite's page cache, or 0 for its default.
+	CacheKiB int `json:"cache_kib"`
 	// Rate is the mean number of transactions per second and database, or 0 for a closed loop.
-	Rate float64 `json:"rate"`
-	// KeySkew and DatabaseSkew are the Zipf exponents of the row IDs and of the databases' rates. 0 is uniform.
+	Rate      float64 `json:"rate"`
+	IsPoisson bool    `json:"poisson"`
+	// The skews are the Zipf exponents of the row IDs, of the rates of one process's databases, and of the processes' rates. 0 is uniform.
 	KeySkew      float64 `json:"key_skew"`
 	DatabaseSkew float64 `json:"database_skew"`
+	ProcessSkew  float64 `json:"process_skew"`
 	// BurstSize transactions of a database have the same scheduled start.
 	BurstSize int `json:"burst"`
 	// DeleteFraction of the small transactions also delete the oldest inserted row.
@@ -48,6 +62,11 @@ type Options struct {
 
 	Warmup   time.Duration `json:"-"`
 	Duration time.Duration `json:"-"`
+	// EndsOnTime drops the transactions that have not started by the end of Duration. The measurement
+	// then has those that start within it, instead of those that end after Warmup. The extension's host always does so.
+	EndsOnTime bool `json:"-"`
+	// Fault is the argument of Runner.InjectFault, or "". The first phase has none.
+	Fault string `json:"fault,omitempty"`
 	// TimelineInterval is the length of each interval of Report.Timeline, or 0 for no timeline.
 	TimelineInterval time.Duration `json:"-"`
 
@@ -59,6 +78,8 @@ type Options struct {
 	Keeps bool `json:"-"`
 }
 
+func (o *Options) getDatabaseName(index int) string { return fmt.Sprintf("%s-%d", o.Prefix, index) }
+
 // Validate returns an error that names the first invalid flag.
 func (o *Options) Validate() error {
 	isWithin := func(value, maximum float64) bool { return value >= 0 && value <= maximum }
@@ -68,7 +89,7 @@ func (o *Options) Validate() error {
 		isValid  bool
 		expected string
 	}{
-		{"workload", o.Workload, o.Workload == WorkloadSmall || o.Workload == WorkloadWide || o.Workload.IsReadOnly(), "small, wide, read or cold"},
+		{"workload", o.Workload, slices.Contains([]Workload{WorkloadSmall, WorkloadReopen, WorkloadIndex, WorkloadWide, WorkloadRead, WorkloadCold}, o.Workload), workloadNames},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},
@@ -77,6 +98,12 @@ func (o *Options) Validate() error {
 		{"key-skew", o.KeySkew, isWithin(o.KeySkew, 10), "0 to 10"},
 		{"database-skew", o.DatabaseSkew, isWithin(o.DatabaseSkew, 10), "0 to 10"},
 		{"database-skew", o.DatabaseSkew, o.Rate > 0 || o.DatabaseSkew == 0, "0 without --rate"},
+		{"process-skew", o.ProcessSkew, isWithin(o.ProcessSkew, 10), "0 to 10"},
+		{"process-skew", o.ProcessSkew, o.Rate > 0 || o.ProcessSkew == 0, "0 without --rate"},
+		{"journal-mode", o.JournalMode, slices.Contains([]string{"delete", "truncate", "persist", "memory", "wal"}, strings.ToLower(o.JournalMode)), "delete, truncate, persist, memory or wal"},
+		{"cache-kib", o.CacheKiB, o.CacheKiB >= 0, "at least 0"},
+		{"burst", o.BurstSize, o.ExtensionPath == "" || o.BurstSize == 1, "1 with the extension"},
+		{"delete-fraction", o.DeleteFraction, o.ExtensionPath == "" || o.DeleteFraction == 0, "0 with the extension"},
 		{"burst", o.BurstSize, o.BurstSize >= 1, "at least 1"},
 		{"burst", o.BurstSize, o.Rate > 0 || o.BurstSize == 1, "1 without --rate"},
 		{"delete-fraction", o.DeleteFraction, isWithin(o.DeleteFraction, 1), "0 to 1"},

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -11,25 +12,46 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-type workerProcess struct {
-	command   *exec.Cmd
-	input     io.Closer
+type workerProtocol interface {
+	exchangeMessages(*workerRequest, *workerResponse) error
+}
+
+// gobProtocol exchanges requests and responses with RunWorker.
+type gobProtocol struct {
 	requests  *gob.Encoder
 	responses *gob.Decoder
 }
 
+func (p gobProtocol) exchangeMessages(request *workerRequest, response *workerResponse) error {
+	if err := p.requests.Encode(request); err != nil {
+		return err
+	}
+	return p.responses.Decode(response)
+}
+
+type workerProcess struct {
+	index    int
+	command  *exec.Cmd
+	input    io.Closer
+	protocol workerProtocol
+}
+
 type workerPool []*workerProcess
 
-func (p *workerPool) startWorker(command *exec.Cmd) error {
+func (p *workerPool) startWorker(command *exec.Cmd, options *Options, index int) error {
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start worker %d: %w", len(*p), err)
+	var protocol workerProtocol = gobProtocol{gob.NewEncoder(input), gob.NewDecoder(output)}
+	if options.ExtensionPath != "" {
+		protocol, command.Args = hostProtocol{input, bufio.NewReader(output)}, append(command.Args, listHostArguments(options, index)...)
 	}
-	*p = append(*p, &workerProcess{command, input, gob.NewEncoder(input), gob.NewDecoder(output)})
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start worker %d: %w", index, err)
+	}
+	*p = append(*p, &workerProcess{index, command, input, protocol})
 	return nil
 }
 
@@ -42,7 +64,7 @@ func (p *workerPool) callAll(ctx context.Context, request workerRequest) ([]work
 	var group errgroup.Group
 	for index, process := range *p {
 		group.Go(func() error {
-			err := process.sendRequest(request, index, &responses[index])
+			err := process.sendRequest(request, &responses[index])
 			if err != nil {
 				cancel(err)
 			}
@@ -55,13 +77,10 @@ func (p *workerPool) callAll(ctx context.Context, request workerRequest) ([]work
 	return responses, nil
 }
 
-func (w *workerProcess) sendRequest(request workerRequest, index int, response *workerResponse) error {
-	request.WorkerIndex = index
-	if err := w.requests.Encode(request); err != nil {
-		return fmt.Errorf("write to worker %d: %w", index, err)
-	}
-	if err := w.responses.Decode(response); err != nil {
-		return fmt.Errorf("read from worker %d: %w", index, err)
+func (w *workerProcess) sendRequest(request workerRequest, response *workerResponse) error {
+	request.WorkerIndex = w.index
+	if err := w.protocol.exchangeMessages(&request, response); err != nil {
+		return fmt.Errorf("call worker %d: %w", w.index, err)
 	}
 	if response.Error != "" {
 		return errors.New(response.Error)

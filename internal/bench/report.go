@@ -1,13 +1,15 @@
 package bench
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/prometheus/procfs"
 )
 
 // Summary describes the transactions that ended in one period. Latency counts from the scheduled start.
@@ -28,14 +30,30 @@ type Interval struct {
 	Summary
 }
 
+// ProcessSummary describes the transactions of one client process.
+type ProcessSummary struct {
+	Index int `json:"index"`
+	Summary
+}
+
+// The keys of Report.MachineCounters.
+const (
+	roleStorage = "storage"
+	roleClient  = "client"
+	roleShared  = "shared"
+)
+
 // Report is the result of a run. The storage figures are sums over the nodes.
 type Report struct {
 	Options
 	// Seconds exceeds Options.Duration if the cluster fell behind Options.Rate.
 	Seconds float64 `json:"seconds"`
 	Summary
-	StorageCPUMicroseconds float64 `json:"storage_cpu_us_per_commit"`
-	ClientCPUMicroseconds  float64 `json:"client_cpu_us_per_commit"`
+	// WorstProcess has the highest p99.
+	WorstProcess             ProcessSummary `json:"worst_process"`
+	ClientContextSwitchCount float64        `json:"client_context_switches_per_commit"`
+	StorageCPUMicroseconds   float64        `json:"storage_cpu_us_per_commit"`
+	ClientCPUMicroseconds    float64        `json:"client_cpu_us_per_commit"`
 	// NetworkBytes counts what the nodes received and sent.
 	NetworkBytes          float64 `json:"network_bytes_per_commit"`
 	DiskBytes             float64 `json:"disk_bytes_per_commit"`
@@ -47,10 +65,19 @@ type Report struct {
 	NodeCount    int     `json:"nodes"`
 	// SampledNodeCount omits the nodes that were down or restarted, as do the storage figures.
 	SampledNodeCount int `json:"sampled_nodes"`
-	// LoadAverage is the one-minute load average of the client machine at the end of the load.
-	LoadAverage float64    `json:"load_average"`
-	IsVerified  bool       `json:"verified"`
-	Timeline    []Interval `json:"timeline,omitempty"`
+	// NodeCounters has the increase per commit of each counter of the nodes.
+	NodeCounters Counters `json:"node_counters_per_commit"`
+	// RecordShares has each node's fraction of the records.
+	RecordShares []float64 `json:"node_record_shares"`
+	// MachineCounters has the kernel's counters per commit, summed over the machines of each role. They include unrelated processes.
+	MachineCounters map[string]Counters `json:"machine_counters_per_commit"`
+	// LoadAverage is the highest one-minute load average of a machine at the end of the load.
+	LoadAverage   float64 `json:"load_average"`
+	IsVerified    bool    `json:"verified"`
+	VerifiedCount int     `json:"verified_databases"`
+	// Problems are the reasons why the run is invalid.
+	Problems []string   `json:"problems,omitempty"`
+	Timeline []Interval `json:"timeline,omitempty"`
 }
 
 func summarizeHistogram(histogram *hdrhistogram.Histogram, period time.Duration) Summary {
@@ -80,68 +107,122 @@ func summarizeIntervals(latencies *Timeline, length, elapsed time.Duration) []In
 	return intervals
 }
 
-func createReport(options *Options, responses []workerResponse, usage storageUsage, elapsed time.Duration) (*Report, error) {
-	report := &Report{Options: *options, Seconds: elapsed.Seconds(), NodeCount: usage.nodeCount, SampledNodeCount: usage.sampledNodeCount}
-	var latencies Timeline
-	var clientCPUTime time.Duration
-	for _, response := range responses {
-		latencies.MergeIntervals(response.Intervals)
-		clientCPUTime += response.CPUTime
+// CreateReport summarizes the measurement.
+func (m *Measurement) CreateReport() *Report {
+	report := &Report{
+		Options: m.Options, Seconds: m.Elapsed.Seconds(), NodeCount: len(m.Nodes),
+		VerifiedCount: m.VerifiedCount, IsVerified: m.VerifiedCount == m.Options.DatabaseCount,
 	}
-	report.Summary = latencies.Summarize(0, len(latencies.intervals), elapsed)
-	if options.TimelineInterval > 0 {
-		report.Timeline = summarizeIntervals(&latencies, options.TimelineInterval, elapsed)
+	report.addLatencies(m)
+	if report.CommitCount > 0 {
+		report.addClientUsage(m.Processes)
+		report.addNodeUsage(m.Nodes)
+		report.addMachineUsage(m.Machines)
 	}
-	if report.CommitCount == 0 {
-		return nil, errors.New("no transaction ended after --warmup: raise --duration or --rate")
-	}
-	commitCount := float64(report.CommitCount)
-	report.StorageCPUMicroseconds = float64(usage.cpuTime.Microseconds()) / commitCount
-	report.ClientCPUMicroseconds = float64(clientCPUTime.Microseconds()) / commitCount
-	report.NetworkBytes = float64(usage.networkBytes) / commitCount
-	report.DiskBytes = float64(usage.diskBytes) / commitCount
-	report.ReadCount = float64(usage.readCount) / commitCount
-	report.CommitLogMiB, report.UnfoldedMiB = float64(usage.commitLogSize)/(1<<20), float64(usage.unfoldedSize)/(1<<20)
-	if usage.cpuTime > 0 {
-		report.CommitsPerStorageCore = commitCount / usage.cpuTime.Seconds()
-	}
-	if processFileSystem, err := procfs.NewDefaultFS(); err == nil {
-		if load, err := processFileSystem.LoadAvg(); err == nil {
-			report.LoadAverage = load.Load1
-		}
-	}
-	return report, nil
+	report.addProblems(m.Processes)
+	return report
 }
 
-// FormatText returns the report for a terminal.
-func (r *Report) FormatText() string {
-	var text strings.Builder
-	if len(r.Timeline) > 0 {
-		fmt.Fprintf(&text, "%8s %10s %9s %9s %9s %9s\n", "second", "commits/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
-		for _, row := range r.Timeline {
-			fmt.Fprintf(&text, "%8.2f %10.0f %9.3f %9.3f %9.3f %9.3f\n", row.StartSeconds, row.CommitsPerSecond,
-				row.P50Milliseconds, row.P99Milliseconds, row.P999Milliseconds, row.MaxMilliseconds)
+func (r *Report) addLatencies(m *Measurement) {
+	var latencies Timeline
+	for _, process := range m.Processes {
+		var own Timeline
+		own.MergeIntervals(process.Intervals)
+		latencies.MergeIntervals(process.Intervals)
+		if summary := own.Summarize(0, len(own.intervals), m.Elapsed); summary.P99Milliseconds > r.WorstProcess.P99Milliseconds {
+			r.WorstProcess = ProcessSummary{process.Index, summary}
 		}
-		text.WriteString("\n")
 	}
-	addLine := func(label, format string, arguments ...any) {
-		fmt.Fprintf(&text, "%-12s %s\n", label, fmt.Sprintf(format, arguments...))
+	r.Summary = latencies.Summarize(0, len(latencies.intervals), m.Elapsed)
+	if r.TimelineInterval > 0 {
+		r.Timeline = summarizeIntervals(&latencies, r.TimelineInterval, m.Elapsed)
 	}
-	offeredLoad := "closed loop"
-	if r.Rate > 0 {
-		offeredLoad = fmt.Sprintf("%g transactions/s per database", r.Rate)
+}
+
+func (r *Report) addClientUsage(processes []ProcessResult) {
+	for _, process := range processes {
+		r.ClientCPUMicroseconds += float64(process.CPUTime.Microseconds()) / float64(r.CommitCount)
+		r.ClientContextSwitchCount += float64(process.ContextSwitchCount) / float64(r.CommitCount)
 	}
-	addLine("Workload", "%s, %s, journal mode %s", r.Workload, offeredLoad, r.JournalMode)
-	addLine("Databases", "%d named %s-N, %d rows each, client processes: %d", r.DatabaseCount, r.Prefix, r.RowCount, r.ProcessCount)
-	addLine("Throughput", "%.0f commits/s (%d in %.1f s, load average %.1f)", r.CommitsPerSecond, r.CommitCount, r.Seconds, r.LoadAverage)
-	addLine("Latency", "p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms, max %.3f ms, mean %.3f ms",
-		r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds, r.MeanMilliseconds)
-	addLine("Storage CPU", "%.1f µs per commit, %.0f commits/s per core (%d of %d nodes sampled)",
-		r.StorageCPUMicroseconds, r.CommitsPerStorageCore, r.SampledNodeCount, r.NodeCount)
-	addLine("Client CPU", "%.1f µs per commit", r.ClientCPUMicroseconds)
-	addLine("Network", "%.0f bytes and %.2f reads per commit", r.NetworkBytes, r.ReadCount)
-	addLine("Disk", "%.0f bytes written per commit", r.DiskBytes)
-	addLine("Backlog", "%.0f MiB of commit logs and %.0f MiB of unfolded deltas", r.CommitLogMiB, r.UnfoldedMiB)
-	addLine("Verified", "%t (every row after reopening, and integrity_check)", r.IsVerified)
-	return text.String()
+}
+
+func (r *Report) addNodeUsage(nodes []NodeUsage) {
+	perCommit, finalMiB := Counters{}, Counters{}
+	for _, node := range nodes {
+		if len(node.Increases) > 0 {
+			r.SampledNodeCount++
+		}
+		perCommit.addScaled(node.Increases, 1/float64(r.CommitCount))
+		finalMiB.addScaled(node.FinalValues, 1.0/(1<<20))
+	}
+	r.NodeCounters, r.StorageCPUMicroseconds = perCommit, perCommit["cpu_nanoseconds"]/1e3
+	r.NetworkBytes = perCommit["network_received_bytes"] + perCommit["network_sent_bytes"]
+	r.DiskBytes, r.ReadCount = perCommit.sumBySuffix("_written_bytes"), perCommit["shard_cached_reads"]+perCommit["shard_blocking_reads"]
+	r.CommitLogMiB, r.UnfoldedMiB = finalMiB["commit_log_live_bytes"], finalMiB["shard_unfolded_bytes"]
+	if r.StorageCPUMicroseconds > 0 {
+		r.CommitsPerStorageCore = 1e6 / r.StorageCPUMicroseconds
+	}
+	if recordCount := perCommit[RecordCounter] * float64(r.CommitCount); recordCount > 0 {
+		for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b NodeUsage) int { return a.Index - b.Index }) {
+			r.RecordShares = append(r.RecordShares, node.Increases[RecordCounter]/recordCount)
+		}
+	}
+}
+
+func (r *Report) addMachineUsage(machines []MachineUsage) {
+	r.MachineCounters = map[string]Counters{}
+	for _, machine := range machines {
+		r.LoadAverage = max(r.LoadAverage, machine.LoadAverage)
+		role := roleShared
+		if !machine.HasClients {
+			role = roleStorage
+		} else if !machine.HasNodes {
+			role = roleClient
+		}
+		if r.MachineCounters[role] == nil {
+			r.MachineCounters[role] = Counters{}
+		}
+		r.MachineCounters[role].addScaled(machine.Increases, 1/float64(r.CommitCount))
+	}
+}
+
+func (r *Report) addProblems(processes []ProcessResult) {
+	var failedCount, lateCount, idleCount int
+	for _, process := range processes {
+		if failedCount += process.FailedCount; process.IsLate {
+			lateCount++
+		}
+		if len(process.Intervals) == 0 && (r.Rate == 0 || r.CommitCount == 0) {
+			idleCount++
+		}
+	}
+	addProblem := func(count int, description string) {
+		if count != 0 {
+			r.Problems = append(r.Problems, fmt.Sprintf("%d %s", count, description))
+		}
+	}
+	addProblem(r.DatabaseCount-r.VerifiedCount, "databases are not verified")
+	addProblem(failedCount, "databases have stopped after an error")
+	addProblem(r.ProcessCount-len(processes), "processes have no result")
+	addProblem(lateCount, "processes were not ready by the end of the warmup")
+	addProblem(idleCount, "processes have measured no transaction: raise --duration or --rate")
+}
+
+// PrintReports writes the report of each measurement, and returns the first problem as an error.
+func PrintReports(output io.Writer, measurements []Measurement, printsJSON bool) (err error) {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	for index := range measurements {
+		report := measurements[index].CreateReport()
+		var writeErr error
+		if printsJSON {
+			writeErr = encoder.Encode(report)
+		} else {
+			_, writeErr = fmt.Fprintln(output, report.FormatText())
+		}
+		if err = cmp.Or(err, writeErr); err == nil && len(report.Problems) > 0 {
+			err = errors.New(report.Problems[0])
+		}
+	}
+	return err
 }

@@ -39,28 +39,46 @@ func (s *KeySampler) sampleRowID(random *rand.Rand) int64 {
 	return int64(rank) * permutationPrime % int64(s.rowCount)
 }
 
-// schedule gives the start times of one database's transactions at a fixed rate.
+// schedule gives the start times of one database's transactions.
 type schedule struct {
 	rate      float64
 	burstSize int
+	isPoisson bool
 	// phase in [0, 1) keeps the databases from starting their transactions at the same time.
 	phase float64
+
+	transactionCount int
+	// periodCount is the start of the latest burst, in mean periods.
+	periodCount float64
 }
 
-func createSchedules(options *Options) []schedule {
-	count := options.DatabaseCount
-	totalWeight := computeZipfWeights(count, options.DatabaseSkew)[count-1]
-	schedules := make([]schedule, count)
-	for index := range schedules {
-		share := math.Pow(float64(index+1), -options.DatabaseSkew) / totalWeight
-		schedules[index] = schedule{options.Rate * float64(count) * share, options.BurstSize, float64(index) / float64(count)}
+// createSchedules returns those of one process. Database i is in process i % ProcessCount, and has rank i / ProcessCount there.
+func createSchedules(options *Options, processIndex int) (schedules []schedule) {
+	getWeight := func(index int) float64 {
+		return math.Pow(float64(index/options.ProcessCount+1), -options.DatabaseSkew) * math.Pow(float64(index%options.ProcessCount+1), -options.ProcessSkew)
+	}
+	count, totalWeight := float64(options.DatabaseCount), 0.0
+	for index := range options.DatabaseCount {
+		totalWeight += getWeight(index)
+	}
+	for index := processIndex; index < options.DatabaseCount; index += options.ProcessCount {
+		schedules = append(schedules, schedule{
+			rate: options.Rate * count * getWeight(index) / totalWeight, burstSize: options.BurstSize, isPoisson: options.IsPoisson, phase: float64(index) / count,
+		})
 	}
 	return schedules
 }
 
-// getStartSeconds returns the start of a transaction, counted from the start of the load.
-func (s schedule) getStartSeconds(sequence int) float64 {
-	return (float64(sequence/s.burstSize) + s.phase) * float64(s.burstSize) / s.rate
+// drawStartSeconds returns the start of the next transaction, counted from the start of the load.
+func (s *schedule) drawStartSeconds(random *rand.Rand) float64 {
+	switch {
+	case !s.isPoisson:
+		s.periodCount = float64(s.transactionCount/s.burstSize) + s.phase
+	case s.transactionCount%s.burstSize == 0:
+		s.periodCount += random.ExpFloat64()
+	}
+	s.transactionCount++
+	return s.periodCount * float64(s.burstSize) / s.rate
 }
 
 // sleepUntil returns at deadline or soon after ctx ends. It avoids the runtime's

@@ -8,18 +8,16 @@ import (
 	"io"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
 	_ "github.com/pumice-fleetworks/picket" // Registers the driver.
-	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
 // setUpConcurrency bounds the databases that one worker fills, verifies or deletes at a time.
-const setUpConcurrency = 4
+const setUpConcurrency = 16
 
 // A worker sets up, then configures and generates the load of each phase, and then verifies.
 type workerStep int
@@ -42,9 +40,9 @@ type workerRequest struct {
 
 type workerResponse struct {
 	Error string
-	// Intervals and CPUTime answer the request to generate load.
-	Intervals []*hdrhistogram.Snapshot
-	CPUTime   time.Duration
+	// ProcessResult answers the request to generate load, and VerifiedCount that to verify.
+	ProcessResult
+	VerifiedCount int
 }
 
 type worker struct {
@@ -116,20 +114,16 @@ func (w *worker) setUp(ctx context.Context, request *workerRequest, _ *workerRes
 	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.SetUp() })
 }
 
-func (w *worker) configureLoad(_ context.Context, request *workerRequest, _ *workerResponse) error {
-	w.options, w.keys, w.schedules = request.Options, *NewKeySampler(&request.Options), nil
-	schedules := createSchedules(&w.options)
-	for index := request.WorkerIndex; index < w.options.DatabaseCount; index += w.options.ProcessCount {
-		w.schedules = append(w.schedules, schedules[index])
-	}
-	return nil
+func (w *worker) configureLoad(ctx context.Context, request *workerRequest, _ *workerResponse) error {
+	w.options, w.keys, w.schedules = request.Options, *NewKeySampler(&request.Options), createSchedules(&request.Options, request.WorkerIndex)
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.setJournalMode() })
 }
 
 func (w *worker) generateLoad(ctx context.Context, request *workerRequest, response *workerResponse) error {
 	startTime := time.Now().Add(time.Until(request.StartTime)) // Attaches the monotonic clock.
 	measurementStart := startTime.Add(w.options.Warmup)
-	initialCPUTime := make(chan time.Duration, 1)
-	timer := time.AfterFunc(time.Until(measurementStart), func() { initialCPUTime <- clock.ReadCPUTime() })
+	initialUsage := make(chan ProcessResult, 1)
+	timer := time.AfterFunc(time.Until(measurementStart), func() { initialUsage <- sampleProcess() })
 	defer timer.Stop()
 	latencies := &Timeline{IntervalLength: w.options.TimelineInterval}
 	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *Database) error {
@@ -138,20 +132,23 @@ func (w *worker) generateLoad(ctx context.Context, request *workerRequest, respo
 		return err
 	}
 	sleepUntil(ctx, measurementStart.Add(w.options.Duration))
-	startCPUTime := <-initialCPUTime
-	response.CPUTime, response.Intervals = clock.ReadCPUTime()-startCPUTime, latencies.ExportIntervals()
+	initial, final := <-initialUsage, sampleProcess()
+	response.ProcessResult = ProcessResult{
+		Intervals: latencies.ExportIntervals(), CPUTime: final.CPUTime - initial.CPUTime, ContextSwitchCount: final.ContextSwitchCount - initial.ContextSwitchCount,
+	}
 	return nil
 }
 
-// runTransactions runs every transaction that is scheduled before the end of the measurement, however late.
+// runTransactions runs every transaction that is scheduled before the end of the measurement, however late, unless Options.EndsOnTime is set.
 func (w *worker) runTransactions(ctx context.Context, d *Database, schedule schedule, startTime time.Time, latencies *Timeline) error {
 	sleepUntil(ctx, startTime)
-	for sequence := 0; ctx.Err() == nil; sequence++ {
-		startSeconds := time.Since(startTime).Seconds()
+	for ctx.Err() == nil {
+		now, loadEnd := time.Since(startTime), w.options.Warmup+w.options.Duration
+		startSeconds := now.Seconds()
 		if w.options.Rate > 0 {
-			startSeconds = schedule.getStartSeconds(sequence)
+			startSeconds = schedule.drawStartSeconds(d.random)
 		}
-		if startSeconds >= (w.options.Warmup + w.options.Duration).Seconds() {
+		if startSeconds >= loadEnd.Seconds() || w.options.EndsOnTime && now >= loadEnd {
 			return nil
 		}
 		scheduledStart := time.Duration(startSeconds * float64(time.Second))
@@ -159,15 +156,19 @@ func (w *worker) runTransactions(ctx context.Context, d *Database, schedule sche
 		if err := d.RunTransaction(); err != nil {
 			return err
 		}
-		if end := time.Since(startTime); end >= w.options.Warmup {
+		if end := time.Since(startTime); end >= w.options.Warmup && (!w.options.EndsOnTime || max(now, scheduledStart) >= w.options.Warmup) {
 			latencies.RecordLatency(end-w.options.Warmup, end-scheduledStart)
 		}
 	}
 	return ctx.Err()
 }
 
-func (w *worker) verifyDatabases(ctx context.Context, _ *workerRequest, _ *workerResponse) error {
-	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.Verify() })
+func (w *worker) verifyDatabases(ctx context.Context, _ *workerRequest, response *workerResponse) error {
+	err := w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.Verify() })
+	if err == nil {
+		response.VerifiedCount = len(w.databases)
+	}
+	return err
 }
 
 // cleanUp closes the databases and deletes those that this run has created.

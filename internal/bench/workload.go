@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -17,6 +18,7 @@ const (
 	beginTransaction statementID = iota
 	commitTransaction
 	insertEvent
+	insertKeyedEvent
 	deleteOldestEvent
 	updateAccount
 	updateAccountSeries
@@ -24,19 +26,30 @@ const (
 	statementCount
 )
 
-var statementTexts = [statementCount]string{
-	beginTransaction:  "BEGIN IMMEDIATE",
-	commitTransaction: "COMMIT",
-	insertEvent:       "INSERT INTO event(account_id, payload) VALUES (?, ?)",
-	deleteOldestEvent: "DELETE FROM event WHERE id = (SELECT min(id) FROM event) RETURNING account_id, payload",
-	updateAccount:     "UPDATE account SET counter = counter + 1 WHERE id = ?",
-	updateAccountSeries: `UPDATE account SET counter = counter + 1 WHERE id IN (WITH RECURSIVE series(id) AS
-		(SELECT ? UNION ALL SELECT id + ? FROM series LIMIT ?) SELECT id FROM series)`,
-	selectAccount: "SELECT payload FROM account WHERE id = ?",
+func (o *Options) getWideStride() int { return o.RowCount / wideUpdateCount }
+
+// listStatements returns statements whose parameter 1 is a row ID, and whose parameter 2 is a payload.
+func (o *Options) listStatements() [statementCount]string {
+	return [statementCount]string{
+		beginTransaction:  "BEGIN IMMEDIATE",
+		commitTransaction: "COMMIT",
+		insertEvent:       "INSERT INTO event(account_id, payload) VALUES (?, ?)",
+		insertKeyedEvent:  "INSERT INTO event VALUES (" + randomKeyExpression + ", ?, ?)",
+		deleteOldestEvent: "DELETE FROM event WHERE id = (SELECT min(id) FROM event) RETURNING account_id, payload",
+		updateAccount:     "UPDATE account SET counter = counter + 1 WHERE id = ?",
+		updateAccountSeries: fmt.Sprintf(`UPDATE account SET counter = counter + 1 WHERE id IN (WITH RECURSIVE series(id) AS
+			(SELECT ? UNION ALL SELECT id + %d FROM series LIMIT %d) SELECT id FROM series)`, o.getWideStride(), wideUpdateCount),
+		selectAccount: "SELECT payload FROM account WHERE id = ?",
+	}
+}
+
+// formatEvictionScript returns the statements that empty the client's caches before a read. The nodes' caches stay warm.
+func (o *Options) formatEvictionScript() string {
+	return map[Workload]string{WorkloadRead: "PRAGMA shrink_memory", WorkloadCold: "PRAGMA shrink_memory; PRAGMA picket_drop_cache"}[o.Workload]
 }
 
 func (d *Database) prepareStatements() (err error) {
-	for id, text := range statementTexts {
+	for id, text := range d.options.listStatements() {
 		if d.statements[id], err = d.connection.PrepareContext(context.Background(), text); err != nil {
 			return fmt.Errorf("prepare %s: %w", text, err)
 		}
@@ -46,7 +59,7 @@ func (d *Database) prepareStatements() (err error) {
 
 func (d *Database) executeStatement(id statementID, arguments ...any) error {
 	if _, err := d.statements[id].Exec(arguments...); err != nil {
-		return fmt.Errorf("%s: %w", statementTexts[id], err)
+		return fmt.Errorf("%s: %w", d.options.listStatements()[id], err)
 	}
 	return nil
 }
@@ -55,6 +68,11 @@ func (d *Database) executeStatement(id statementID, arguments ...any) error {
 func (d *Database) RunTransaction() error {
 	if d.options.Workload.IsReadOnly() {
 		return d.readAccount()
+	}
+	if d.options.Workload == WorkloadReopen {
+		if err := errors.Join(d.Close(), d.Attach()); err != nil {
+			return err
+		}
 	}
 	if err := d.executeStatement(beginTransaction); err != nil {
 		return err
@@ -81,11 +99,18 @@ func (d *Database) writeSmall() error {
 		letters[index] = 'a' + byte(d.random.Uint32N(26))
 	}
 	payload := string(letters[:])
-	if err := d.executeStatement(insertEvent, accountID, payload); err != nil {
+	insert := insertEvent
+	if d.options.Workload == WorkloadIndex {
+		insert = insertKeyedEvent
+	}
+	if err := d.executeStatement(insert, accountID, payload); err != nil {
 		return err
 	}
 	d.attempted.EventCount++
 	d.attempted.EventHashSum += hashRow(accountID, payload)
+	if insert == insertKeyedEvent {
+		return nil
+	}
 	if d.random.Float64() < d.options.DeleteFraction {
 		if err := d.deleteEvent(); err != nil {
 			return err
@@ -107,21 +132,16 @@ func (d *Database) deleteEvent() error {
 }
 
 func (d *Database) writeWide() error {
-	stride := int64(d.options.RowCount / wideUpdateCount)
+	stride := int64(d.options.getWideStride())
 	firstID := d.random.Int64N(stride)
 	for index := range int64(wideUpdateCount) {
 		d.attempted.addIncrements(firstID+index*stride, 1)
 	}
-	return d.executeStatement(updateAccountSeries, firstID, stride, wideUpdateCount)
+	return d.executeStatement(updateAccountSeries, firstID)
 }
 
-// readAccount empties SQLite's page cache first, and for WorkloadCold the block cache. The nodes' caches stay warm.
 func (d *Database) readAccount() error {
-	script := "PRAGMA shrink_memory"
-	if d.options.Workload == WorkloadCold {
-		script += "; PRAGMA picket_drop_cache"
-	}
-	if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
+	if _, err := d.connection.ExecContext(context.Background(), d.options.formatEvictionScript()); err != nil {
 		return err
 	}
 	accountID := d.keys.sampleRowID(d.random)

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/deployment"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// metricsTimeout bounds the wait for a paused node. It is below the gap between two phases.
+const metricsTimeout = 900 * time.Millisecond
+
+// build is the directory of the programs to measure. They may be of another
+// release, so they are used only through their commands, files and metrics.
+type build struct{ directory string }
+
+func getOwnDirectory() string {
+	path, _ := os.Executable() // After an error, the working directory is the result.
+	return filepath.Dir(path)
+}
+
+func addBuildFlag(flags *pflag.FlagSet) *build {
+	b := &build{}
+	flags.StringVar(&b.directory, "bin", getOwnDirectory(), "`directory` of the picket, libpicket.so and fleet to measure")
+	return b
+}
+
+func (b *build) getPath(name string) string {
+	// filepath.Join would turn "./picket" into a name to search for in PATH.
+	return b.directory + string(filepath.Separator) + name
+}
+
+func runQuietly(ctx context.Context, path string, arguments ...string) error {
+	command := exec.CommandContext(ctx, path, arguments...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
+	}
+	return nil
+}
+
+// cluster is a temporary directory with the configuration of a cluster, and the data of this machine's servers.
+type cluster struct {
+	directory    deployment.Directory
+	creationTime time.Time
+}
+
+// runInDirectory calls action with a new directory in dataDirectory, and then removes that.
+func runInDirectory(dataDirectory string, action func(*cluster) error) error {
+	path, err := os.MkdirTemp(cmp.Or(dataDirectory, os.Getenv("TMPDIR"), "/var/tmp"), "picket-fleet-")
+	if err != nil {
+		return err
+	}
+	return errors.Join(action(&cluster{deployment.Directory(path), time.Now()}), os.RemoveAll(path))
+}
+
+// runWithLocalCluster calls action while a new cluster runs on this machine. upFlags go to `picket cluster up`.
+func (b *build) runWithLocalCluster(ctx context.Context, upFlags []string, action func(*cluster) error) error {
+	return runInDirectory("", func(c *cluster) error {
+		err := runQuietly(ctx, b.getPath("picket"), append([]string{"cluster", "up", "--detach", "--dir", string(c.directory)}, upFlags...)...)
+		if err == nil {
+			err = action(c)
+		}
+		return cmp.Or(err, runQuietly(context.WithoutCancel(ctx), b.getPath("picket"), "cluster", "down", "--dir", string(c.directory)))
+	})
+}
+
+func (c *cluster) getClientConfigPath() string {
+	return c.directory.GetConfigPath(deployment.ClientName)
+}
+
+func (c *cluster) getNodePath(index int, extension string) string {
+	return c.directory.GetPath(deployment.GetServerName(transport.RoleNode, index) + extension)
+}
+
+// setMemoryBudget does nothing for 0. It adds no other field, which another release might reject.
+func (c *cluster) setMemoryBudget(sizeMiB int) error {
+	if sizeMiB == 0 {
+		return nil
+	}
+	var fields map[string]any
+	content, err := os.ReadFile(c.getClientConfigPath())
+	if err := cmp.Or(err, json.Unmarshal(content, &fields)); err != nil {
+		return err
+	}
+	fields["memory_budget_mib"] = sizeMiB
+	return config.Save(c.getClientConfigPath(), fields)
+}
+
+// newNodeSampler returns a function that reads the metrics of the nodes with indexes.
+func (c *cluster) newNodeSampler(indexes []int) (func(context.Context) []bench.NodeSample, error) {
+	var addresses []string
+	for _, index := range indexes {
+		node, err := config.Load[config.Node](c.getNodePath(index, ".json"))
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, node.MetricsAddress)
+	}
+	return func(ctx context.Context) []bench.NodeSample {
+		ctx, cancel := context.WithTimeout(ctx, metricsTimeout)
+		defer cancel()
+		samples := make([]bench.NodeSample, len(indexes))
+		var requests sync.WaitGroup
+		for position, index := range indexes {
+			requests.Go(func() {
+				samples[position] = bench.NodeSample{Index: index, Counters: fetchCounters(ctx, addresses[position])}
+			})
+		}
+		requests.Wait()
+		return samples
+	}, nil
+}
+
+// fetchCounters returns nil if the node does not answer.
+func fetchCounters(ctx context.Context, address string) bench.Counters {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	counters, lines := bench.Counters{}, bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		if sample, isCounter := strings.CutPrefix(lines.Text(), "picket_node_"); isCounter {
+			name, text, _ := strings.Cut(sample, " ")
+			counters[name], _ = strconv.ParseFloat(text, 64)
+		}
+	}
+	if lines.Err() != nil || response.StatusCode != http.StatusOK {
+		return nil
+	}
+	return counters
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+)
+
+// largeFlags give 133 databases of 100 MB a block cache of 1%, which is five eighths of the budget.
+const largeFlags = "databases=133 processes=1 key-skew=0 memory-budget-mib=203 cache-kib=512 warmup=1m duration=1m"
+
+// shapes maps the name of a load to the defaults of its flags.
+var shapes = map[string]string{
+	"server":      "databases=133 processes=1 rows=2000 rate=400",
+	"slice":       "databases=1596 processes=12 rows=2000",
+	"quarter":     "databases=9975 processes=75 rows=2000",
+	"fleet":       "databases=40000 processes=300 rows=2000",
+	"large":       largeFlags + " rows=460000",
+	"large-index": largeFlags + " rows=280000 workload=index",
+	"lone":        "databases=1",
+	"wide":        "databases=1 workload=wide rows=100000",
+	"cold":        "databases=1 workload=cold rows=100000",
+	"reopen":      "databases=1 workload=reopen",
+	"processes":   "databases=192 processes=192 rows=500 rate=100",
+	"threads":     "databases=1500 processes=1 rows=200",
+}
+
+func describeShapes() string {
+	var text strings.Builder
+	text.WriteString("A SHAPE sets the defaults of the flags:\n")
+	for _, name := range slices.Sorted(maps.Keys(shapes)) {
+		fmt.Fprintf(&text, "  %-12s --%s\n", name, strings.ReplaceAll(shapes[name], " ", " --"))
+	}
+	return text.String() + "\n" + bench.WorkloadHelp
+}
+
+// shapeFlags are common to the commands that run a shape.
+type shapeFlags struct {
+	*bench.Flags
+	command         *cobra.Command
+	build           *build
+	usesDriver      bool
+	memoryBudgetMiB int
+}
+
+func addShapeFlags(command *cobra.Command) *shapeFlags {
+	flags := command.Flags()
+	f := &shapeFlags{Flags: bench.AddFlags(flags), command: command, build: addBuildFlag(flags)}
+	flags.BoolVar(&f.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
+	flags.IntVar(&f.memoryBudgetMiB, "memory-budget-mib", 0, "memory_budget_mib of each client process (default Picket's)")
+	f.IsPoisson, flags.Lookup("poisson").DefValue = true, "true"
+	f.Prefix, f.Keeps, f.EndsOnTime = "shape", true, true
+	_ = flags.MarkHidden("prefix") // The flag exists.
+	return f
+}
+
+// listPhases returns the phases of shape, without the path of the client configuration.
+func (f *shapeFlags) listPhases(shape string) ([]bench.Options, error) {
+	if shapes[shape] == "" {
+		return nil, fmt.Errorf("SHAPE is %q, expected one of %v", shape, slices.Sorted(maps.Keys(shapes)))
+	}
+	for setting := range strings.FieldsSeq(shapes[shape]) {
+		if name, value, _ := strings.Cut(setting, "="); !f.command.Flags().Changed(name) {
+			if err := f.command.Flags().Set(name, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !f.usesDriver {
+		f.ExtensionPath = f.build.getPath("libpicket.so")
+	}
+	return f.ListPhases()
+}
+
+// newRunner returns a runner with neither processes nor nodes.
+func (f *shapeFlags) newRunner(ctx context.Context, phases []bench.Options, c *cluster) (*bench.Runner, error) {
+	for index := range phases {
+		phases[index].ConfigPath = c.getClientConfigPath()
+	}
+	return &bench.Runner{
+		Phases: phases,
+		NewWorkerCommand: func() *exec.Cmd {
+			worker := newChildCommand(ctx, filepath.Join(getOwnDirectory(), "fleet-host"))
+			if f.usesDriver {
+				worker = newChildCommand(ctx, f.build.getPath("fleet"), "worker")
+			}
+			worker.Stdout = nil
+			return worker
+		},
+		SampleNodes:    func(context.Context) []bench.NodeSample { return nil },
+		ReportProgress: func(step string) { f.command.PrintErrf("%5.1f s: %s\n", time.Since(c.creationTime).Seconds(), step) },
+	}, c.setMemoryBudget(f.memoryBudgetMiB)
+}
+
+func newWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "worker", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return bench.RunWorker(command.Context(), os.Stdin, os.Stdout)
+		},
+	}
+}
+
+// addReportFlag returns a function that prints the reports as text, and saves them to the file of --json.
+func addReportFlag(command *cobra.Command) func([]bench.Measurement) error {
+	jsonPath := command.Flags().String("json", os.DevNull, "also write the report of each phase to this `file` as JSON")
+	return func(measurements []bench.Measurement) error {
+		textErr := bench.PrintReports(command.OutOrStdout(), measurements, false)
+		file, err := os.Create(*jsonPath)
+		if err != nil {
+			return errors.Join(textErr, err)
+		}
+		return errors.Join(cmp.Or(textErr, bench.PrintReports(file, measurements, true)), file.Close())
+	}
+}

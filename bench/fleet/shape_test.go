@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// buildPrograms returns the path of a fleet command that has the other programs beside it.
+func buildPrograms(t *testing.T, extensionPath string) string {
+	t.Helper()
+	directory := t.TempDir()
+	sourcePaths, err := filepath.Glob(filepath.Join(harness.GetRootDirectory(), "bench/host/*.c"))
+	require.NoError(t, err)
+	harness.MustRunCommand(t, harness.NewCommand(t, "cc", append(sourcePaths, "-o", filepath.Join(directory, "fleet-host"), "-lsqlite3", "-lm", "-pthread")...))
+	harness.MustRunCommand(t, harness.NewCommand(t, "cp", harness.BuildProgram(t, "./bench/fleet"), harness.BuildProgramWithoutRace(t, "./cmd/picket"), extensionPath, directory))
+	return filepath.Join(directory, "fleet")
+}
+
+func collectReports(t *testing.T, fleetPath, arguments string) (reports []bench.Report, err error) {
+	t.Helper()
+	jsonPath := filepath.Join(t.TempDir(), "reports.json")
+	output, err := harness.NewCommand(t, fleetPath, append(strings.Fields(arguments), "--json", jsonPath)...).CombinedOutput()
+	t.Logf("fleet %s:\n%s", arguments, output)
+	content, readErr := os.ReadFile(jsonPath)
+	require.NoError(t, readErr)
+	for decoder := json.NewDecoder(bytes.NewReader(content)); decoder.More(); {
+		reports = append(reports, bench.Report{})
+		require.NoError(t, decoder.Decode(&reports[len(reports)-1]))
+	}
+	return reports, err
+}
+
+func TestShapeReportsPhasesAndAFault(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildExtension(t))
+	for _, flags := range []string{"--fault pause", "--fault kill --driver --journal-mode wal"} {
+		reports, err := collectReports(t, fleetPath, "run slice --databases 4 --processes 2 --rate 50 --process-skew 1 --seed 1 --warmup 200ms --duration 1s "+flags)
+		require.NoError(t, err)
+		require.Len(t, reports, 2)
+		healthy, faulty := reports[0], reports[1]
+		require.Equal(t, []int{4, 5, 4}, []int{healthy.VerifiedCount, healthy.SampledNodeCount, faulty.SampledNodeCount})
+		require.Less(t, healthy.CommitCount, int64(330), "the schedule has about 240 transactions")
+		require.Positive(t, min(healthy.StorageCPUMicroseconds, healthy.ClientCPUMicroseconds, healthy.MachineCounters["shared"]["cpu_us"]))
+		require.GreaterOrEqual(t, healthy.WorstProcess.P99Milliseconds, healthy.P50Milliseconds)
+		require.Zero(t, faulty.RecordShares[slices.Index(healthy.RecordShares, slices.Max(healthy.RecordShares))], "the fault must hit the busiest node")
+	}
+}
+
+func TestHostVerifiesEachWorkload(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildExtension(t))
+	for _, workload := range []string{"wide", "index", "reopen", "cold"} {
+		reports, err := collectReports(t, fleetPath, "run lone --rows 7000 --warmup 0s --duration 300ms --workload "+workload)
+		require.NoError(t, err)
+		require.True(t, reports[0].IsVerified && reports[0].CommitCount > 0)
+	}
+}
+
+func TestHostDetectsLostCommits(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildPatchedExtension(t, harness.Patch{
+		Path: "internal/volume/transaction.go", Function: "Commit", Statement: "if t.volume.GetSize() > 0 { t.Rollback(); return nil }",
+	}))
+	reports, err := collectReports(t, fleetPath, "run lone --rows 100 --warmup 0s --duration 300ms")
+	require.Error(t, err)
+	require.Equal(t, []string{"1 databases are not verified"}, reports[0].Problems)
+}
+
+func TestMachinesMergeIntoOneReport(t *testing.T) {
+	t.Parallel()
+	fleetPath, configDirectory, outputDirectory := buildPrograms(t, harness.BuildExtension(t)), t.TempDir(), t.TempDir()
+	const hostCount, machineCount = 3, 5
+	harness.MustRunCommand(t, harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf("init --dir %s --picket %s/picket --nodes 3 --hosts %[3]s.1,%[3]s.2,%[3]s.3 --monitors %[3]s.1",
+		configDirectory, filepath.Dir(fleetPath), fmt.Sprintf("127.%d.%d", 1+rand.N(254), rand.N(256))))...))
+	startTime := time.Now().Add(10 * time.Second)
+	for index := range machineCount {
+		command := harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf(
+			"machine quarter --databases 4 --processes 2 --warmup 0s --duration 500ms --phase=--rate=0 --phase=--rate=50 --dir %s --output %s --start %d --index %d",
+			configDirectory, outputDirectory, startTime.Unix(), index))...)
+		command.Stderr = t.Output()
+		require.NoError(t, command.Start())
+		defer func() {
+			if index < hostCount {
+				require.NoError(t, command.Process.Signal(os.Interrupt))
+			}
+			require.NoError(t, command.Wait())
+		}()
+	}
+	harness.WaitUntil(t, time.Minute, func() error {
+		measurements, err := mergeMachines([]string{outputDirectory})
+		if err == nil && len(measurements[0].Machines) < machineCount {
+			return fmt.Errorf("%d machines have a record", len(measurements[0].Machines))
+		}
+		return err
+	})
+	reports, err := collectReports(t, fleetPath, "merge "+outputDirectory)
+	require.NoError(t, err)
+	require.Len(t, reports, 2)
+	require.Equal(t, []int{4, hostCount}, []int{reports[1].VerifiedCount, len(reports[1].RecordShares)})
+	require.Positive(t, min(reports[0].MachineCounters["storage"]["cpu_us"], reports[0].MachineCounters["client"]["cpu_us"]))
+
+	require.NoError(t, os.Remove(filepath.Join(outputDirectory, fmt.Sprint(hostCount, machineRecordSuffix))))
+	reports, err = collectReports(t, fleetPath, "merge "+outputDirectory)
+	require.Error(t, err)
+	require.Contains(t, reports[0].Problems, "1 processes have no result")
+}

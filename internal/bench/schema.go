@@ -1,0 +1,44 @@
+package bench
+
+import "fmt"
+
+const (
+	payloadSize = 200
+	// counterBase keeps the counter at 4 bytes, so an update never changes a record's size.
+	counterBase = 1_000_000_000
+	// preloadRowCount bounds one transaction of the preload, and with it the spill file.
+	preloadRowCount     = 1 << 18
+	randomKeyExpression = "hex(randomblob(18))"
+)
+
+// formatCacheScript returns the statement that sizes a new connection's page cache, or "".
+func (o *Options) formatCacheScript() string {
+	if o.CacheKiB == 0 {
+		return ""
+	}
+	return fmt.Sprintf("PRAGMA cache_size = -%d", o.CacheKiB)
+}
+
+// listPreloadScripts returns one transaction for each preloadRowCount rows. They may be repeated after an error.
+// With WorkloadIndex the payloads are in one event for each account, so that the indexes start at their full size.
+func (o *Options) listPreloadScripts() (scripts []string) {
+	payload := fmt.Sprintf("hex(randomblob(%d))", payloadSize/2)
+	keyType, accountPayload := "INTEGER", payload
+	if o.Workload == WorkloadIndex {
+		keyType, accountPayload = "TEXT", "''"
+	}
+	for firstID := 0; firstID < o.RowCount; firstID += preloadRowCount {
+		series := fmt.Sprintf("WITH RECURSIVE series(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM series LIMIT %d)", firstID, min(preloadRowCount, o.RowCount-firstID))
+		script := fmt.Sprintf(`BEGIN IMMEDIATE;
+			CREATE TABLE IF NOT EXISTS account(id INTEGER PRIMARY KEY, counter INTEGER, payload TEXT);
+			CREATE TABLE IF NOT EXISTS event(id %s PRIMARY KEY, account_id INTEGER, payload TEXT);
+			CREATE INDEX IF NOT EXISTS event_by_account ON event(account_id);
+			%s INSERT OR IGNORE INTO account SELECT id, %d, %s FROM series;`, keyType, series, counterBase, accountPayload)
+		if o.Workload == WorkloadIndex {
+			script += fmt.Sprintf(`CREATE INDEX IF NOT EXISTS event_by_prefix ON event(substr(payload, 1, 16));
+				%s INSERT INTO event SELECT %s, id, %s FROM series;`, series, randomKeyExpression, payload)
+		}
+		scripts = append(scripts, script+"COMMIT")
+	}
+	return scripts
+}
