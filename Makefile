@@ -9,7 +9,7 @@ list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 export CGO_ENABLED := 1
 
-.PHONY: build dist dist-check test test-unit test-simulation test-cluster fault-check fault-check-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+.PHONY: build dist dist-check test test-unit test-simulation test-cluster fault-check fault-check-programs bench-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
 build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
@@ -42,6 +42,11 @@ fault-check-programs: build
 	go build -o $(BIN_DIRECTORY)/faultcheck ./test/fault/faultcheck
 	go test -c -o $(BIN_DIRECTORY)/fault.test ./test/fault
 
+# See docs/performance.md. SQLite is linked statically, for machines that lack it.
+bench-programs: build
+	go build $(BUILD_FLAGS) -o $(BIN_DIRECTORY)/fleet ./bench/fleet
+	$(CC) -O2 -o $(BIN_DIRECTORY)/fleet-host bench/host/*.c -l:libsqlite3.a -lm -ldl -pthread
+
 demo: build
 	go run ./demo $(BIN_DIRECTORY)/picket
 
@@ -61,7 +66,7 @@ lint:
 		(cd $$module && golangci-lint run --allow-parallel-runners ./... && go vet ./...); done
 	CGO_CFLAGS="-O2 $(C_WARNINGS)" go build -buildmode=c-shared -o $(BIN_DIRECTORY)/lint/libpicket.so ./cmd/libpicket
 	$(CC) -fsyntax-only $(C_WARNINGS) -isystem "$$(go list -m -f '{{.Dir}}' github.com/mattn/go-sqlite3)" \
-		$(call list_files,'examples/*.c' 'test/*.c')
+		$(call list_files,'bench/*.c' 'examples/*.c' 'test/*.c')
 	clang-format --dry-run --Werror $(call list_files,'*.c' '*.h')
 	shellcheck -x $(call list_files,'*.sh' .ci/run)
 	flake8 --max-line-length 120 $(call list_files,'*.py')
