@@ -62,7 +62,11 @@ func (c *Client) NewNetwork() (*transport.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: c.AddressOverrides}), nil
+	revocations, err := c.LoadRevocations()
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: c.AddressOverrides, Revocations: revocations}), nil
 }
 
 // ListNodeEndpoints returns the endpoints of Nodes.

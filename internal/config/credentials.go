@@ -7,8 +7,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/security"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -36,7 +39,11 @@ func (c *Credentials) Validate() error {
 
 // Issue writes the three files of c, with a new certificate for peer.
 func (c Credentials) Issue(authority *security.Authority, peer transport.Peer) error {
-	pair, err := authority.IssueCertificate(peer)
+	var previousExpiry time.Time
+	if previous, err := c.LoadCertificate(); err == nil {
+		previousExpiry = previous.NotAfter
+	}
+	pair, err := authority.ReplaceCertificate(peer, previousExpiry)
 	if err != nil {
 		return err
 	}
@@ -80,7 +87,7 @@ func (c Credentials) LoadClusterID() (string, error) {
 
 // LoadTLS returns a mutual TLS 1.3 configuration for both clients and servers.
 // Every handshake reads the certificate and key again, so that a renewal needs
-// no restart. The authority and its revocations are read once.
+// no restart. The authority is read once. Package transport enforces the result of LoadRevocations.
 func (c Credentials) LoadTLS() (*tls.Config, error) {
 	authorityPEM, err := os.ReadFile(c.AuthorityFile)
 	if err != nil {
@@ -89,10 +96,6 @@ func (c Credentials) LoadTLS() (*tls.Config, error) {
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("authority_file %s contains no PEM certificate", c.AuthorityFile)
-	}
-	revocations, err := security.ParseRevocations(authorityPEM)
-	if err != nil {
-		return nil, fmt.Errorf("authority_file %s: %w", c.AuthorityFile, err)
 	}
 	loader := &certificateLoader{credentials: c}
 	if _, err := loader.loadCertificate(); err != nil {
@@ -105,11 +108,33 @@ func (c Credentials) LoadTLS() (*tls.Config, error) {
 		ClientAuth:           tls.RequireAndVerifyClientCert,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loader.loadCertificate() },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return loader.loadCertificate() },
-		// A resumed session would skip this check, but package transport resumes none.
-		VerifyPeerCertificate: func(_ [][]byte, chains [][]*x509.Certificate) error {
-			return revocations.CheckCertificate(chains[0][0])
-		},
 	}, nil
+}
+
+// LoadRevocations returns a list that starts with the revocations in the authority file.
+func (c Credentials) LoadRevocations() (*security.RevocationList, error) {
+	authorityPEM, err := os.ReadFile(c.AuthorityFile)
+	if err != nil {
+		return nil, fmt.Errorf("load authority_file: %w", err)
+	}
+	revocations, err := security.NewRevocationList(authorityPEM)
+	if err != nil {
+		return nil, fmt.Errorf("authority_file %s: %w", c.AuthorityFile, err)
+	}
+	return revocations, nil
+}
+
+// LoadServerRevocations is LoadRevocations for a server, which keeps the list in dataDirectory.
+func (c Credentials) LoadServerRevocations(dataDirectory string, logger *slog.Logger) (*security.RevocationList, error) {
+	revocations, err := c.LoadRevocations()
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dataDirectory, "revocations")
+	if err := revocations.AttachFile(path); err != nil {
+		logger.Warn("ignoring the saved revocations; the other servers send them again", "path", path, "error", err)
+	}
+	return revocations, nil
 }
 
 // certificateLoader caches the last valid content of a certificate file and a key file.

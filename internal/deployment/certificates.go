@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/security"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // RenewCertificates replaces the key and certificate of each name, or of all if
@@ -42,36 +45,63 @@ func (d Directory) listCertificates() (names []string, err error) {
 	return names, err
 }
 
-// RevokeCertificates revokes every certificate that has been issued for the identity of name.
-// It renews all names with that identity, and returns them.
-func (d Directory) RevokeCertificates(name string) ([]string, error) {
+// RevokeCertificates revokes every certificate that has been issued for the identity of name, or with keepsCurrent
+// those before its current one. It replaces the revoked certificates in d. It returns their names, and all revocations.
+func (d Directory) RevokeCertificates(name string, keepsCurrent bool) ([]string, security.Revocations, error) {
 	authority, err := d.loadAuthority()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	certificate, err := d.resolveCredentials(name).LoadCertificate()
+	credentials := d.resolveCredentials(name)
+	certificate, err := credentials.LoadCertificate()
 	if err == nil {
-		err = authority.RevokeCertificates(certificate)
+		err = authority.RevokeCertificates(certificate, keepsCurrent)
+	}
+	if err == nil {
+		err = authority.Save(d.GetPath(authorityDirectory))
+	}
+	if err == nil {
+		err = authority.SaveCertificate(credentials.AuthorityFile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("revoke %s: %w", name, err)
+		return nil, nil, fmt.Errorf("revoke %s: %w", name, err)
 	}
+	names, err := d.replaceRevokedCertificates(authority)
+	return names, authority.GetRevocations(), err
+}
+
+// replaceRevokedCertificates also separates the names that have shared an identity since release 0.1.0.
+// A renewal must not do that: the earlier certificates would escape a later revocation.
+func (d Directory) replaceRevokedCertificates(authority *security.Authority) (replacedNames []string, err error) {
 	names, err := d.listCertificates()
 	if err != nil {
 		return nil, err
 	}
-	var revokedNames []string
-	for _, other := range names {
-		peer, err := d.resolveCredentials(other).LoadPeer()
+	for _, name := range names {
+		credentials := d.resolveCredentials(name)
+		certificate, err := credentials.LoadCertificate()
 		if err != nil {
 			return nil, err
 		}
-		if peer.GetURI().String() == certificate.URIs[0].String() {
-			revokedNames = append(revokedNames, other)
+		if authority.GetRevocations().CheckCertificate(certificate) == nil {
+			continue
 		}
+		peer, err := transport.ParsePeer(certificate)
+		if err == nil {
+			err = credentials.Issue(authority, assignName(peer, name))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("renew %s: %w", name, err)
+		}
+		replacedNames = append(replacedNames, name)
 	}
-	if err := authority.Save(d.GetPath(authorityDirectory)); err != nil {
-		return nil, err
+	return replacedNames, nil
+}
+
+// assignName makes the identity peer unique. That of a node already is.
+func assignName(peer transport.Peer, name string) transport.Peer {
+	if peer.Role != transport.RoleNode {
+		peer.Name = name
 	}
-	return d.RenewCertificates(revokedNames)
+	return peer
 }

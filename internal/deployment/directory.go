@@ -105,7 +105,7 @@ func (d Directory) writeFiles(authority *security.Authority, files ...configFile
 		}
 	}
 	for _, file := range files {
-		if err := d.resolveCredentials(file.name).Issue(authority, file.peer); err != nil {
+		if err := d.resolveCredentials(file.name).Issue(authority, assignName(file.peer, file.name)); err != nil {
 			return err
 		}
 		if err := config.Save(d.GetConfigPath(file.name), file.content); err != nil {

@@ -35,7 +35,11 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	revocations, err := configuration.LoadServerRevocations(configuration.DataDirectory, logger)
+	if err != nil {
+		return err
+	}
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{Revocations: revocations})
 	defer network.Close()
 
 	// The unfolded deltas are most of the heap, and by default the collector would double their cost.
@@ -63,6 +67,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	}
 	server.Store(transport.NewServer(tlsConfig, n, logger))
 	defer server.Load().Close()
+	server.Load().EnforceRevocations(revocations)
 	go func() { options.OnFatalError(server.Load().Serve(listener)) }()
 	logger.Info("storage node started", "node", configuration.ID.GetName(), "address", configuration.Address)
 	select {

@@ -94,12 +94,18 @@ func (a *Authority) SaveCertificate(path string) error {
 
 // IssueCertificate generates a key and a certificate that identifies its holder as peer.
 func (a *Authority) IssueCertificate(peer transport.Peer) (KeyPair, error) {
+	return a.ReplaceCertificate(peer, time.Time{})
+}
+
+// ReplaceCertificate is IssueCertificate for a certificate that expires after
+// previousExpiry, so that a revocation can distinguish it from its predecessor.
+func (a *Authority) ReplaceCertificate(peer transport.Peer, previousExpiry time.Time) (KeyPair, error) {
 	if err := peer.Validate(); err != nil {
 		return KeyPair{}, fmt.Errorf("issue certificate: %w", err)
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: string(peer.Role)},
-		NotAfter:    a.selectExpiry(peer),
+		NotAfter:    a.selectExpiry(peer, previousExpiry),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		DNSNames:    peer.GetServerNames(),
@@ -108,6 +114,9 @@ func (a *Authority) IssueCertificate(peer transport.Peer) (KeyPair, error) {
 	if len(template.DNSNames) > 0 {
 		template.Subject.CommonName = template.DNSNames[0]
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	if peer.Role == transport.RoleMonitor {
+		template.Subject.CommonName = a.revocations.GetMonitorCommonName(peer.Name)
 	}
 	return createKeyPair(template, &a.signer)
 }

@@ -177,7 +177,7 @@ func TestInitializedFilesRunOnSeparateMachines(t *testing.T) {
 	})
 	billing, err := config.LoadClient(billingPath)
 	require.NoError(t, err)
-	if peer, err := billing.LoadPeer(); err != nil || peer != (transport.Peer{Role: transport.RoleClient, NamePrefix: "billing/"}) {
+	if peer, err := billing.LoadPeer(); err != nil || peer != (transport.Peer{Role: transport.RoleClient, NamePrefix: "billing/", Name: "billing"}) {
 		t.Errorf("the renewed certificate is for %+v, error %v", peer, err)
 	}
 }

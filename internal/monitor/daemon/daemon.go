@@ -13,10 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/metrics"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
+	"github.com/pumice-fleetworks/picket/internal/security"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -34,9 +36,12 @@ type member struct {
 type daemon struct {
 	settings *config.Monitor
 	logger   *slog.Logger
-	// isBlank says that the data directory was empty when the process started.
-	isBlank bool
+	// isBlank says that the data directory was empty when the process started, and that etcd has not restarted since.
+	isBlank atomic.Bool
 	member  atomic.Pointer[member]
+
+	revocations        *security.RevocationList
+	revocationsChanged chan struct{}
 }
 
 // Run runs a monitor until ctx ends or etcd fails.
@@ -45,19 +50,30 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	if peer, err := settings.LoadPeer(); err != nil || peer.Role != transport.RoleMonitor {
+	peer, err := settings.LoadPeer()
+	if err != nil || peer.Role != transport.RoleMonitor {
 		return errors.Join(fmt.Errorf("%s is not a monitor's certificate", settings.CertificateFile), err)
 	}
+	if peer.Name != "" && peer.Name != settings.Name {
+		return fmt.Errorf("%s is the certificate of %s, expected that of %s", settings.CertificateFile, peer.Name, settings.Name)
+	}
 	if err := claimDirectory(settings); err != nil {
+		return err
+	}
+	revocations, err := settings.LoadServerRevocations(settings.DataDirectory, logger)
+	if err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", cmp.Or(settings.ListenAddress, settings.GetSelf().Address))
 	if err != nil {
 		return err
 	}
-	d := &daemon{settings: settings, logger: logger, isBlank: !etcdstore.HasData(settings.DataDirectory)}
+	d := &daemon{settings: settings, logger: logger, revocations: revocations, revocationsChanged: make(chan struct{}, 1)}
+	d.isBlank.Store(!etcdstore.HasData(settings.DataDirectory))
+	revocations.Subscribe(func() { channels.Notify(d.revocationsChanged) })
 	server := transport.NewServer(tlsConfig, d, logger)
-	network := transport.NewClient(tlsConfig, transport.ClientOptions{})
+	server.EnforceRevocations(revocations)
+	network := transport.NewClient(tlsConfig, transport.ClientOptions{Revocations: revocations})
 	defer network.Close()
 	logger.Info("monitor is listening", "name", settings.Name, "address", listener.Addr().String())
 
@@ -67,8 +83,18 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "monitor", Source: d.collectMetrics, TLSConfig: tlsConfig})
 	})
 	tasks.Go(func() error {
+		d.keepPeersConnected(ctx, network)
+		return nil
+	})
+	tasks.Go(func() error {
 		defer server.Close()
-		return d.runMember(ctx, network)
+		for {
+			if err := d.runMember(ctx, network); !errors.Is(err, errMonitorRevoked) {
+				return err
+			}
+			logger.Info("restarting etcd", "reason", errMonitorRevoked)
+			d.isBlank.Store(false)
+		}
 	})
 	return tasks.Wait()
 }
@@ -78,8 +104,13 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 	if err != nil {
 		return fmt.Errorf("initial_map: %w", err)
 	}
-	store, err := d.startStore(ctx, network)
-	if store == nil {
+	options := d.prepareStore(ctx, network)
+	if options == nil {
+		return nil
+	}
+	options.PeerCommonNames = d.listPeerCommonNames()
+	store, err := etcdstore.Start(*options)
+	if err != nil {
 		return err
 	}
 	defer store.Close()
@@ -94,6 +125,7 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 	defer d.member.Store(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return store.WaitForFailure(ctx) })
+	tasks.Go(func() error { return d.awaitMonitorRevocation(ctx, options.PeerCommonNames) })
 	running.monitor.Run(ctx)
 	return tasks.Wait()
 }
@@ -122,7 +154,7 @@ func (*daemon) FinishBatch(transport.Lane) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
-		return &wire.MonitorReport{HasMap: !d.isBlank}, nil
+		return &wire.MonitorReport{HasMap: !d.isBlank.Load()}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
 	defer cancel()

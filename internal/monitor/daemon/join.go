@@ -27,19 +27,21 @@ const (
 	startStagger = 150 * time.Millisecond
 )
 
-// startStore starts etcd. With an empty data directory it first waits until it
+// prepareStore returns the options of etcd. With an empty data directory it first waits until it
 // can form a new cluster or join the existing one. It returns nil if ctx ends.
-func (d *daemon) startStore(ctx context.Context, network transport.Network) (*etcdstore.Store, error) {
+func (d *daemon) prepareStore(ctx context.Context, network transport.Network) *etcdstore.Options {
 	self := d.settings.GetSelf()
-	options := etcdstore.Options{
+	options := &etcdstore.Options{
 		Directory: d.settings.DataDirectory, Credentials: d.settings.Credentials, Logger: d.logger,
 		Self: convertPeer(self), PeerListenAddress: cmp.Or(d.settings.PeerListenAddress, self.PeerAddress),
 	}
 	for _, peer := range d.settings.Monitors {
 		options.Peers = append(options.Peers, convertPeer(peer))
 	}
-	if !d.isBlank {
-		return etcdstore.Start(options)
+	if !d.isBlank.Load() {
+		// The replies bring the revocations that this monitor has missed.
+		d.fetchReports(ctx, network)
+		return options
 	}
 	logLimiter := rate.Sometimes{Interval: joinLogInterval}
 	delay := time.Duration(slices.Index(d.settings.Monitors, self)) * startStagger
@@ -50,12 +52,12 @@ func (d *daemon) startStore(ctx context.Context, network transport.Network) (*et
 				options.Peers = peers
 			}
 			d.logger.Info("starting with an empty data directory", "is_joining", options.IsJoining)
-			return etcdstore.Start(options)
+			return options
 		}
 		logLimiter.Do(func() { d.logger.Info("waiting for the other monitors", "reason", err) })
 		delay = joinRetryInterval
 	}
-	return nil, nil
+	return nil
 }
 
 func convertPeer(peer config.MonitorPeer) wire.MonitorPeer {

@@ -40,6 +40,8 @@ type Options struct {
 	PeerListenAddress string
 	// Peers lists every member, Self included. It and IsJoining matter only if Directory is empty.
 	Peers []wire.MonitorPeer
+	// PeerCommonNames lists the certificates with which a member may connect or answer. It must not be empty.
+	PeerCommonNames []string
 	// IsJoining says that the members already form a cluster, which has admitted Self.
 	IsJoining bool
 	Logger    *slog.Logger
@@ -62,6 +64,9 @@ func getPeerURL(address string) url.URL { return url.URL{Scheme: "https", Host: 
 
 // Start starts the member. It does not wait for a quorum.
 func Start(options Options) (*Store, error) {
+	if len(options.PeerCommonNames) == 0 {
+		return nil, errors.New("PeerCommonNames is empty, so etcd would accept every certificate of the cluster")
+	}
 	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	settings := embed.NewConfig()
 	settings.Name, settings.Dir = options.Self.Name, options.Directory
@@ -75,7 +80,7 @@ func Start(options Options) (*Store, error) {
 		CertFile: options.Credentials.CertificateFile, KeyFile: options.Credentials.KeyFile,
 		TrustedCAFile: options.Credentials.AuthorityFile, ClientCertAuth: true,
 		// Certificates name a role and not a host, so etcd must not match them against the remote address.
-		ServerName: transport.AnyMonitorName, AllowedHostnames: []string{transport.AnyMonitorName}, SkipClientSANVerify: true,
+		ServerName: transport.AnyMonitorName, AllowedCNs: options.PeerCommonNames, SkipClientSANVerify: true,
 	}
 	var members []string
 	for _, peer := range options.Peers {

@@ -43,6 +43,7 @@ func createOptions(t *testing.T) (Options, *security.Authority) {
 	return Options{
 		Directory: t.TempDir(), Credentials: issueCredentials(t, authority, transport.Peer{Role: transport.RoleMonitor}),
 		Self: self, PeerListenAddress: self.PeerAddress, Peers: []wire.MonitorPeer{self}, Logger: slog.New(slog.DiscardHandler),
+		PeerCommonNames: []string{authority.GetRevocations().GetMonitorCommonName("")},
 	}, authority
 }
 

@@ -1,0 +1,46 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// peerContactInterval bounds the time until a monitor has connected to a restarted one.
+const peerContactInterval = time.Second
+
+var errMonitorRevoked = errors.New("the certificate of a monitor has been revoked")
+
+// keepPeersConnected keeps a connection open to each other monitor, over which the transport exchanges revocations.
+func (d *daemon) keepPeersConnected(ctx context.Context, network transport.Network) {
+	for clock.Sleep(ctx, peerContactInterval) == nil {
+		d.fetchReports(ctx, network)
+	}
+}
+
+// listPeerCommonNames returns the common names of the monitors' certificates that are not revoked.
+func (d *daemon) listPeerCommonNames() []string {
+	revocations := d.revocations.GetRevocations()
+	names := []string{revocations.GetMonitorCommonName("")}
+	for _, peer := range d.settings.Monitors {
+		names = append(names, revocations.GetMonitorCommonName(peer.Name))
+	}
+	return names
+}
+
+// awaitMonitorRevocation returns errMonitorRevoked once commonNames is outdated, or nil when ctx ends.
+// etcd must then restart, since it can neither change the names nor close a peer's connections.
+func (d *daemon) awaitMonitorRevocation(ctx context.Context, commonNames []string) error {
+	for slices.Equal(commonNames, d.listPeerCommonNames()) {
+		select {
+		case <-d.revocationsChanged:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return errMonitorRevoked
+}
