@@ -35,6 +35,9 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var sources []fanout.Response
 	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
 		sources = selectSources(collector, sufficientCount)
+		if !hasAllAnswers(collector) && countUpNodes(clusterMap, others) == len(others) {
+			sources = n.excludeRestartedOnHost(clusterMap, sources)
+		}
 		if collector.HasFailure(wire.StatusNotReady) && collector.CountPending() <= len(others)-countUpNodes(clusterMap, others) {
 			break // That source fetches the map sooner than a node that is down answers.
 		}
@@ -84,6 +87,19 @@ func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Re
 		return collector.Successes
 	}
 	return selectVoters(collector.Successes)
+}
+
+// excludeRestartedOnHost removes the sources on this node's host that do not vote yet. If the
+// host has returned from a snapshot, their disks lack the same commits as this node's.
+func (n *Node) excludeRestartedOnHost(clusterMap *placement.Map, sources []fanout.Response) []fanout.Response {
+	voters := selectVoters(sources)
+	if len(voters) == len(sources) {
+		return sources
+	}
+	hosts := placement.NewHostTable(clusterMap.Nodes)
+	return slices.DeleteFunc(slices.Clone(sources), func(source fanout.Response) bool {
+		return hosts[source.Node] == hosts[n.options.ID] && !hasResponse(voters, source.Node)
+	})
 }
 
 func selectVoters(responses []fanout.Response) []fanout.Response {

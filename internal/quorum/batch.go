@@ -62,7 +62,7 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 		})
 		start := time.Now()
 		collector := b.sendPart(view, group, receivers)
-		err := collector.AwaitSuccesses(ctx, shardMajority-len(acknowledged))
+		err := awaitMajority(ctx, view.getHosts(), group, collector, acknowledged)
 		if err == nil {
 			awaitRemainingReplicas(ctx, view, collector, receivers, time.Since(start))
 		}
@@ -108,6 +108,18 @@ func (b *Batch) sendPart(view *clusterView, group *placement.Group, receivers []
 		}))
 	}
 	return collector
+}
+
+// awaitMajority waits until acknowledged and the successes of collector are a majority that survives the loss of a host.
+func awaitMajority(ctx context.Context, hosts placement.HostTable, group *placement.Group, collector *fanout.Collector, acknowledged []placement.NodeID) error {
+	holders := slices.Clone(acknowledged)
+	for index := 0; len(holders) < shardMajority || hosts.NeedsAnotherHost(group, holders); index++ {
+		if err := collector.AwaitSuccesses(ctx, index+1); err != nil {
+			return err
+		}
+		holders = append(holders, collector.Successes[index].Node)
+	}
+	return nil
 }
 
 // awaitRemainingReplicas waits for the receivers outside the majority. A node

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -14,6 +15,8 @@ type clusterView struct {
 	// peers and endpoints are indexed like Map.Nodes. Views share their peers.
 	peers     []*peer
 	endpoints []transport.Endpoint
+	// getHosts computes the hosts of Map on first use.
+	getHosts func() placement.HostTable
 	// superseded is closed when a newer view is installed.
 	superseded chan struct{}
 }
@@ -58,6 +61,7 @@ func (c *Client) installMap(reply *wire.Reply) error {
 		return nil
 	}
 	view := &clusterView{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
+	view.getHosts = sync.OnceValue(func() placement.HostTable { return placement.NewHostTable(clusterMap.Nodes) })
 	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
 	copy(view.endpoints, previous.endpoints)
 	for index := range clusterMap.Nodes {

@@ -29,6 +29,8 @@ type nodeHost struct {
 	cluster    *cluster
 	id         placement.NodeID
 	name, rack string
+	// hostLabel may be set while the node is stopped.
+	hostLabel string
 
 	mutex  sync.Mutex
 	random generator
@@ -69,7 +71,7 @@ func (h *nodeHost) startProcess() {
 		return
 	}
 	options := node.Options{
-		ID: h.id, Address: h.name, Rack: h.rack, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
+		ID: h.id, Address: h.name, Rack: h.rack, HostLabel: h.hostLabel, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
 		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
 		ReconciliationInterval: h.cluster.ReconciliationInterval,
 		ShardOptions:           shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
