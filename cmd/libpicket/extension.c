@@ -1,10 +1,9 @@
-// The extension's entry point, and its behaviour at load and at exit.
-#include <pthread.h>
-#include <signal.h>
+// The extension's entry point.
 #include <stdlib.h>
 #include <string.h>
 
 #include "register.h"
+#include "runtime.h"
 
 enum { MIN_SQLITE_VERSION = 3039000 }; // For sqlite3_db_name.
 
@@ -15,23 +14,6 @@ typedef void result_text_routine(void *context, const char *text, int size, void
 typedef int row_callback(void *user_data, int column_count, char **values, char **names);
 typedef int exec_routine(sqlite3 *, const char *sql, row_callback *, void *user_data, char **error);
 typedef const char *db_filename_routine(sqlite3 *, const char *schema);
-
-static sigset_t host_signal_mask;
-
-// The Go runtime starts between these two constructors, and its threads inherit the signal mask.
-// They therefore never receive a signal that is meant for the host.
-__attribute__((constructor(101))) static void block_signals(void) {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &host_signal_mask);
-}
-
-__attribute__((constructor)) static void restore_signals(void) {
-    pthread_sigmask(SIG_SETMASK, &host_signal_mask, NULL);
-}
-
-// A destructor runs after the host's atexit handlers, which may still use a database.
-__attribute__((destructor)) static void close_databases(void) { picket_close_databases(); }
 
 static result_text_routine *result_text;
 
@@ -73,6 +55,11 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
         return ABI_ERROR;
     }
     abi_routines routines = {ABI_ROUTINES(LOAD_FIELD)};
+    const char *failure = picket_start_runtime();
+    if (failure != NULL) {
+        *message = routines.mprintf("picket: %s", failure);
+        return ABI_ERROR;
+    }
     int code = picket_register_vfs(&routines);
     if (code == ABI_OK) {
         code = ((int (*)(abi_function))slots[SLOT_auto_extension])((abi_function)reject_empty_name);

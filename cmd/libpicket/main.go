@@ -4,9 +4,13 @@
 package main
 
 // #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/sqlitevfs
+// #cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create -Wl,--wrap=malloc -Wl,--wrap=free
 import "C"
 
 import (
+	"os/signal"
+	"syscall"
+
 	"github.com/pumice-fleetworks/picket/internal/heapgoal"
 	"github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Also defines what extension.c calls.
 )
@@ -14,7 +18,9 @@ import (
 // The host does not use this Go runtime, so the extension may tune it.
 func init() {
 	heapgoal.Follow(sqlitevfs.GetHeapGoal)
-	sqlitevfs.EnableProcessorScaling()
+	// The runtime would end the process after a write to a closed stderr. signals.c keeps the host's action.
+	signal.Ignore(syscall.SIGPIPE)
+	go sqlitevfs.ServeHandoffs()
 }
 
 func main() {}

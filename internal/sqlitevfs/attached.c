@@ -1,7 +1,7 @@
 // What the VFS can learn about the other databases of a connection, through SQLite's public API.
 #include <string.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 
 enum {
     FIRST_ATTACHED_INDEX = 2, // After main and temp.
@@ -99,7 +99,7 @@ void picket_revoke_deferred_commits(picket_file *file) {
     for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
         if (writer.file != NULL && writer.file->wal != NULL && writer.file->is_deferred) {
             writer.file->is_deferred = false;
-            (void)CALL_GO(file->vfs, picketRevokeCommit(writer.file->handle));
+            (void)CALL_FILE(writer.file, OP_REVOKE_COMMIT);
             // With a private WAL index, SQLite would go on reading the revoked pages from its
             // cache.
             file->vfs->sqlite.db_release_memory(*file->connection);
@@ -114,7 +114,7 @@ int picket_check_connection(picket_file *file) {
     for (int index = 0; code == ABI_OK && (schema = get_schema(file, index)) != NULL; index++) {
         picket_file *database = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
         if (database != NULL) {
-            code = CALL_GO(file->vfs, picketCheckFailure(database->handle));
+            code = CALL_FILE(database, OP_CHECK_FAILURE);
         }
     }
     return code;

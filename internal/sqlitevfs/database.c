@@ -1,10 +1,9 @@
 // The sqlite3_io_methods of a main database file.
 #include <pthread.h>
-#include <stdlib.h>
 #include <string.h>
 #include <strings.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 
 static const abi_io_methods methods;
 
@@ -39,7 +38,7 @@ int picket_discard_writes(abi_file *database) {
     if (file == NULL || !file->has_writes) {
         return ABI_OK;
     }
-    return CALL_GO(file->vfs, picketDiscardWrites(file->handle));
+    return CALL_FILE(file, OP_DISCARD_WRITES);
 }
 
 // Is called wherever SQLite shows that it takes its writes for stored, and fails if they are not.
@@ -48,7 +47,7 @@ int picket_check_synced(abi_file *database) {
     if (file == NULL || !file->has_writes) {
         return ABI_OK;
     }
-    return CALL_GO(file->vfs, picketCheckSynced(file->handle));
+    return CALL_FILE(file, OP_CHECK_SYNCED);
 }
 
 static int close_database(abi_file *base) {
@@ -59,12 +58,12 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
-    return CALL_GO(file->vfs, picketClose(file->handle));
+    return CALL_FILE(file, OP_CLOSE);
 }
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
-    return CALL_GO(file->vfs, picketRead(file->handle, data, size, offset));
+    return CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
 }
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {
@@ -72,8 +71,8 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
     // SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
     bool is_unjournaled = file->wal == NULL && offset > 0 && picket_is_unjournaled(file);
     file->has_writes = file->wal == NULL;
-    int code =
-        CALL_GO(file->vfs, picketWrite(file->handle, (void *)data, size, offset, is_unjournaled));
+    int code = CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
+                         .argument = is_unjournaled);
     // A VFS that has withheld SQLITE_FCNTL_PDB would withhold the commit too.
     return code == ABI_OK && file->connection == NULL ? picket_check_synced(base) : code;
 }
@@ -81,30 +80,30 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
     file->has_writes = file->wal == NULL;
-    return CALL_GO(file->vfs, picketTruncate(file->handle, size));
+    return CALL_FILE(file, OP_TRUNCATE, .offset = size);
 }
 
 static int sync_database(abi_file *base, int flags) { return picket_check_synced(base); }
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
-    return CALL_GO(file->vfs, picketGetSize(file->handle, size));
+    return CALL_FILE(file, OP_GET_SIZE, .output = size);
 }
 
 static int lock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
-    return CALL_GO(file->vfs, picketLock(file->handle, level));
+    return CALL_FILE(file, OP_LOCK, .argument = level);
 }
 
 static int unlock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     file->is_undoable = false;
-    return CALL_GO(file->vfs, picketUnlock(file->handle, level));
+    return CALL_FILE(file, OP_UNLOCK, .argument = level);
 }
 
 static int check_reserved_lock(abi_file *base, int *is_reserved) {
     picket_file *file = (picket_file *)base;
-    return CALL_GO(file->vfs, picketCheckReservedLock(file->handle, is_reserved));
+    return CALL_FILE(file, OP_CHECK_RESERVED_LOCK, .output = is_reserved);
 }
 
 // arguments are the result, the name and the value of a PRAGMA statement.
@@ -114,7 +113,7 @@ static int handle_pragma(picket_file *file, char **arguments) {
         strncasecmp(value, "off", strlen(value)) == 0) {
         // SQLite treats an unknown mode as a query, and so answers with the mode in force.
         value[0] = '?';
-        int code = CALL_GO(file->vfs, picketReportJournalOff(file->handle));
+        int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
@@ -128,11 +127,10 @@ static int handle_pragma(picket_file *file, char **arguments) {
     if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
         return ABI_NOTFOUND;
     }
-    char *text = NULL;
-    int code = CALL_GO(file->vfs, picketRunPragma(file->handle, name, &text));
-    if (text != NULL) {
+    char text[TEXT_CAPACITY] = "";
+    int code = CALL_FILE(file, OP_RUN_PRAGMA, .data = name, .output = text, .size = sizeof text);
+    if (code == ABI_OK || text[0] != '\0') {
         arguments[0] = file->vfs->sqlite.mprintf("%s", text);
-        free(text);
     }
     return code;
 }
@@ -145,7 +143,7 @@ static int sync_transaction(picket_file *file, bool has_super_journal) {
     if (mode == COMMIT_DEFERRED && has_super_journal) {
         mode = COMMIT_NOW;
     }
-    int code = CALL_GO(file->vfs, picketCommit(file->handle, mode));
+    int code = CALL_FILE(file, OP_COMMIT, .argument = mode);
     file->has_writes = false;
     file->is_deferred = code == ABI_OK && mode == COMMIT_DEFERRED;
     file->is_undoable = code == ABI_OK && has_super_journal;
@@ -160,12 +158,10 @@ static int confirm_commit(picket_file *file) {
     bool is_deferred = file->is_deferred, has_writes = file->has_writes;
     file->has_writes = file->is_deferred = file->is_undoable = false;
     if (file->wal != NULL) {
-        return CALL_GO(file->vfs,
-                       picketConfirmWALCommit(file->handle, file->wal->needs_second_half));
+        return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = file->wal->needs_second_half);
     }
-    return is_deferred || has_writes
-               ? CALL_GO(file->vfs, picketConfirmCommit(file->handle, is_deferred))
-               : ABI_OK;
+    return is_deferred || has_writes ? CALL_FILE(file, OP_CONFIRM_COMMIT, .argument = is_deferred)
+                                     : ABI_OK;
 }
 
 // A negative argument is a query.
@@ -189,7 +185,7 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         *(picket_file **)argument = file;
         return ABI_OK;
     case ABI_FCNTL_LOCKSTATE:
-        return CALL_GO(file->vfs, picketGetLockLevel(file->handle, argument));
+        return CALL_FILE(file, OP_GET_LOCK_LEVEL, .output = argument);
     case ABI_FCNTL_CHUNK_SIZE: // A volume allocates no space in advance.
         return ABI_OK;
     case ABI_FCNTL_TEMPFILENAME:
@@ -200,8 +196,7 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return access_setting(&file->is_powersafe, argument);
     case ABI_FCNTL_CKPT_START:
     case ABI_FCNTL_CKPT_DONE:
-        return CALL_GO(file->vfs,
-                       picketSetBackfilling(file->handle, opcode == ABI_FCNTL_CKPT_START));
+        return CALL_FILE(file, OP_SET_BACKFILLING, .argument = opcode == ABI_FCNTL_CKPT_START);
     case ABI_FCNTL_PRAGMA:
         return handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
@@ -217,13 +212,14 @@ static int control_database(abi_file *base, int opcode, void *argument) {
 
 static int map_index(abi_file *base, int region, int size, int extends, void volatile **address) {
     picket_file *file = (picket_file *)base;
-    return CALL_GO(file->vfs, picketMapIndex(file->handle, region, size, (uintptr_t *)address));
+    return CALL_FILE(file, OP_MAP_INDEX, .offset = region, .size = size, .output = address);
 }
 
 static int lock_index(abi_file *base, int first_slot, int slot_count, int flags) {
     picket_file *file = (picket_file *)base;
     file->is_deferred = false; // The release of the write lock stores a deferred commit.
-    return CALL_GO(file->vfs, picketLockIndex(file->handle, first_slot, slot_count, flags));
+    return CALL_FILE(file, OP_LOCK_INDEX, .offset = first_slot, .size = slot_count,
+                     .argument = flags);
 }
 
 static void order_index_accesses(abi_file *base) { __atomic_thread_fence(__ATOMIC_SEQ_CST); }
@@ -256,7 +252,7 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
     *file = (picket_file){.vfs = vfs,
                           .journal_name = vfs->sqlite.filename_journal(request->name),
                           .is_powersafe = true};
-    int code = CALL_GO(vfs, picketOpen(vfs, request, &file->handle));
+    int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->handle);
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
         pthread_mutex_lock(&open_files_mutex);

@@ -8,6 +8,7 @@
 #include <sys/queue.h>
 
 #include "abi.h"
+#include "call.h"
 #include "default_methods.h"
 #include "open.h"
 
@@ -98,6 +99,10 @@ typedef struct {
     uintptr_t spill; // Of the Go file, in spillFiles.
 } picket_journal;
 
+// call.c
+int picket_call_go(picket_vfs *vfs, const picket_call *call);
+int64_t picket_read_boot_time(void);
+
 // vfs.c
 bool picket_is_forked(picket_vfs *vfs);
 void picket_log(picket_vfs *vfs, int code, const char *message);
@@ -139,7 +144,14 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 
 #pragma GCC visibility pop
 
-// Evaluates to the result of a call into Go, or to SQLITE_IOERR in a forked child.
-#define CALL_GO(vfs, call) (picket_is_forked(vfs) ? ABI_IOERR : (call))
+// These take an operation and further fields of a picket_call. They evaluate to its result code,
+// or to SQLITE_IOERR in a forked child.
+#define CALL_GO(vfs, ...) picket_call_go(vfs, &(picket_call){.operation = __VA_ARGS__})
+#define CALL_FILE(file, ...) CALL_GO((file)->vfs, __VA_ARGS__, .handle = (file)->handle)
+
+// Accesses to a word that Go accesses with sync/atomic.
+#define LOAD(word) __atomic_load_n(&(word), __ATOMIC_SEQ_CST)
+#define COMPARE_AND_SWAP(word, expected, value)                                                    \
+    __atomic_compare_exchange_n(&(word), expected, value, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)
 
 #endif

@@ -5,7 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 
 enum {
     INITIAL_CAPACITY = 32 << 10,
@@ -45,7 +45,7 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path) {
 static int open_spill(picket_journal *journal) {
     char *path = NULL; // It remains NULL if the default VFS names no directory.
     picket_get_temporary_path(journal->vfs, &path);
-    int code = CALL_GO(journal->vfs, picketOpenSpill(journal->vfs, path, &journal->spill));
+    int code = CALL_GO(journal->vfs, OP_OPEN_SPILL, .data = path, .output = &journal->spill);
     journal->vfs->sqlite.free(path);
     journal->has_spill = code == ABI_OK;
     return code;
@@ -56,7 +56,7 @@ static int close_spill(picket_journal *journal) {
         return ABI_OK;
     }
     journal->has_spill = false;
-    return CALL_GO(journal->vfs, picketCloseSpill(journal->vfs, journal->spill));
+    return CALL_GO(journal->vfs, OP_CLOSE_SPILL, .handle = journal->spill);
 }
 
 // After an error, such as a full disk, memory keeps its bytes for the rollback.
@@ -64,8 +64,8 @@ static int spill_memory(picket_journal *journal) {
     int code = journal->has_spill ? ABI_OK : open_spill(journal);
     if (code == ABI_OK) {
         code =
-            CALL_GO(journal->vfs, picketWriteSpill(journal->vfs, journal->spill, journal->memory,
-                                                   journal->memory_size, journal->memory_offset));
+            CALL_GO(journal->vfs, OP_WRITE_SPILL, .handle = journal->spill, .data = journal->memory,
+                    .size = journal->memory_size, .offset = journal->memory_offset);
     }
     if (code != ABI_OK) {
         return code;
@@ -108,8 +108,8 @@ static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) 
     abi_int64 overlap_offset = get_max(offset, journal->memory_offset);
     abi_int64 overlap_size = get_min(offset + size, get_memory_end(journal)) - overlap_offset;
     if (overlap_size < size && journal->has_spill && offset < journal->size) {
-        int code = CALL_GO(journal->vfs,
-                           picketReadSpill(journal->vfs, journal->spill, data, size, offset));
+        int code = CALL_GO(journal->vfs, OP_READ_SPILL, .handle = journal->spill, .output = data,
+                           .size = size, .offset = offset);
         if (code != ABI_OK) {
             return code;
         }
@@ -172,8 +172,8 @@ static int truncate_journal(abi_file *base, abi_int64 size) {
     }
     if (journal->has_spill) {
         int code = size == 0 ? close_spill(journal)
-                             : CALL_GO(journal->vfs,
-                                       picketTruncateSpill(journal->vfs, journal->spill, size));
+                             : CALL_GO(journal->vfs, OP_TRUNCATE_SPILL, .handle = journal->spill,
+                                       .offset = size);
         if (code != ABI_OK) {
             return code;
         }

@@ -1,7 +1,7 @@
 // The xOpen of a main database file, and the file of an open that depends on the database's role.
 //
 // ATTACH and VACUUM INTO inherit their connection's VFS, and call xOpen as sqlite3_open_v2 does.
-// If picketOpen needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
+// If OP_OPEN needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
 // SQLITE_FCNTL_PDB names the connection, which is still part of SQLite's open.
 #include <string.h>
 
@@ -81,7 +81,7 @@ static const abi_io_methods methods = {
 const int picket_pending_file_size = sizeof(pending_file);
 
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags) {
-    picket_open_request request = {.name = name, .flags = flags};
+    picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};
     int code = picket_open_database(vfs, &request, (picket_file *)file);
     if (code != ABI_NOTFOUND) {
         return code;

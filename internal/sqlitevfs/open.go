@@ -3,12 +3,12 @@ package sqlitevfs
 /*
 #include "glue.h"
 
-static const char *get_uri_key(picket_vfs *vfs, const char *name, int index) {
-    return vfs->sqlite.uri_key(name, index);
+static const char *get_uri_key(picket_open_request *request, int index) {
+    return request->sqlite->uri_key(request->name, index);
 }
 
-static const char *get_uri_value(picket_vfs *vfs, const char *name, const char *key) {
-    return vfs->sqlite.uri_parameter(name, key);
+static const char *get_uri_value(picket_open_request *request, const char *key) {
+    return request->sqlite->uri_parameter(request->name, key);
 }
 */
 import "C"
@@ -37,20 +37,20 @@ func addSpellings(err error, name string) error {
 		err, uriNameEscaper.Replace(name))
 }
 
-func convertRequest(vfs *C.picket_vfs, source *C.picket_open_request) OpenRequest {
+func convertRequest(source *C.picket_open_request) OpenRequest {
 	request := OpenRequest{Name: C.GoString(source.name), Parameters: url.Values{}, Creates: source.flags&C.ABI_OPEN_CREATE != 0}
 	for index := C.int(0); ; index++ {
-		key := C.get_uri_key(vfs, source.name, index)
+		key := C.get_uri_key(source, index)
 		if key == nil {
 			return request
 		}
-		request.Parameters.Add(C.GoString(key), C.GoString(C.get_uri_value(vfs, source.name, key)))
+		request.Parameters.Add(C.GoString(key), C.GoString(C.get_uri_value(source, key)))
 	}
 }
 
 // acquireForFile is Acquire for an xOpen.
-func acquireForFile(vfs *C.picket_vfs, source *C.picket_open_request) (*Database, error) {
-	request := convertRequest(vfs, source)
+func acquireForFile(source *C.picket_open_request) (*Database, error) {
+	request := convertRequest(source)
 	if request.Parameters.Has("vfs") || !request.Creates || source.role == C.ROLE_MAIN {
 		return Acquire(context.Background(), request)
 	}

@@ -10,6 +10,7 @@
 typedef enum { ROLE_UNKNOWN, ROLE_MAIN, ROLE_ATTACHED } picket_role;
 
 typedef struct {
+    const abi_routines *sqlite;
     const char *name; // The argument of xOpen, which also holds the URI parameters.
     int flags;
     picket_role role;

@@ -6,13 +6,16 @@
 
 #include "abi.h"
 
+// Makes every call into Go a hand-off to ServeHandoffs. It fails without a free file descriptor.
+bool picket_enable_handoff(void);
+
 // Registers the VFS "picket" with the SQLite that provides routines, unless it has one already.
 int picket_register_vfs(const abi_routines *routines);
 
 // Returns the most recent error of any database in the process, or "". The caller frees it.
 char *picket_copy_last_error(void);
 
-// Drains and releases every open database, unless the caller is a signal handler.
+// Drains and releases every open database.
 void picket_close_databases(void);
 
 #endif

@@ -40,7 +40,6 @@ type registry struct {
 	managersByPath        map[string]*volume.Manager
 	managersByFingerprint map[string]*volume.Manager
 	databases             map[databaseKey]*Database
-	processors            processorScaler
 
 	lastError    atomic.Pointer[error]
 	failureCount atomic.Uint64
@@ -155,12 +154,15 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 }
 
 func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {
+	budget, err := fitBudget(int64(clientConfig.MemoryBudgetMiB) << 20)
+	if err != nil {
+		return nil, err
+	}
 	logger := createLogger()
 	client, err := quorum.Connect(clientConfig, logger)
 	if err != nil {
 		return nil, err
 	}
-	budget := int64(clientConfig.MemoryBudgetMiB) << 20
 	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
 	return volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
 }
@@ -184,7 +186,6 @@ func (r *registry) addReference(key databaseKey, hasLockTimeout bool) (database 
 		r.databases[key] = database
 	}
 	database.referenceCount++
-	r.processors.addConnection()
 	return database, isNew
 }
 
@@ -194,7 +195,6 @@ func (r *registry) removeReference(database *Database) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	database.referenceCount--
-	r.processors.removeConnection()
 	if database.referenceCount == 0 {
 		database.setFailure(errClosed)
 	}

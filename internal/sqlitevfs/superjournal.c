@@ -7,7 +7,7 @@
 #include <stddef.h>
 #include <string.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 
 // Filters a write to a rollback journal. Only the record that names a super-journal ends in a write
 // of the magic alone. Without the magic, SQLite ignores the record and always rolls back.
@@ -57,7 +57,7 @@ static int write_super_journal(abi_file *base, const void *data, int size, abi_i
 static int sync_super_journal(abi_file *base, int flags) {
     picket_super_journal *super = (picket_super_journal *)base;
     if (super->member == NULL) {
-        return CALL_GO(super->vfs, picketRefuseLocalCommit(super->vfs));
+        return CALL_GO(super->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     int changed_count = 0;
     for (picket_writer writer = {0}; picket_find_next_writer(super->member, &writer);) {
@@ -65,7 +65,7 @@ static int sync_super_journal(abi_file *base, int flags) {
             continue;
         }
         if (++changed_count > 1) {
-            return CALL_GO(super->vfs, picketRefuseCommit(super->member->handle));
+            return CALL_FILE(super->member, OP_REFUSE_COMMIT);
         }
         // SQLite recognizes an in-memory journal by its methods, and writes no record to it.
         if (writer.file == NULL && writer.journal->pMethods->xSectorSize != NULL) {

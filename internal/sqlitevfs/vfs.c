@@ -1,15 +1,14 @@
 // The sqlite3_vfs object: registration, the namespace, and delegation to the default VFS.
 #include <pthread.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 #include "register.h"
 
-enum { MAX_PATH_SIZE = 1024, SECTOR_SIZE = 4096, STANDARD_SIGNAL_COUNT = 32 };
+enum { MAX_PATH_SIZE = 1024, SECTOR_SIZE = 4096 };
 
 static const char fork_message[] = "the Go runtime does not survive fork: load libpicket after "
                                    "forking, or exec in the child";
@@ -25,29 +24,21 @@ void picket_log(picket_vfs *vfs, int code, const char *message) {
     vfs->sqlite.log(code, "picket: %s", message);
 }
 
+// It logs the reason for true, unless vfs is NULL.
 bool picket_is_forked(picket_vfs *vfs) {
-    if (is_forked) {
+    if (is_forked && vfs != NULL) {
         picket_log(vfs, ABI_IOERR, fork_message);
     }
     return is_forked;
 }
 
 char *picket_copy_last_error(void) {
-    return is_forked ? strdup(fork_message) : picketCopyLastError();
+    char text[TEXT_CAPACITY];
+    int code = CALL_GO(NULL, OP_COPY_LAST_ERROR, .output = text, .size = sizeof text);
+    return strdup(code == ABI_OK ? text : fork_message);
 }
 
-// A handler that calls exit may have interrupted a commit or the Go runtime on this thread, and a
-// call into Go would then wait for it forever. See move_handlers_to_signal_stack.
-static bool is_in_signal_handler(void) {
-    stack_t stack;
-    return sigaltstack(NULL, &stack) == 0 && (stack.ss_flags & SS_ONSTACK);
-}
-
-void picket_close_databases(void) {
-    if (!is_forked && !is_in_signal_handler()) {
-        picketCloseDatabases();
-    }
-}
+void picket_close_databases(void) { CALL_GO(NULL, OP_CLOSE_DATABASES); }
 
 int picket_sync_nothing(abi_file *file, int flags) { return ABI_OK; }
 
@@ -67,19 +58,6 @@ int picket_get_characteristics(abi_file *file) {
 
 int picket_ignore_control(abi_file *file, int opcode, void *argument) { return ABI_NOTFOUND; }
 
-// A host's signal handler without SA_ONSTACK would overflow the goroutine stack that it
-// interrupts. The Go runtime adds the flag only to the handlers that exist when it starts.
-static void move_handlers_to_signal_stack(void) {
-    for (int number = 1; number < STANDARD_SIGNAL_COUNT; number++) {
-        struct sigaction action;
-        if (sigaction(number, NULL, &action) == 0 && action.sa_handler != SIG_DFL &&
-            action.sa_handler != SIG_IGN && !(action.sa_flags & SA_ONSTACK)) {
-            action.sa_flags |= SA_ONSTACK;
-            sigaction(number, &action, NULL);
-        }
-    }
-}
-
 static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 
 static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags, int *out_flags) {
@@ -92,7 +70,6 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         return picket_open_journal(vfs, NULL, (picket_journal *)file);
     }
     if (flags & ABI_OPEN_MAIN_DB) {
-        move_handlers_to_signal_stack();
         return picket_open_main_file(vfs, name, file, flags);
     }
     if (flags & ABI_OPEN_WAL) {

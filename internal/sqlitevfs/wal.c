@@ -2,30 +2,30 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "_cgo_export.h"
+#include "glue.h"
 
 static int close_wal(abi_file *base) {
     picket_file *file = ((picket_wal *)base)->database;
     free(file->wal->page);
     file->wal = NULL;
     file->is_deferred = false;
-    return CALL_GO(file->vfs, picketCloseWAL(file->handle));
+    return CALL_FILE(file, OP_CLOSE_WAL);
 }
 
 static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = ((picket_wal *)base)->database;
-    return CALL_GO(file->vfs, picketReadWAL(file->handle, data, size, offset));
+    return CALL_FILE(file, OP_READ_WAL, .output = data, .size = size, .offset = offset);
 }
 
 static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
-    return CALL_GO(wal->database->vfs, picketRefuseWALWrite(wal->database->handle, size, offset));
+    return CALL_FILE(wal->database, OP_REFUSE_WAL_WRITE, .size = size, .offset = offset);
 }
 
 // Delivers the WAL header, or a new page for an uncommitted frame.
 static int overwrite_bytes(picket_wal *wal, const void *data, int size, abi_int64 offset) {
     picket_file *file = wal->database;
-    return CALL_GO(file->vfs,
-                   picketWriteWAL(file->handle, NULL, (void *)data, size, offset, COMMIT_NOW));
+    return CALL_FILE(file, OP_WRITE_WAL, .data = data, .size = size, .offset = offset,
+                     .argument = COMMIT_NOW);
 }
 
 static bool is_commit_header(const unsigned char *header) { return picket_is_nonzero(header + 4); }
@@ -37,8 +37,8 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     wal->needs_second_half = false;
     picket_commit_mode mode =
         is_commit_header(header) ? picket_choose_commit_mode(file) : COMMIT_NOW;
-    int code = CALL_GO(
-        file->vfs, picketWriteWAL(file->handle, (void *)header, (void *)page, size, offset, mode));
+    int code = CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page, .size = size,
+                         .offset = offset, .argument = mode);
     if (code == ABI_OK) {
         wal->uncommitted_end = is_commit_header(header) ? 0 : offset + size;
         file->is_deferred = mode == COMMIT_DEFERRED;
@@ -133,7 +133,7 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_wal(picket_file *database, picket_wal *wal) {
-    int code = CALL_GO(database->vfs, picketOpenWAL(database->handle));
+    int code = CALL_FILE(database, OP_OPEN_WAL);
     if (code == ABI_OK) {
         *wal = (picket_wal){.base.pMethods = &methods, .database = database};
         database->wal = wal;

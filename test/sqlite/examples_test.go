@@ -12,6 +12,16 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
+// requireNodeModules returns the directory that contains better-sqlite3.
+func requireNodeModules(t *testing.T) string {
+	t.Helper()
+	directory := getSourcePath("examples/node/node_modules")
+	if _, err := os.Stat(filepath.Join(directory, "better-sqlite3")); err != nil {
+		harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
+	}
+	return directory
+}
+
 func TestLanguageExamples(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -28,9 +38,7 @@ func TestLanguageExamples(t *testing.T) {
 			return cluster.NewCommand(harness.RequireTool(t, "sqlite3"), "-bail", ":memory:", ".load "+extensionPath, ".read "+getSourcePath("examples/shell/visits.sql"))
 		},
 		"node": func(t *testing.T) *exec.Cmd {
-			if _, err := os.Stat(getSourcePath("examples/node/node_modules/better-sqlite3")); err != nil {
-				harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
-			}
+			requireNodeModules(t)
 			return cluster.NewCommand(harness.RequireTool(t, "node"), getSourcePath("examples/node/visits.js"), extensionPath)
 		},
 	}

@@ -1,0 +1,167 @@
+// The start of the Go runtime, its threads, and the end of the process.
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/mman.h>
+
+#include "register.h"
+#include "runtime.h"
+
+enum {
+    // The runtime and its threads reserve about 1,400 MiB. It aborts the process if a mapping
+    // fails.
+    REQUIRED_ADDRESS_SPACE_MIB = 1500,
+    // Goroutines have stacks of their own.
+    THREAD_STACK_SIZE = 1 << 20,
+    START_RECORD_COUNT = 10000, // The runtime's limit on threads.
+};
+
+typedef void *thread_routine(void *argument);
+typedef struct {
+    _Alignas(max_align_t) char bytes[32];
+} start_record;
+
+__thread bool picket_is_runtime_thread;
+
+static thread_routine *initialize_runtime; // Of the runtime's first thread.
+static thread_routine *enter_runtime;      // Of all others.
+static start_record start_records[START_RECORD_COUNT];
+
+// One thread starts all threads of the runtime, because glibc reserves an arena of 64 MiB for each
+// thread that calls pthread_create, malloc or free.
+static struct {
+    pthread_mutex_t mutex; // Admits one request.
+    sem_t requested, answered;
+    void *argument;
+    int error;
+} starter = {.mutex = PTHREAD_MUTEX_INITIALIZER};
+
+int __real_pthread_create(pthread_t *, const pthread_attr_t *, thread_routine *, void *argument);
+void *__real_malloc(size_t size);
+void __real_free(void *memory);
+
+// The runtime allocates a record in a thread that starts another, and frees it in the new one.
+// Neither may get an arena.
+void *__wrap_malloc(size_t size) {
+    static size_t used_count;
+    if (picket_is_runtime_thread && size <= sizeof(start_record)) {
+        size_t index = __atomic_fetch_add(&used_count, 1, __ATOMIC_RELAXED);
+        if (index < START_RECORD_COUNT) {
+            return &start_records[index];
+        }
+    }
+    return __real_malloc(size);
+}
+
+void __wrap_free(void *memory) {
+    if ((uintptr_t)memory - (uintptr_t)start_records >= sizeof start_records) {
+        __real_free(memory);
+    }
+}
+
+// argument is NULL for the runtime's first thread.
+static void *run_thread(void *argument) {
+    picket_is_runtime_thread = true;
+    picket_isolate_thread();
+    return argument == NULL ? initialize_runtime(NULL)
+                            : __atomic_load_n(&enter_runtime, __ATOMIC_RELAXED)(argument);
+}
+
+static int start_thread(thread_routine *routine, void *argument) {
+    pthread_t thread;
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, THREAD_STACK_SIZE);
+    int error = __real_pthread_create(&thread, &attributes, routine, argument);
+    if (error != 0) { // The stack also holds the host's thread-local variables.
+        error = __real_pthread_create(&thread, NULL, routine, argument);
+    }
+    pthread_attr_destroy(&attributes);
+    return error != 0 ? error : pthread_detach(thread);
+}
+
+static void wait_for_semaphore(sem_t *semaphore) {
+    while (sem_wait(semaphore) != 0) {
+    }
+}
+
+static void *run_starter(void *argument) {
+    while (true) {
+        wait_for_semaphore(&starter.requested);
+        starter.error = start_thread(run_thread, starter.argument);
+        sem_post(&starter.answered);
+    }
+    return NULL;
+}
+
+// The runtime's threads inherit the starter's signal mask.
+static bool create_starter(void) {
+    sem_init(&starter.requested, false, 0);
+    sem_init(&starter.answered, false, 0);
+    sigset_t all_signals, host_mask;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &host_mask);
+    int error = start_thread(run_starter, NULL);
+    pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
+    return error == 0;
+}
+
+static int request_thread(void *argument) {
+    pthread_mutex_lock(&starter.mutex);
+    starter.argument = argument;
+    sem_post(&starter.requested);
+    wait_for_semaphore(&starter.answered);
+    int error = starter.error;
+    pthread_mutex_unlock(&starter.mutex);
+    return error;
+}
+
+// The first call comes from the runtime's constructor, which could not report a failure.
+int __wrap_pthread_create(pthread_t *thread, const pthread_attr_t *attributes,
+                          thread_routine *routine, void *argument) {
+    if (initialize_runtime == NULL) {
+        initialize_runtime = routine;
+        return 0;
+    }
+    __atomic_store_n(&enter_runtime, routine, __ATOMIC_RELAXED);
+    return request_thread(argument);
+}
+
+static const char *start_first_thread(void) {
+    size_t size = (size_t)REQUIRED_ADDRESS_SPACE_MIB << 20;
+    void *probe = mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (probe == MAP_FAILED) {
+        return "less than 1500 MiB of address space is free: raise RLIMIT_AS (ulimit -v)";
+    }
+    munmap(probe, size);
+    if (!picket_enable_handoff()) {
+        return "cannot create an eventfd: raise RLIMIT_NOFILE (ulimit -n)";
+    }
+    static bool has_starter;
+    has_starter = has_starter || create_starter();
+    if (!has_starter || request_thread(NULL) != 0) {
+        return "cannot create a thread: raise RLIMIT_NPROC (ulimit -u)";
+    }
+    picket_install_fault_handler();
+    return NULL;
+}
+
+const char *picket_start_runtime(void) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static bool is_started;
+    pthread_mutex_lock(&mutex);
+    const char *failure = is_started ? NULL : start_first_thread();
+    is_started = failure == NULL;
+    pthread_mutex_unlock(&mutex);
+    return failure;
+}
+
+// A destructor runs after the host's atexit handlers, which may still use a database.
+__attribute__((destructor)) static void close_databases(void) {
+    if (__atomic_load_n(&enter_runtime, __ATOMIC_RELAXED) != NULL) {
+        picket_close_databases();
+    }
+}

@@ -1,0 +1,24 @@
+// The isolation of the Go runtime from the host process.
+//
+// The runtime reaches sigaction, pthread_create, malloc and free through the C library. The linker
+// option --wrap in main.go redirects this library's calls of such a function to __wrap_NAME, and
+// leaves the host's calls alone.
+#ifndef PICKET_RUNTIME_H
+#define PICKET_RUNTIME_H
+
+#include <stdbool.h>
+
+#pragma GCC visibility push(hidden)
+
+// runtime.c
+extern __thread bool picket_is_runtime_thread __attribute__((tls_model("initial-exec")));
+// Starts the Go runtime unless it has started. Returns NULL, or the reason for a failure.
+const char *picket_start_runtime(void);
+
+// signals.c
+void picket_isolate_thread(void);
+void picket_install_fault_handler(void);
+
+#pragma GCC visibility pop
+
+#endif

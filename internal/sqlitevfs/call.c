@@ -1,0 +1,77 @@
+// Sends calls into Go: directly from a Go host, and otherwise by a hand-off to handoff.go, so that
+// no thread of the host ever runs Go code. A hand-off is async-signal-safe.
+#include <linux/futex.h>
+#include <string.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "_cgo_export.h"
+#include "glue.h"
+#include "register.h"
+
+enum { SPIN_NANOSECONDS = 20000 };
+
+picket_request_queue picket_requests = {.descriptor = -1};
+
+bool picket_enable_handoff(void) {
+    if (picket_requests.descriptor < 0) {
+        picket_requests.descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    }
+    return picket_requests.descriptor >= 0;
+}
+
+int64_t picket_read_boot_time(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
+}
+
+// Returns whether a goroutine is polling the queue.
+static bool submit_request(picket_request *request) {
+    picket_request_queue *queue = &picket_requests;
+    uintptr_t next = __atomic_load_n(&queue->newest_request, __ATOMIC_RELAXED);
+    do {
+        request->next = (picket_request *)next;
+    } while (!COMPARE_AND_SWAP(queue->newest_request, &next, (uintptr_t)request));
+    bool is_polled = LOAD(queue->is_polled);
+    // The first request notifies for all, but a handler that calls exit may have interrupted it.
+    if (!is_polled && (next == 0 || request->call.operation == OP_CLOSE_DATABASES)) {
+        // Unlike write, this is no cancellation point.
+        syscall(SYS_write, queue->descriptor, &(uint64_t){1}, sizeof(uint64_t));
+    }
+    return is_polled;
+}
+
+static void wait_for_completion(picket_request *request, bool spins) {
+    if (spins) {
+        int64_t end_time = picket_read_boot_time() + SPIN_NANOSECONDS;
+        while (LOAD(request->state) == REQUEST_PENDING && picket_read_boot_time() < end_time) {
+        }
+    }
+    COMPARE_AND_SWAP(request->state, &(uint32_t){REQUEST_PENDING}, REQUEST_AWAITED);
+    while (LOAD(request->state) == REQUEST_AWAITED) {
+        syscall(SYS_futex, &request->state, FUTEX_WAIT_PRIVATE, REQUEST_AWAITED, NULL);
+    }
+}
+
+int picket_call_go(picket_vfs *vfs, const picket_call *call) {
+    if (picket_is_forked(vfs)) {
+        return ABI_IOERR;
+    }
+    picket_request request; // An initializer would clear the log.
+    request.call = *call;
+    request.state = REQUEST_PENDING;
+    request.log_size = 0;
+    if (picket_requests.descriptor < 0) {
+        picketServeRequest(&request);
+    } else {
+        wait_for_completion(&request, submit_request(&request));
+    }
+    const char *end = request.log + request.log_size;
+    for (const char *text = request.log; vfs != NULL && text < end; text += strlen(text) + 1) {
+        picket_log(vfs, request.log_code, text);
+    }
+    return request.code;
+}

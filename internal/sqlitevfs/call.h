@@ -1,0 +1,89 @@
+// A call from the C glue into Go. call.c sends it, and callbacks.go serves it.
+#ifndef PICKET_CALL_H
+#define PICKET_CALL_H
+
+#include <stdint.h>
+
+#include "abi.h"
+
+typedef enum {
+    OP_OPEN,
+    OP_COPY_LAST_ERROR,
+    OP_CLOSE_DATABASES,
+    OP_REFUSE_LOCAL_COMMIT,
+
+    // The handle is that of a spill file.
+    OP_OPEN_SPILL,
+    OP_CLOSE_SPILL,
+    OP_READ_SPILL,
+    OP_WRITE_SPILL,
+    OP_TRUNCATE_SPILL,
+
+    // The handle is that of a main database file.
+    OP_CLOSE,
+    OP_READ,
+    OP_WRITE,
+    OP_TRUNCATE,
+    OP_GET_SIZE,
+    OP_COMMIT,
+    OP_CONFIRM_COMMIT,
+    OP_CONFIRM_WAL_COMMIT,
+    OP_CHECK_SYNCED,
+    OP_REVOKE_COMMIT,
+    OP_REFUSE_COMMIT,
+    OP_DISCARD_WRITES,
+    OP_CHECK_FAILURE,
+    OP_LOCK,
+    OP_UNLOCK,
+    OP_GET_LOCK_LEVEL,
+    OP_CHECK_RESERVED_LOCK,
+    OP_RUN_PRAGMA,
+    OP_REPORT_JOURNAL_OFF,
+    OP_OPEN_WAL,
+    OP_CLOSE_WAL,
+    OP_READ_WAL,
+    OP_WRITE_WAL,
+    OP_REFUSE_WAL_WRITE,
+    OP_SET_BACKFILLING,
+    OP_MAP_INDEX,
+    OP_LOCK_INDEX,
+
+    OPERATION_COUNT
+} picket_operation;
+
+// The handler of an operation defines which fields it uses.
+typedef struct {
+    picket_operation operation;
+    int argument; // A lock level, a commit mode, flags or a Boolean.
+    uintptr_t handle;
+    const void *data; // The input.
+    const void *frame_header;
+    void *output;
+    int size; // Of data or output.
+    abi_int64 offset;
+} picket_call;
+
+enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
+enum { TEXT_CAPACITY = 4096 };
+
+// A call in progress, on the stack of its thread.
+typedef struct picket_request {
+    picket_call call;
+    struct picket_request *next; // In the queue.
+    uint32_t state;              // A futex word.
+    int code;
+    // Messages for sqlite3_log, whose callback must run on the caller's thread. Each ends in a NUL.
+    int log_code, log_size;
+    char log[TEXT_CAPACITY];
+} picket_request;
+
+// The requests that the host's threads have handed off, and no goroutine has taken.
+typedef struct {
+    uintptr_t newest_request;
+    uint32_t is_polled; // A goroutine will look at newest_request without a notification.
+    int descriptor;     // The eventfd for notifications.
+} picket_request_queue;
+
+extern picket_request_queue picket_requests;
+
+#endif

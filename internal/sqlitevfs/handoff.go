@@ -1,0 +1,114 @@
+package sqlitevfs
+
+// #include <linux/futex.h>
+// #include "call.h"
+import "C"
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+// pollDuration is how long a worker looks for the next request before it parks.
+const pollDuration = 20 * time.Microsecond
+
+// workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
+// A worker outlives its request, so that the next one finds a grown stack.
+type workerPool struct {
+	newestRequest *atomic.Pointer[request]
+	isPolled      *atomic.Uint32
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
+	idleWorkers []chan *request
+}
+
+// ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
+func ServeHandoffs() {
+	pool := &workerPool{
+		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&C.picket_requests.newest_request)),
+		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&C.picket_requests.is_polled)),
+	}
+	notifications, err := os.NewFile(uintptr(C.picket_requests.descriptor), "eventfd").SyscallConn()
+	if err != nil {
+		panic(err)
+	}
+	// The runtime's poller is edge-triggered, so it reports each write without a read.
+	_ = notifications.Read(func(uintptr) (isDone bool) {
+		if oldest := pool.takeRequests(); oldest != nil {
+			pool.startRequest(oldest)
+		}
+		return false
+	})
+}
+
+// takeRequests empties the queue. It returns the oldest request or nil, and starts all others.
+func (p *workerPool) takeRequests() *request {
+	var buffer [16]*request
+	requests := buffer[:0]
+	for r := p.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
+		requests = append(requests, r)
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	slices.Reverse(requests)
+	for _, r := range requests[1:] {
+		p.startRequest(r)
+	}
+	return requests[0]
+}
+
+func (p *workerPool) startRequest(r *request) {
+	p.mutex.Lock()
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		p.mutex.Unlock()
+		go p.runWorker(r)
+		return
+	}
+	worker := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	p.mutex.Unlock()
+	worker <- r
+}
+
+func (p *workerPool) runWorker(r *request) {
+	requests := make(chan *request, 1)
+	for {
+		r.serveCall()
+		r.wakeCaller()
+		if r = p.pollQueue(); r == nil {
+			p.mutex.Lock()
+			p.idleWorkers = append(p.idleWorkers, requests)
+			p.mutex.Unlock()
+			r = <-requests
+		}
+	}
+}
+
+// pollQueue returns a request that arrives within pollDuration, unless another worker is polling.
+func (p *workerPool) pollQueue() *request {
+	if !p.isPolled.CompareAndSwap(0, 1) {
+		return nil
+	}
+	for startTime := time.Now(); time.Since(startTime) < pollDuration; {
+		if p.newestRequest.Load() != nil {
+			break
+		}
+	}
+	p.isPolled.Store(0)
+	return p.takeRequests()
+}
+
+// wakeCaller ends the life of r. A wake-up at its address is then at worst spurious.
+func (r *request) wakeCaller() {
+	if state := (*uint32)(&r.state); atomic.SwapUint32(state, C.REQUEST_COMPLETE) == C.REQUEST_AWAITED {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(state)), C.FUTEX_WAKE_PRIVATE, 1)
+	}
+}
