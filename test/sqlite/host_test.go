@@ -57,7 +57,7 @@ func TestCHostExitsFromSignalHandler(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/exit.c")), harness.BuildExtension(t)))
-	expectStored(cluster, "exit", "SELECT count(*) > 0 FROM item", "1")
+	expectStored(cluster, "exit?lock_timeout=0s", "SELECT count(*) > 0 FROM item", "1")
 }
 
 func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
