@@ -82,28 +82,38 @@ bool picket_is_unjournaled(picket_file *file) {
 picket_commit_mode picket_choose_commit_mode(picket_file *file) {
     picket_commit_mode mode = COMMIT_NOW;
     bool is_later = false;
+    int journal_count = 0; // Of the other databases that may be in a rollback mode.
     for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
         if (writer.file == file) {
             is_later = true;
         } else if (picket_has_known_changes(&writer)) {
             return COMMIT_REFUSED;
-        } else if (is_later && writer.file != NULL && writer.file->wal != NULL) {
+        } else if (writer.file == NULL || writer.file->wal == NULL) {
+            journal_count++;
+        } else if (is_later) {
             mode = COMMIT_DEFERRED;
         }
     }
-    return mode;
+    // With a super-journal, SQLite would ignore the failure of a deferred commit. A WAL is not told
+    // whether there is one, and SQLite cannot undo its commit.
+    bool is_unsafe = mode == COMMIT_DEFERRED && file->wal != NULL && journal_count > 1;
+    return is_unsafe ? COMMIT_REFUSED : mode;
 }
 
-// Follows an error that makes SQLite roll back. It undoes a rollback mode's commit by itself.
+// Follows an error that makes SQLite roll back.
 void picket_revoke_deferred_commits(picket_file *file) {
     for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
-        if (writer.file != NULL && writer.file->wal != NULL && writer.file->is_deferred) {
-            writer.file->is_deferred = false;
-            (void)CALL_FILE(writer.file, OP_REVOKE_COMMIT);
-            // With a private WAL index, SQLite would go on reading the revoked pages from its
-            // cache.
-            file->vfs->sqlite.db_release_memory(*file->connection);
+        if (writer.file == NULL || !writer.file->is_deferred) {
+            continue;
         }
+        writer.file->is_deferred = false;
+        if (writer.file->wal == NULL) {
+            (void)CALL_FILE(writer.file, OP_DISCARD_WRITES);
+            continue;
+        }
+        (void)CALL_FILE(writer.file, OP_REVOKE_COMMIT);
+        // With a private WAL index, SQLite would go on reading the revoked pages from its cache.
+        file->vfs->sqlite.db_release_memory(*file->connection);
     }
 }
 

@@ -166,6 +166,28 @@ func TestTwoDatabasesWithPrivateIndexFail(t *testing.T) {
 	expectStored(cluster, "orders", countItems, "0")
 }
 
+// Two locked local files make SQLite use a super-journal, and ignore errors in the second phase of the commit.
+func TestTwoDatabasesWithSuperJournal(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		c := openTwoDatabases(t, cluster, journalMode, [2]databaseSetup{{"picket", journalMode}, {"picket", "wal"}})
+		for _, schema := range []string{"third", "fourth"} {
+			c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), schema), schema), "PRAGMA "+schema+".user_version=1")
+		}
+		c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 1, 1), insertItems("entry", 1, 1))
+		c.expectError("COMMIT", sqlite3.ErrIoErr)
+		c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 2, 1))
+		if journalMode == "wal" {
+			c.expectError("COMMIT", sqlite3.ErrIoErr)
+			c.executeStatements("BEGIN", insertItems("item", 2, 1))
+		}
+		c.executeStatements("COMMIT")
+		c.close()
+		expectStored(cluster, journalMode, countItems, "3")
+	})
+}
+
 // SQLite would keep their super-journal beside the main database.
 func TestWriteToTwoLocalFilesIsRefused(t *testing.T) {
 	t.Parallel()

@@ -59,6 +59,7 @@ func TestCommitCalls(t *testing.T) {
 	}
 	runScenario("normal", "PRAGMA journal_mode=wal", "no-frames", failed, "0")
 	runScenario("exclusive-memory", "PRAGMA locking_mode=exclusive; PRAGMA journal_mode=memory", "no-commit-controls", failed, "0")
+	runScenario("wal", "PRAGMA journal_mode=wal;"+formatAttach(cluster, "other")+";"+createOtherItems, "wrapped-attachment", "10 0", "0")
 	runScenario("normal", "", "file-controls", succeeded, "1")
 
 	// BEGIN IMMEDIATE makes SQLite use a super-journal, which the local file's recovery must not look for.

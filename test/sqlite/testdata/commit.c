@@ -128,6 +128,9 @@ int main(int argument_count, char **arguments) {
         intercept_file("other", SQLITE_FCNTL_FILE_POINTER);
         methods.xSync = exit_at_sync;
         statement = "BEGIN IMMEDIATE; DELETE FROM entry; COMMIT";
+    } else if (is_scenario("wrapped-attachment")) {
+        intercept_file("other", SQLITE_FCNTL_FILE_POINTER);
+        statement = "BEGIN; INSERT INTO item VALUES (1); INSERT INTO entry VALUES (1); COMMIT";
     } else if (is_scenario("no-sync-control") || is_scenario("no-commit-controls")) {
         intercept_file("main", SQLITE_FCNTL_FILE_POINTER);
         methods.xFileControl = drop_control;
