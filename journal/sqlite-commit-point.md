@@ -7,6 +7,8 @@ with attached databases. Sources: `pager.c` and `vdbeaux.c` of 3.54.1, and tests
 
 ## Decisions
 
+[sqlite-call-order.md](sqlite-call-order.md) replaces those about the super-journal and about two databases.
+
 **`SQLITE_FCNTL_SYNC` commits.** The volume then only ever holds whole transactions, so no journal is ever hot.
 `xAccess` answers "missing" for every journal and WAL, `xDelete` does nothing, and a journal is a private buffer of
 its handle. There is no file namespace, so a database may be called `a-wal`, and a journal cannot outlive an ownership.

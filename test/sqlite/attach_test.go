@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/sqlitevfs/linked"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -31,6 +32,13 @@ func formatAttach(cluster *harness.Cluster, name string) string {
 	return fmt.Sprintf("ATTACH 'file:%s?vfs=picket&config=%s' AS other", name, cluster.ClientConfigPath)
 }
 
+// openLocalMain returns a connection to a local file that can attach a Picket database.
+func openLocalMain(t *testing.T) *connection {
+	t.Helper()
+	require.NoError(t, linked.RegisterVFS())
+	return takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
+}
+
 // databaseSetup describes one of the two databases of a connection.
 type databaseSetup struct{ vfs, journalMode string }
 
@@ -40,7 +48,7 @@ func openTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setup
 	if setups[0].vfs == "picket" {
 		c = openConnection(t, cluster, name)
 	} else {
-		c = takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
+		c = openLocalMain(t)
 	}
 	attach := formatAttach(cluster, name+"-other")
 	if setups[1].vfs != "picket" {
@@ -203,7 +211,7 @@ func TestWriteToTwoLocalFilesIsRefused(t *testing.T) {
 func TestUnjournaledWriteToAttachedDatabaseIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	c := takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "main.db")))
+	c := openLocalMain(t)
 	c.executeStatements(formatAttach(cluster, "attached"), createOtherItems, insertItems("entry", 5, 1))
 
 	// An unqualified PRAGMA bypasses the VFS of an attached database.
