@@ -44,7 +44,7 @@ Members keep a chunk until a checkpoint passes its LSN, and nobody opens a name 
 | A failed import opens the name again, whose barrier and checkpoint trim the chunks | Kept. It cannot undo a commit whose outcome is unknown, which a delete could |
 | `list` names the killed imports | Kept, on standard error, so that a script which exports every listed name still works |
 | Nodes drop the chunks of an expired lease | Rejected: a record on a minority may index them, and only a barrier settles that |
-| The monitors open such names | Not built: it would give them a client's right to every database |
+| The monitors open such names | Rejected: it would give them a client's right to every database. A node does it; see [open-destination.md](open-destination.md) |
 
 The same walk-through found that a skipped `quick_check` was silent. Defining placeholder collations would let it run, but it would then report wrong row orders in valid files, so the import warns.
 

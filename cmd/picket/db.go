@@ -57,6 +57,8 @@ func explainError(err error) error {
 		return err
 	case errors.Is(err, catalog.ErrExists):
 		remedy = "; use --overwrite to replace it"
+	case errors.Is(err, catalog.ErrDifferentContent):
+		remedy = "; it was not imported from this file, or one of them has changed since; --overwrite discards the database's content"
 	case errors.Is(err, quorum.ErrLocked):
 		remedy = "; close the database in that process first"
 	case errors.Is(err, sqlitefile.ErrModified):

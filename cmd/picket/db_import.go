@@ -17,9 +17,8 @@ import (
 
 type importFlags struct {
 	*databaseFlags
-	options       catalog.ImportOptions
-	pattern       string
-	skipsExisting bool
+	options catalog.ImportOptions
+	pattern string
 }
 
 type importResult struct {
@@ -48,7 +47,7 @@ does not stop the others, and sets exit status 1.`,
 		RunE: parent.bindCatalog(flags.runImport),
 	}
 	command.Flags().BoolVar(&flags.options.Overwrites, "overwrite", false, "replace a database that has content")
-	command.Flags().BoolVar(&flags.skipsExisting, "skip-existing", false, "keep a database that has content, without an error")
+	command.Flags().BoolVar(&flags.options.SkipsImported, "skip-existing", false, "skip a database that equals its file, to resume an import")
 	command.Flags().BoolVar(&flags.options.SkipsIntegrityCheck, "skip-check", false, "do not run PRAGMA quick_check on the source")
 	command.Flags().StringVar(&flags.pattern, "pattern", "*", "import only the files of DIRECTORY whose base names match this `glob`")
 	command.Flags().IntVar(&flags.options.Parallelism, "parallel", 16, "number of files in flight")
@@ -104,7 +103,7 @@ func (f *importFlags) runImport(command *cobra.Command, databases *catalog.Catal
 			if transfer.Warning != "" {
 				command.PrintErrf("picket: import %q: warning: %s\n", transfer.Path, escapeText(transfer.Warning))
 			}
-		case f.skipsExisting && errors.Is(err, catalog.ErrExists):
+		case errors.Is(err, catalog.ErrAlreadyImported):
 			results[index].Status = "skipped"
 			skippedCount++
 		default:

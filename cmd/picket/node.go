@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/catalog"
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/metrics"
 	"github.com/pumice-fleetworks/picket/internal/node"
@@ -57,5 +58,9 @@ func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) er
 		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "node", Source: collectMetrics, TLSConfig: tlsConfig})
 	})
 	tasks.Go(func() error { return node.Run(ctx, settings, logger) })
+	tasks.Go(func() error {
+		catalog.RunReclaimer(ctx, settings, logger)
+		return nil
+	})
 	return tasks.Wait()
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -25,6 +26,8 @@ var (
 	// One stalled copy leaves half of copyBufferSlots to the others.
 	copyBufferSlots = semaphore.NewWeighted(2 * maxCopyBufferCount)
 )
+
+var errMismatch = errors.New("content mismatch")
 
 // Progress counts the work of imports and exports, in bytes times passes. Another goroutine may read it.
 type Progress struct {
@@ -87,7 +90,7 @@ func copyContent(ctx context.Context, pass copyPass, progress *Progress) (uint64
 func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash uint64, progress *Progress) error {
 	actualHash, err := copyContent(ctx, copyPass{source: content, size: size}, progress)
 	if err == nil && actualHash != expectedHash {
-		return fmt.Errorf("the copy has hash %016x, expected %016x", actualHash, expectedHash)
+		return fmt.Errorf("%w: the copy has hash %016x, expected %016x", errMismatch, actualHash, expectedHash)
 	}
 	return err
 }

@@ -54,7 +54,7 @@ type Placement struct {
 }
 
 // ListDatabases returns the databases whose names start with prefix, in name order. interruptedNames
-// have no database, but keep the space of a killed import or delete until DeleteDatabase or another import.
+// have no database, but keep the space of a killed import or delete until RunReclaimer or their next owner frees it.
 func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries []Summary, interruptedNames []string, err error) {
 	states, err := c.client.ListLockStates(ctx)
 	summaries = make([]Summary, 0, len(states))
@@ -63,7 +63,7 @@ func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries [
 		case !strings.HasPrefix(state.Name, prefix):
 		case state.Last.Exists:
 			summaries = append(summaries, summarizeState(state))
-		case isIncomplete(state) && state.RemainingLease == 0:
+		case isInterrupted(state):
 			interruptedNames = append(interruptedNames, state.Name)
 		}
 	}

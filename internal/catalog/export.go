@@ -7,9 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/pumice-fleetworks/picket/internal/durable"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
@@ -17,12 +14,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
 
-const (
-	// exportPassCount covers downloading and reading back.
-	exportPassCount = 2
-	// exportFileMode is SQLite's own default. The umask applies.
-	exportFileMode = 0o644
-)
+// exportPassCount covers downloading and reading back.
+const exportPassCount = 2
 
 // ExportDatabase writes a database to a SQLite file, which appears at path complete and durable or not at all.
 func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
@@ -30,17 +23,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	if err := checkDestination(path, overwrites); err != nil {
 		return transfer, err
 	}
-	directory := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(exportFileMode), renameio.WithExistingPermissions())
+	file, err := createPendingFile(path)
 	if err != nil {
-		return transfer, fmt.Errorf("create a file in directory %q: %w", directory, err)
+		return transfer, err
 	}
-	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	if info, err := os.Stat(path); err == nil {
-		// As with SQLite's journals, only root can keep another user as the owner.
-		owner := info.Sys().(*syscall.Stat_t)
-		_ = file.Chown(int(owner.Uid), int(owner.Gid))
-	}
+	defer func() { err = errors.Join(err, file.Close()) }()
 	var hash uint64
 	streamed := streamedFile{file.File}
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
@@ -63,15 +50,10 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 		return transfer, err
 	}
 	streamed.dropPages(0, transfer.Size)
-	if overwrites {
-		err = file.CloseAtomicallyReplace()
-	} else {
-		err = os.Link(file.Name(), path) // Unlike a rename, it fails if path exists.
-	}
-	if err != nil {
+	if err := file.publishContent(overwrites); err != nil {
 		return transfer, err
 	}
-	return transfer, durable.SyncDirectory(directory)
+	return transfer, durable.SyncDirectory(filepath.Dir(path))
 }
 
 func checkDestination(path string, overwrites bool) error {
@@ -89,6 +71,12 @@ func checkDestination(path string, overwrites bool) error {
 		return err
 	} else if isLocked {
 		return fmt.Errorf("another process has a lock on %q; close the database there first", path)
+	}
+	// An idle connection in rollback mode holds no lock, and would keep reading the replaced file.
+	if processID, err := sqlitefile.FindOpeningProcess(path); err != nil {
+		return err
+	} else if processID != "" {
+		return fmt.Errorf("process %s has %q open; close the database there first", processID, path)
 	}
 	for _, auxiliaryPath := range sqlitefile.ListAuxiliaryPaths(path) {
 		if info, err := os.Stat(auxiliaryPath); err == nil && info.Size() > 0 {

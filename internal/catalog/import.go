@@ -40,6 +40,8 @@ type Transfer struct {
 type ImportOptions struct {
 	// Overwrites allows the replacement of a database that is not empty.
 	Overwrites bool
+	// SkipsImported compares such a database with its file, which gives ErrAlreadyImported or ErrDifferentContent.
+	SkipsImported bool
 	// SkipsIntegrityCheck omits PRAGMA quick_check of the source.
 	SkipsIntegrityCheck bool
 	// Parallelism is the number of files in flight, at least 1.
@@ -87,7 +89,9 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 		return err
 	})
 	if err != nil && mayHoldSpace {
-		c.discardUpload(ctx, transfer.Name)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
+		defer cancel()
+		_ = c.discardUpload(ctx, transfer.Name) // After a failure, RunReclaimer or the next owner frees the space.
 	}
 	if err == nil && transfer.Size == 0 {
 		// An empty file causes no commit that would create the database.
@@ -96,18 +100,11 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	return err
 }
 
-// discardUpload frees the space of a transaction or a load that has not committed. The
-// barrier of another open takes the LSN of the commit, and its checkpoint then removes the data.
-func (c *Catalog) discardUpload(ctx context.Context, name string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
-	defer cancel()
-	options := quorum.OpenOptions{Creates: true, DefersCreation: true, LockTimeout: new(time.Duration(0))}
-	// After a failure, the list names the import as interrupted.
-	_ = c.runWithVolume(ctx, name, options, func(*volume.Volume) error { return nil })
-}
-
 func replaceContent(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) error {
 	if size := database.GetSize(); size > 0 && !options.Overwrites {
+		if options.SkipsImported {
+			return compareWithFile(ctx, database, transfer, progress)
+		}
 		return fmt.Errorf("%w: database %q has %d bytes", ErrExists, transfer.Name, size)
 	}
 	defer database.AbortTransaction()
@@ -136,15 +133,24 @@ func findDatabaseOf(path string) (mainPath string, isAuxiliary bool) {
 	return mainPath, err == nil && info.Mode().IsRegular()
 }
 
+// openSnapshot also sets transfer.Size, which recovery may change.
+func openSnapshot(ctx context.Context, transfer *Transfer, progress *Progress) (*sqlitefile.Snapshot, error) {
+	snapshot, err := sqlitefile.OpenSnapshot(ctx, transfer.Path, volume.FindTemporaryDirectory())
+	if err != nil {
+		return nil, err
+	}
+	progress.totalCount.Add(importPassCount * (snapshot.Size() - transfer.Size))
+	transfer.Size = snapshot.Size()
+	return snapshot, nil
+}
+
 // stageSnapshot prepares the database at transfer.Path as the next content of database.
 func stageSnapshot(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) (staged stagedContent, err error) {
-	snapshot, err := sqlitefile.OpenSnapshot(ctx, transfer.Path, volume.FindTemporaryDirectory())
+	snapshot, err := openSnapshot(ctx, transfer, progress)
 	if err != nil {
 		return staged, err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	progress.totalCount.Add(importPassCount * (snapshot.Size() - transfer.Size))
-	transfer.Size = snapshot.Size()
 	readers, ctx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
 		readers.Go(func() error {

@@ -12,10 +12,11 @@ import (
 const lockPageSize = 1000
 
 // readDatabase calls read with the database of route, or with nil if the node
-// has none. An owner gets an answer from a voter only, a merging node from any source.
+// has none. An owner gets an answer from a voter only, even if it is a node.
+// A merging node, which names no generation, gets one from any source.
 func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, read func(*lockstore.Database) error) error {
 	checkAccess := func() error {
-		if peer.Role == transport.RoleNode {
+		if peer.Role == transport.RoleNode && route.Generation == 0 {
 			return n.checkSource(n.clusterMap.Load().Layout.GetLockGroup(route.Name))
 		}
 		v, err := n.lockVoter(route)

@@ -54,7 +54,7 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 	if err != nil {
 		return nil, false, err
 	}
-	// A member that does not vote refuses a probe, but would give another node its outdated log.
+	// A member that does not vote refuses a probe and a read.
 	var voters []placement.Member
 	var commitLSN uint64
 	for _, probe := range probes {

@@ -75,7 +75,6 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
-    SLOT_create_function = 45,
     SLOT_exec = 55,
     SLOT_free = 58,
     SLOT_libversion_number = 67,

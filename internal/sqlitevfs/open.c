@@ -6,6 +6,9 @@
 #include <string.h>
 
 #include "glue.h"
+#include "register.h"
+
+_Atomic bool picket_has_attempted_open;
 
 typedef struct {
     abi_file base;
@@ -41,7 +44,7 @@ static void set_role(pending_file *file, sqlite3 *connection) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
     if (picket_is_database(main_file)) {
-        file->request.main_handle = ((picket_file *)main_file)->handle;
+        file->request.main_handle = &((picket_file *)main_file)->handle;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.
     bool is_attached = picket_is_database(main_file) ||
@@ -81,6 +84,7 @@ static const abi_io_methods methods = {
 const int picket_pending_file_size = sizeof(pending_file);
 
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags) {
+    picket_has_attempted_open = true;
     picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};
     int code = picket_open_database(vfs, &request, (picket_file *)file);
     if (code != ABI_NOTFOUND) {

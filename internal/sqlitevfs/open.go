@@ -58,8 +58,8 @@ func acquireForFile(source *C.picket_open_request) (*Database, error) {
 		return acquireNonEmpty(request)
 	}
 	err := request.recordError(addSpellings(errInheritedVFS, request.Name))
-	if source.main_handle != 0 {
-		openFiles.getValue(uintptr(source.main_handle)).lastError = err
+	if source.main_handle != nil {
+		openFiles.getValue(uintptr(*source.main_handle)).lastError = err
 	}
 	return nil, err
 }

@@ -14,7 +14,10 @@ typedef struct {
     const char *name; // The argument of xOpen, which also holds the URI parameters.
     int flags;
     picket_role role;
-    uintptr_t main_handle; // Of the connection's main database for ROLE_ATTACHED, or 0.
+    const uintptr_t *main_handle; // Of the connection's main database for ROLE_ATTACHED, or NULL.
 } picket_open_request;
+
+// Returns the number of opens that literal_uri.c has refused.
+uint64_t picket_get_literal_uri_count(void) __attribute__((visibility("hidden")));
 
 #endif

@@ -12,6 +12,12 @@ bool picket_enable_handoff(void);
 // Registers the VFS "picket" with the SQLite that provides routines, unless it has one already.
 int picket_register_vfs(const abi_routines *routines);
 
+// Makes the local VFS of the SQLite that provides routines refuse a path that contains vfs=picket.
+void picket_refuse_literal_uris(const abi_routines *routines);
+
+// Set by each attempt to open a Picket database. Its reader clears it.
+extern _Atomic bool picket_has_attempted_open __attribute__((visibility("hidden")));
+
 // Returns the most recent error of any database in the process, or "". The caller frees it.
 char *picket_copy_last_error(void);
 

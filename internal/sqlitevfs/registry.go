@@ -41,7 +41,6 @@ type registry struct {
 	managersByFingerprint map[string]*volume.Manager
 	databases             map[databaseKey]*Database
 
-	lastError    atomic.Pointer[error]
 	failureCount atomic.Uint64
 	// memoryBudget is the sum of the managers' budgets, in bytes.
 	memoryBudget atomic.Int64
@@ -63,19 +62,9 @@ func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
 	return database, nil
 }
 
-// GetLastError returns the most recent error of any database in the process, or nil.
-func GetLastError() error {
-	return loadError(&processRegistry.lastError)
-}
-
 // GetFailureCount returns the number of databases that have failed in the process.
 func GetFailureCount() uint64 {
 	return processRegistry.failureCount.Load()
-}
-
-func setLastError(err error) error {
-	processRegistry.lastError.Store(&err)
-	return err
 }
 
 func loadError(pointer *atomic.Pointer[error]) error {

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/catalog"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -168,10 +167,7 @@ func TestKilledImportChangesNothing(t *testing.T) {
 	runSQLite(t, largePath, createTable, insertRows(1, 30000))
 	cluster.MustRunPicket("db", "import", smallPath, "old")
 	for _, name := range []string{"old", "new", "abandoned"} {
-		cluster.KillImport(largePath, name, func(request wire.Message) bool {
-			appendRequest, isAppend := request.(*wire.Append)
-			return isAppend && len(appendRequest.Record.Payload) > 0 && appendRequest.Record.Size > 0
-		})
+		cluster.KillImport(largePath, name, isCommitOfContent)
 	}
 	expectPicketError(t, cluster, "does not exist", "db", "info", "new")
 	cluster.StartClient(harness.Driver, "old").ExpectOutput(selectRows, formatRows(10))

@@ -27,7 +27,8 @@ func TestNewClientOnOldNodesNamesTheUpgrade(t *testing.T) {
 		expectError(t, err, expected)
 	}
 	shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), ":memory:",
-		".log stdout", ".load "+harness.BuildExtension(t), ".open file:orders?vfs=picket")
-	log := harness.MustRunCommand(t, shell)
-	require.Contains(t, strings.ReplaceAll(log, "\n(266) picket: ", ""), expected)
+		".log stdout", ".load "+harness.BuildExtension(t), ".open file:orders?vfs=picket", "SELECT 1")
+	log, err := shell.Output()
+	require.ErrorContains(t, err, "exit status")
+	require.Contains(t, strings.ReplaceAll(string(log), "\n(266) picket: ", ""), expected)
 }

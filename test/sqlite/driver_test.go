@@ -264,7 +264,7 @@ func TestPoolReplacesConnectionsWithFailedAttachedDatabase(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	proxies, configPath := cluster.StartProxies()
-	attachOrders := fmt.Sprintf("ATTACH 'file:orders?config=%s' AS other", configPath)
+	attachOrders := fmt.Sprintf("ATTACH 'file:orders?vfs=picket&config=%s' AS other", configPath)
 	pool := openPool(t, cluster, "main")
 	pool.SetMaxIdleConns(3)
 	failed, idle, unaffected := takeConnection(t, pool), takeConnection(t, pool), takeConnection(t, pool)

@@ -1,0 +1,34 @@
+package sqlitevfs
+
+// #include "open.h"
+import "C"
+
+import (
+	"errors"
+	"sync/atomic"
+)
+
+var errLiteralURI = errors.New("SQLite has taken a name with vfs=picket for the path of a local file: start it with file:, and enable URIs " +
+	"(SQLITE_OPEN_URI in C, uri=True in Python, SQLITE_USE_URI=1 for better-sqlite3)")
+
+// processError is an error with the number of opens that literal_uri.c had refused before it.
+type processError struct {
+	err             error
+	literalURICount C.uint64_t
+}
+
+var lastProcessError atomic.Value
+
+// GetLastError returns the most recent error of any database in the process, or nil.
+func GetLastError() error {
+	last, _ := lastProcessError.Load().(processError)
+	if last.literalURICount != C.picket_get_literal_uri_count() {
+		return errLiteralURI
+	}
+	return last.err
+}
+
+func setLastError(err error) error {
+	lastProcessError.Store(processError{err, C.picket_get_literal_uri_count()})
+	return err
+}
