@@ -62,6 +62,11 @@ A replica now moves only if that gains more. The table starts from the placement
 The binaries of 0.1.0 stored 200 small databases on nine nodes with nine addresses, in mount namespaces with three boot IDs. After the upgrade the status
 named 198 groups, and was `healthy` 5 s later. With the three nodes of one boot ID wiped, all 200 databases exported correctly.
 
+## Random tests
+
+The planner's model passed 6,000 histories with uneven hosts, racks, address changes and placements of 0.1.0. In one experiment the simulation's nodes
+shared four hosts: 596 of 600 seeds passed. The other four had lost and drained all but two hosts, and stayed `degraded`, as they must.
+
 ## What remains
 
 An operator can restart a node on a host that already has two members of one of its groups. The monitors accept it, because it may hold the last copy of something.
