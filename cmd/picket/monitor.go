@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/config"
 	"github.com/pumice-fleetworks/picket/internal/monitor/daemon"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -43,7 +44,9 @@ data directory and run this command. Commits continue throughout.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runWithStatus(command.Context(), flags, func(client *adminClient, cluster *status.Cluster) (err error) {
 				for _, node := range cluster.Nodes {
-					if !isForced && !node.IsReachable && node.State != status.NodeDrained && node.State != status.NodeLost {
+					// Without the monitors' audit, a node that has left all its groups is not reported as drained.
+					isRemoved := cluster.Map.GetNode(node.ID).State == placement.NodeDraining && node.MemberCount+node.LeavingCount == 0
+					if !isForced && !node.IsReachable && !isRemoved && node.State != status.NodeLost {
 						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
 					}
 				}

@@ -45,7 +45,7 @@ brought back. Without --force the command changes nothing, and counts the groups
 						"of the databases in those groups. If the disks are gone for good, add --force", len(list.Groups))
 				}
 				command.Printf("%d groups continue without these disks. Their databases may have lost commits.\n"+
-					"Once the cluster is healthy, `picket db check` lists those that are damaged.\n", len(list.Groups))
+					"Once every node is up, `picket db check` lists those that are damaged.\n", len(list.Groups))
 				return nil
 			})
 		},

@@ -21,8 +21,8 @@ func newNodeDrainCommand(flags *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NODE",
 		Short: "Move all data off a node",
-		Long: `Move every group off a node, and wait until the node can be switched off. NODE is an ID
-or a name from ` + "`picket status`" + `. The drain continues if this command is interrupted.`,
+		Long: `Move every group off a node, and wait until three other replicas have every shard.
+NODE is an ID or a name from ` + "`picket status`" + `. The drain continues if this command is interrupted.`,
 		Example: `  picket node drain node-3 --config admin.json
   picket node drain node-3 --cancel --config admin.json`,
 		Args: requireArguments(1, 1),
@@ -59,15 +59,15 @@ func waitUntilDrained(command *cobra.Command, client *adminClient, id placement.
 			return fmt.Errorf("the drain continues, but waiting for it failed: %w", err)
 		}
 		if node := cluster.GetNode(id); cluster.MapVersion >= mapVersion {
-			if node.State == status.NodeDrained && cluster.Groups.Changing == 0 {
+			if node.State == status.NodeDrained && cluster.Groups.Changing == 0 && cluster.HasAllShardCopies() {
 				command.Printf("%s is drained and can be stopped.\n", describeNode(id))
 				return nil
 			}
 			if node.State != status.NodeDraining && node.State != status.NodeDrained {
 				return errors.New("the drain was canceled")
 			}
-			line := fmt.Sprintf("%s is a member of %d groups and holds data of %d; the cluster is %s.",
-				describeNode(id), node.MemberCount, max(node.MemberCount, node.LeavingCount, node.StoredCount), cluster.Health)
+			line := fmt.Sprintf("%s is a member of %d groups and holds data of %d; the cluster is %s: %s.",
+				describeNode(id), node.MemberCount, max(node.MemberCount, node.LeavingCount, node.StoredCount), cluster.Health, explainHealth(cluster))
 			if line != previousLine {
 				command.Println(line)
 			}

@@ -18,7 +18,8 @@ func newStatusCommand(flags *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether the data is safe",
-		Long: `Ask every node and monitor for its state. It also works while the monitors are down.
+		Long: `Ask every node and monitor for its state, and have the leading monitor count the copies of
+all data. While the monitors are down, the command reports what the nodes know.
 
 Exit status: 0 healthy or rebalancing, 2 degraded, 3 some data is unavailable,
 1 no server answered or the configuration is wrong.`,

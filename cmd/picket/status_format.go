@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,8 +16,16 @@ import (
 func explainHealth(cluster *status.Cluster) string {
 	groups := cluster.Groups
 	switch {
+	case cluster.DamagedDatabaseCount > 0:
+		return fmt.Sprintf("%d databases have data of which no reachable node has a copy", cluster.DamagedDatabaseCount)
 	case groups.Unavailable > 0:
 		return fmt.Sprintf("%d of %d groups lack a majority, and operations on their databases fail", groups.Unavailable, groups.Total)
+	case !cluster.IsAudited:
+		return "no leading monitor has counted the copies of the data"
+	case groups.Unverified > 0:
+		return fmt.Sprintf("the copies in %d of %d groups could not be counted", groups.Unverified, groups.Total)
+	case slices.ContainsFunc(cluster.Nodes, func(node status.Node) bool { return node.IsDiskFull && node.MemberCount > 0 }):
+		return fmt.Sprintf("%d of %d groups lack free space, a member or a copy; writes may fail", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Colocated:
 		return fmt.Sprintf("%d of %d groups could lose data with one host; every database is available", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:
@@ -70,9 +79,21 @@ func formatSummary(cluster *status.Cluster) string {
 		if node.AwaitedByCount > 0 {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
 		}
+		if node.IsReachable && node.HasMissedAudit {
+			addLine("Warning", "the leading monitor cannot reach %s at %s", describeNode(node.ID), node.Address)
+		}
+		if node.IsReachable && node.IsUnreachableByPeer {
+			addLine("Warning", "another node cannot reach %s at %s", describeNode(node.ID), node.Address)
+		}
 		if node.IsDiskFull {
 			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))
 		}
+	}
+	if cluster.DamagedDatabaseCount > 0 {
+		addLine("Damage", "bring back the missing disks; if they are gone for good, `picket db check` lists the databases to restore")
+	}
+	if cluster.UnderReplicatedShardCount+cluster.UnderReplicatedLogCount > 0 {
+		addLine("Copies", "%d shards and %d commit logs have fewer than three", cluster.UnderReplicatedShardCount, cluster.UnderReplicatedLogCount)
 	}
 	if cluster.StaleShardCount > 0 {
 		addLine("Repair", "%d shard copies remain", cluster.StaleShardCount)

@@ -54,6 +54,6 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	options := quorum.OpenOptions{Creates: isIncomplete(state), DefersCreation: true}
+	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state), DefersCreation: true, DeletesBrokenLog: true}
 	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }

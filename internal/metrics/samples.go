@@ -47,6 +47,10 @@ func ListClusterSamples(cluster *status.Cluster) []Sample {
 		Sample{Name: "map_version", Value: float64(cluster.MapVersion)},
 		Sample{Name: "waiting_groups", Value: float64(cluster.Groups.Waiting)},
 		Sample{Name: "two_copy_groups", Value: float64(cluster.Groups.TwoCopy)},
+		Sample{Name: "unverified_groups", Value: float64(cluster.Groups.Unverified)},
+		Sample{Name: "damaged_databases", Value: float64(cluster.DamagedDatabaseCount)},
+		Sample{Name: "under_replicated_shards", Value: float64(cluster.UnderReplicatedShardCount)},
+		Sample{Name: "under_replicated_logs", Value: float64(cluster.UnderReplicatedLogCount)},
 		Sample{Name: "stale_shards", Value: float64(cluster.StaleShardCount)},
 	)
 	for health, count := range map[status.Health]int{

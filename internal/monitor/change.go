@@ -39,11 +39,19 @@ type change struct {
 	failures failures
 	// isMapObsolete says that only a RestoreMap may change base.
 	isMapObsolete bool
+	// audit is the report of the latest audit, or nil.
+	audit *wire.AuditReport
+	// isMoveAwaitingAudit is set by buildMap if only a further audit can finish a move.
+	isMoveAwaitingAudit bool
 }
 
 // GetProgress implements placement.Observer.
 func (c *change) GetProgress(group *placement.Group, member placement.Member) placement.Progress {
-	return c.reports.GetProgress(c.base, group, member)
+	progress := c.reports.GetProgress(c.base, group, member)
+	if progress.ShardGeneration >= group.Generation && c.needsLeavingNode(group) {
+		progress.ShardGeneration, c.isMoveAwaitingAudit = 0, true
+	}
+	return progress
 }
 
 // IsOverdue implements placement.Observer.

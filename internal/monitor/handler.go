@@ -42,7 +42,7 @@ func (*Monitor) FinishBatch(transport.Lane) {}
 
 func validateRequest(peer *transport.Peer, request wire.Message) error {
 	switch request := request.(type) {
-	case *wire.GetMap, *wire.GetMonitorReport:
+	case *wire.GetMap, *wire.GetMonitorReport, *wire.AuditCopies:
 		return nil
 	case *wire.Heartbeat:
 		id := request.Report.Node
@@ -78,6 +78,11 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 			return nil, errMapObsolete
 		}
 		return leader.updates.getUpdate(leader.current, request.Since)
+	case *wire.AuditCopies:
+		if leader.isMapObsolete {
+			return nil, errMapObsolete
+		}
+		return nil, leader.queueAuditRequest(command)
 	case *wire.Heartbeat:
 		needsStore, err := leader.recordHeartbeat(request, time.Now())
 		if err != nil {
@@ -104,18 +109,19 @@ func (m *Monitor) getReportLocked() wire.MonitorReport {
 	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version}
 }
 
-// GetStatus returns the cluster's status according to the heartbeats, or nil if this monitor does not lead or its map is obsolete.
+// GetStatus returns the cluster's status according to the heartbeats and the latest audit,
+// or nil if this monitor does not lead or its map is obsolete.
 func (m *Monitor) GetStatus() *status.Cluster {
 	m.mutex.Lock()
 	if m.leader == nil || m.leader.isMapObsolete {
 		m.mutex.Unlock()
 		return nil
 	}
-	current, reports := m.leader.current, maps.Clone(m.leader.reports)
+	current, reports, latestAudit := m.leader.current, maps.Clone(m.leader.reports), m.leader.audit
 	m.mutex.Unlock()
 	maps.DeleteFunc(reports, func(id placement.NodeID, _ status.Report) bool {
 		node := current.GetNode(id)
 		return node == nil || !node.IsUp
 	})
-	return status.Evaluate(current, reports)
+	return status.Evaluate(current, reports, latestAudit)
 }

@@ -33,12 +33,19 @@ type leader struct {
 	isMapObsolete bool
 	needsPlan     bool
 	planTime      time.Time
+
+	// audit is the report of the latest audit, or nil. auditRequests wait for the next one.
+	audit               *wire.AuditReport
+	auditRequests       []*command
+	auditSignal         chan struct{}
+	isMoveAwaitingAudit bool
 }
 
 func newLeader(current *placement.Map, options Options) *leader {
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
+		auditSignal: make(chan struct{}, 1),
 	}
 }
 
@@ -115,7 +122,7 @@ func (l *leader) startChange(now time.Time) *change {
 	}
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
-		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger,
+		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit,
 	}
 	l.commands, l.needsPlan, l.planTime = nil, false, now
 	return next

@@ -7,10 +7,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -47,6 +49,8 @@ const (
 // Options configures a Monitor.
 type Options struct {
 	Store MapStore
+	// Network reaches the nodes, for audits.
+	Network transport.Network
 	// InitialMap is saved if Store is empty.
 	InitialMap *placement.Map
 	Timeouts   Timeouts
@@ -109,6 +113,11 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	m.leader = leader
 	m.mutex.Unlock()
 	defer m.resignLeadership()
+	ctx, stopAudits := context.WithCancel(ctx)
+	var audits sync.WaitGroup
+	audits.Go(func() { m.runAudits(ctx, leader) })
+	defer audits.Wait()
+	defer stopAudits()
 	for checkTime := time.Now(); ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term; {
 		// The previous leader's last save can follow loadMap, and no node may have seen it.
 		if time.Since(checkTime) >= replanInterval {
@@ -145,7 +154,7 @@ func (m *Monitor) saveMap(ctx context.Context, previous, next *placement.Map) er
 
 func (m *Monitor) resignLeadership() {
 	m.mutex.Lock()
-	commands := m.leader.commands
+	commands := slices.Concat(m.leader.commands, m.leader.auditRequests)
 	m.leader = nil
 	m.mutex.Unlock()
 	for _, command := range commands {
@@ -178,6 +187,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	}
 	m.mutex.Lock()
 	leader.publishMap(next)
+	leader.isMoveAwaitingAudit = change.isMoveAwaitingAudit
 	for _, command := range change.commands {
 		if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat && command.err == nil {
 			command.result, command.err = leader.answerHeartbeat(&heartbeat.Report)

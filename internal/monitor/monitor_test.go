@@ -53,7 +53,7 @@ func startMonitor(t testing.TB, nodeCount, groupCount int) *fixture {
 		t.Fatal(err)
 	}
 	f.store.term.Store(1)
-	f.monitor = monitor.New(monitor.Options{Store: f.store, InitialMap: initialMap})
+	f.monitor = monitor.New(monitor.Options{Store: f.store, Network: emptyNodes{}, InitialMap: initialMap})
 	done := make(chan struct{})
 	go func() {
 		f.monitor.Run(t.Context())

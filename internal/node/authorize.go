@@ -13,6 +13,10 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 	switch request := request.(type) {
 	case interface{ GetRoute() *wire.Route }:
 		return authorizeName(peer, request.GetRoute().Name)
+	case *wire.GetInventory, *wire.RepairGroup:
+		if peer.Role != transport.RoleMonitor {
+			return fmt.Errorf("%w: %T needs a monitor certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
+		}
 	case *wire.ListShards, *wire.ReadChanges:
 		if peer.Role != transport.RoleAdmin && peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, request, peer.Role)

@@ -28,6 +28,8 @@ type group struct {
 	isBusy              bool
 	isReconciliationDue bool
 	awaitedNodes        []placement.NodeID
+	// incompleteLogs are the databases that the next reconciliation merges although they may have owners.
+	incompleteLogs []wire.NameHash
 }
 
 // isVoterLocked reports whether this process has merged the group since it last joined it.

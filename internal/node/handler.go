@@ -81,6 +81,10 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.writeShard(request)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
+	case *wire.GetInventory:
+		return n.getInventory(request)
+	case *wire.RepairGroup:
+		return nil, n.startRepair(request)
 	case *wire.ReportCorruption:
 		n.shards.ReportCorruption(request.Name, request.Block)
 		return nil, nil

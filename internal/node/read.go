@@ -102,7 +102,7 @@ func (n *Node) listShards(peer *transport.Peer, request *wire.ListShards) (list 
 	n.repairer.NoteListRequest(peer.Node, request.Groups)
 	for {
 		mapVersion = n.clusterMap.Load().Version
-		list = &wire.ShardList{Shards: n.shards.ListShards(request.Groups)}
+		list = n.repairer.ListShards(request.Groups)
 		if n.clusterMap.Load().Version == mapVersion {
 			return list, mapVersion
 		}

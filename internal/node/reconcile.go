@@ -54,7 +54,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 // That restores the copies of a lost member's records, replaces corrupt ones,
 // and trims a log whose last checkpoint this node has missed.
 func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
-	request := wire.ListLocks{Group: index}
+	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(clusterMap.Groups[index]))
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
@@ -64,6 +64,6 @@ func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIn
 		if database := n.locks.GetDatabase(state.Name); database != nil {
 			_, checkpoint, _ = database.GetState()
 		}
-		return state.RemainingLease == 0 && checkpoint.LSN < state.Last.LSN
+		return state.RemainingLease == 0 && checkpoint.LSN < state.Last.LSN || isIncomplete(state.Name)
 	})
 }

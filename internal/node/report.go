@@ -68,7 +68,7 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 	var reports []wire.GroupReport
 	for _, index := range n.listMemberships(clusterMap) {
 		row := clusterMap.Groups[index]
-		report := wire.GroupReport{Group: row.Index}
+		report := wire.GroupReport{Group: row.Index, UnreachablePeers: n.repairer.ListUnreachablePeers(row)}
 		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]
 		g.mutex.Lock()
@@ -76,7 +76,8 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 			report.MergedGeneration = g.mergedGeneration
 		}
 		g.mutex.Unlock()
-		if report.MergedGeneration == 0 || row.ChangeGeneration != 0 || row.Leaving != 0 || report.StaleShardCount > 0 || len(report.AwaitedNodes) > 0 {
+		isChanging := row.ChangeGeneration != 0 || row.Leaving != 0
+		if report.MergedGeneration == 0 || isChanging || report.StaleShardCount > 0 || len(report.AwaitedNodes)+len(report.UnreachablePeers) > 0 {
 			reports = append(reports, report)
 		}
 	}

@@ -84,10 +84,15 @@ func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wi
 	return loadCheckpoint, err
 }
 
-// ListShardStates returns the state of each shard on each of its holders, which must all answer. It needs an admin certificate.
+// ListShardStates returns the state of each shard on each of its holders. They must all answer,
+// except for a leaving node that is down. It needs an admin certificate.
 func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
 	return readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) (states []wire.ShardState, err error) {
-		collector := c.sendToNodes(view, group.ListShardHolders(), &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
+		holders := group.ListShardHolders()
+		if group.Leaving != 0 && !view.GetNode(group.Leaving).IsUp {
+			holders = holders[:placement.ReplicaCount]
+		}
+		collector := c.sendToNodes(view, holders, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
 		collector.Check = fanout.RequireBody[*wire.ShardList]
 		err = collector.AwaitSuccesses(ctx, collector.CountPending())
 		for _, success := range collector.Successes {

@@ -19,6 +19,8 @@ type OpenOptions struct {
 	Creates bool
 	// DefersCreation, with Creates, leaves the creation to the session's first commit.
 	DefersCreation bool
+	// DeletesBrokenLog, with Creates, makes Open delete a database whose log has a gap, instead of failing.
+	DeletesBrokenLog bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
 	// Open waits out a dead owner and gives up when it sees a live one renew.
 	LockTimeout *time.Duration

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -37,7 +38,9 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	var err error
 	recovery := reuseLog(prefetchedLog, grants)
 	if recovery == nil {
-		if recovery, err = s.readLog(ctx, grants, s.epoch.Load()); err != nil {
+		if recovery, err = s.readLog(ctx, grants, s.epoch.Load()); options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
+			recovery = s.replaceBrokenLog(grants)
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -111,7 +111,7 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.Lane, request
 	case *wire.ListShards:
 		node.listedGroupCount.Add(int64(len(request.Groups)))
 		node.NoteListRequest(c.sender, request.Groups)
-		reply = wire.NewReply(&wire.ShardList{Shards: node.store.ListShards(request.Groups)}, nil)
+		reply = wire.NewReply(node.ListShards(request.Groups), nil)
 		if node.hasLongLists.Load() && len(request.Groups) > 1 {
 			reply = wire.NewReply(nil, errors.New("message is too large"))
 		}

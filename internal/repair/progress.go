@@ -5,12 +5,15 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // groupProgress is the node's progress in a group of which it is a holder.
 type groupProgress struct {
 	shardGeneration uint64
 	staleShardCount uint32
+	// unreachablePeers are the members that are up and did not answer the last round.
+	unreachablePeers []placement.NodeID
 	// settledVersion is the map version of the last round if that left nothing to do, and otherwise 0.
 	settledVersion uint64
 	// isUnverified is set from the start of the process until it has caught up with every peer.
@@ -43,10 +46,27 @@ func (r *Repairer) GetProgress(clusterMap *placement.Map, index placement.GroupI
 	group := clusterMap.Groups[index]
 	progress := r.getGroupProgress(group)
 	// While a member is down, the node has done all that it can, and the group counts as degraded anyway.
-	if progress.isUnverified && (progress.shardGeneration == 0 || arePeersUp(clusterMap, group)) {
+	isUncompared := progress.isUnverified && (progress.shardGeneration == 0 || arePeersUp(clusterMap, group))
+	if isUncompared || !r.isInspected.Load() && isHolder(group, r.options.NodeID) {
 		return progress.shardGeneration, max(progress.staleShardCount, 1)
 	}
 	return progress.shardGeneration, progress.staleShardCount
+}
+
+// ListUnreachablePeers returns wire.GroupReport.UnreachablePeers.
+func (r *Repairer) ListUnreachablePeers(group *placement.Group) []placement.NodeID {
+	return r.getGroupProgress(group).unreachablePeers
+}
+
+func (r *Repairer) hasUnreachablePeers() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, progress := range r.progress {
+		if len(progress.unreachablePeers) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func arePeersUp(clusterMap *placement.Map, group *placement.Group) bool {
@@ -56,10 +76,7 @@ func arePeersUp(clusterMap *placement.Map, group *placement.Group) bool {
 
 // isOutstanding reports whether a peer has data of the task that the node lacks.
 func (r *Repairer) isOutstanding(t task) bool {
-	r.mutex.Lock()
-	isUnpatchable := r.unpatchable[t.key]
-	r.mutex.Unlock()
-	return r.isBehind(&t) || r.isDamaged(t.key) && !isUnpatchable
+	return r.isBehind(&t) || r.getCondition(t.key) == wire.ShardDamaged
 }
 
 // advanceProgress returns the group's progress after a round that has found the shards in stale.
@@ -80,6 +97,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 	if !isComplete && len(survey.listings) == len(survey.peers) && (progress.isUnverified || progress.goalGeneration < survey.group.Generation) {
 		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
+	progress.unreachablePeers = survey.listUnreachableMembers(clusterMap, r.options.NodeID)
 	progress.staleShardCount, progress.settledVersion = uint32(len(stale)), 0
 	if isComplete && len(stale) == 0 && !progress.isUnverified && progress.shardGeneration == survey.group.Generation {
 		progress.settledVersion = clusterMap.Version

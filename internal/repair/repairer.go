@@ -29,6 +29,8 @@ const (
 	intervalPerPeer  = 250 * time.Millisecond
 	// urgentRoundDivisor is the factor by which a signal shortens the interval.
 	urgentRoundDivisor = 32
+	// retryRoundDivisor is the factor by which an unreachable peer shortens it.
+	retryRoundDivisor = 8
 )
 
 // Options configure a Repairer. A zero number selects the default.
@@ -62,6 +64,9 @@ type Repairer struct {
 	random *rand.Rand
 	// Full copies have their own workers, so that they cannot delay short repairs.
 	shortQueue, copyQueue *taskQueue
+
+	// isInspected is set at the end of inspectShards.
+	isInspected atomic.Bool
 
 	pulledBytes   atomic.Uint64
 	transferCount atomic.Uint64
@@ -102,7 +107,10 @@ func New(options Options) *Repairer {
 func (r *Repairer) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { r.runScrubber(ctx) })
+	goroutines.Go(func() {
+		r.inspectShards(ctx)
+		r.runScrubber(ctx)
+	})
 	for range workersPerQueue {
 		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
@@ -120,18 +128,33 @@ func (r *Repairer) Run(ctx context.Context) {
 		if clock.Sleep(ctx, interval/urgentRoundDivisor) != nil {
 			return
 		}
+		timeout := time.Until(fullRoundTime)
+		if r.hasUnreachablePeers() {
+			timeout = min(timeout, interval/retryRoundDivisor)
+		}
 		select {
 		case <-ctx.Done():
 		case <-r.roundSignal:
 		case <-r.store.GetRepairSignal():
 			fullRoundTime = time.Time{}
-		case <-time.After(time.Until(fullRoundTime)):
+		case <-time.After(timeout):
 		}
 	}
 }
 
 // NotifyMapChanged starts a round soon. It never blocks.
 func (r *Repairer) NotifyMapChanged() { channels.Notify(r.roundSignal) }
+
+// RequestComparison starts a round soon that includes group. It never blocks.
+func (r *Repairer) RequestComparison(group placement.GroupIndex) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if progress, isHeld := r.progress[group]; isHeld {
+		progress.settledVersion = 0
+		r.progress[group] = progress
+		channels.Notify(r.roundSignal)
+	}
+}
 
 // GetCounters returns the repairer's measurements.
 func (r *Repairer) GetCounters() []wire.Counter {

@@ -110,14 +110,18 @@ func (r *Repairer) isDamaged(key shardstore.Key) bool {
 	return isFound
 }
 
-// dropHandedOverShards deletes each shard that all three replicas have at the same or a higher version.
+// dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.
 func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
+	isDamagedOnReplica := make(map[shardstore.Key]bool)
 	for index := range replicaVersions {
 		// In a newer map the replica may have given its role to this node.
 		answer := survey.findListing(survey.group.Members[index].Node)
-		if answer == nil || answer.mapVersion > clusterMap.Version {
+		if answer == nil || answer.mapVersion > clusterMap.Version || !answer.list.IsInspected {
 			return
+		}
+		for _, state := range answer.list.DamagedShards {
+			isDamagedOnReplica[shardstore.GetKey(&state)] = true
 		}
 		replicaVersions[index] = make(map[shardstore.Key]uint64, len(answer.shards))
 		for _, state := range answer.shards {
@@ -129,6 +133,9 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 			return
 		}
 		key := shardstore.GetKey(&state)
+		if isDamagedOnReplica[key] {
+			continue
+		}
 		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}
 		err := r.store.DropShard(key, slices.Min(versions))
 		if err == nil {

@@ -27,6 +27,8 @@ type listing struct {
 	node       *placement.Node
 	mapVersion uint64
 	shards     []wire.ShardState
+	// list is the peer's whole answer, for all groups.
+	list *wire.ShardList
 }
 
 // groupSurvey is what the peers of a group have answered, in node order.
@@ -129,7 +131,7 @@ func (r *Repairer) listPeer(
 		return
 	}
 	for _, group := range request.Groups {
-		listings[group] = &listing{node: node, mapVersion: mapVersion}
+		listings[group] = &listing{node: node, mapVersion: mapVersion, list: list}
 	}
 	for _, state := range list.Shards {
 		if target := listings[layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
@@ -153,10 +155,19 @@ func (s *groupSurvey) isComplete() bool {
 	return len(s.listings) == len(s.peers) && !slices.ContainsFunc(s.listings, hasOldMap)
 }
 
-// coversCheckpoints reports whether the listings include every checkpoint that
+// listUnreachableMembers returns the other members that are up and have not answered.
+func (s *groupSurvey) listUnreachableMembers(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
+	return slices.DeleteFunc(placement.ListNodes(s.group.Members), func(node placement.NodeID) bool {
+		return node == self || s.findListing(node) != nil || !clusterMap.GetNode(node).IsUp
+	})
+}
+
+// coversCheckpoints reports whether the listings include a replica of every checkpoint that
 // self can have missed. A checkpoint reaches at least two replicas, so one replica
 // that is down may be absent. A peer that answers with an older map could still
 // accept a checkpoint that is not addressed to self.
+//
+// That replica may have lost its disk since. Only package audit, which reads the checkpoints, can tell.
 func (s *groupSurvey) coversCheckpoints(clusterMap *placement.Map, self placement.NodeID) bool {
 	absentCount := 0
 	for index, holder := range s.group.ListShardHolders() {

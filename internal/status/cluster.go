@@ -12,13 +12,13 @@ type Health string
 
 // The health values, from best to worst.
 const (
-	// Healthy means that every member votes and every shard has three copies.
+	// Healthy means that every member votes and has free space, and that an audit has found three copies of all data.
 	Healthy Health = "healthy"
 	// Rebalancing means that data is moving and has all its copies.
 	Rebalancing Health = "rebalancing"
 	// Degraded means that every operation works, with less redundancy than configured.
 	Degraded Health = "degraded"
-	// Unavailable means that a group lacks a majority of its members or of its replicas.
+	// Unavailable means that a group lacks a majority of its members or of its replicas, or every copy of some data.
 	Unavailable Health = "unavailable"
 )
 
@@ -51,6 +51,13 @@ type Cluster struct {
 	Groups       GroupSummary `json:"groups"`
 	// StaleShardCount counts the shard copies that repair has yet to bring up to date.
 	StaleShardCount uint64 `json:"stale_shard_count"`
+	// IsAudited says that the leading monitor has counted the copies. The next three counts are from that audit.
+	IsAudited bool `json:"is_audited"`
+	// UnderReplicatedShardCount and UnderReplicatedLogCount count those with fewer than three current, intact copies.
+	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	UnderReplicatedLogCount   int `json:"under_replicated_log_count"`
+	// DamagedDatabaseCount counts the databases with data of which no reachable node has a copy.
+	DamagedDatabaseCount int `json:"damaged_database_count"`
 	// DiskCapacity and DiskAvailable are sums in bytes over the nodes that answer.
 	DiskCapacity  uint64    `json:"disk_capacity"`
 	DiskAvailable uint64    `json:"disk_available"`
@@ -78,6 +85,8 @@ type GroupSummary struct {
 	TwoCopy int `json:"two_copy"`
 	// Colocated counts the groups that have too many copies on one host.
 	Colocated int `json:"colocated"`
+	// Unverified counts the groups whose copies no audit could count.
+	Unverified int `json:"unverified"`
 }
 
 // Monitor is the status of one monitor.
@@ -118,6 +127,10 @@ type Node struct {
 	DiskAvailable   uint64            `json:"disk_available"`
 	IsDiskFull      bool              `json:"is_disk_full"`
 	Counters        map[string]uint64 `json:"counters,omitempty"`
+	// IsUnreachableByPeer says that another node could not compare its shards with this one.
+	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
+	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
+	HasMissedAudit bool `json:"has_missed_audit"`
 }
 
 // AreMonitorsHealthy reports whether every monitor has joined and one of them leads.

@@ -14,17 +14,26 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// requestTimeout is the time after which a silent server counts as unreachable.
-const requestTimeout = 3 * time.Second
+const (
+	// requestTimeout is the time after which a silent server counts as unreachable.
+	requestTimeout = 3 * time.Second
+	// auditTimeout covers a running audit and the requested one, each of which may wait for a silent node.
+	auditTimeout = 10 * time.Second
+)
 
-// Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map.
+// Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map,
+// but without the audit of a leader the cluster is not healthy.
 func Collect(ctx context.Context, network transport.Network, client *config.Client) (*Cluster, error) {
 	collector := &collector{network: network, reports: Reports{}}
 	monitorEndpoints := client.ListMonitorEndpoints()
 	monitors := make([]Monitor, len(monitorEndpoints))
 	var requests sync.WaitGroup
 	for index, endpoint := range monitorEndpoints {
-		requests.Go(func() { monitors[index] = collector.queryMonitor(ctx, endpoint) })
+		requests.Go(func() {
+			if monitors[index] = collector.queryMonitor(ctx, endpoint); monitors[index].IsLeader {
+				collector.requestAudit(ctx, endpoint)
+			}
+		})
 	}
 	m, err := fetchMap(ctx, network, append(client.ListNodeEndpoints(), monitorEndpoints...))
 	if err == nil {
@@ -49,7 +58,7 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 			monitors[index] = monitor
 		}
 	}
-	cluster := Evaluate(m, collector.reports)
+	cluster := Evaluate(m, collector.reports, collector.audit)
 	cluster.Monitors = monitors
 	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
 		cluster.Health = Degraded
@@ -98,6 +107,7 @@ type collector struct {
 
 	mutex          sync.Mutex
 	reports        Reports
+	audit          *wire.AuditReport
 	newestVersion  uint64
 	newestEndpoint transport.Endpoint
 }
@@ -139,6 +149,18 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
 		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion,
+	}
+}
+
+// requestAudit keeps the audit with the newest map, in case a deposed leader answers too.
+func (c *collector) requestAudit(ctx context.Context, leader transport.Endpoint) {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	audit, err := transport.Fetch[*wire.AuditReport](ctx, c.network, leader, transport.LaneControl, &wire.AuditCopies{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && (c.audit == nil || audit.MapVersion > c.audit.MapVersion) {
+		c.audit = audit
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // A node is slow if its flushes take minSlowLatency, and slowFactor times the median.
@@ -14,7 +15,8 @@ const (
 )
 
 // Evaluate returns the status of the nodes and groups of m. A node without a report is unreachable.
-func Evaluate(m *placement.Map, reports Reports) *Cluster {
+// If audit is nil, no group is healthy.
+func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Cluster {
 	cluster := &Cluster{
 		Map: m, MapVersion: m.Version, LeaseSeconds: m.LeaseDuration.Seconds(), ShardCount: m.Layout.ShardCount,
 		StripeSize: uint64(m.Layout.StripeBlockCount) * placement.BlockSize,
@@ -26,14 +28,15 @@ func Evaluate(m *placement.Map, reports Reports) *Cluster {
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
 		cluster.Nodes[index].Host = cluster.hosts.GetHostName(m, row.ID)
 	}
+	cluster.addAudit(audit)
 	for _, group := range m.Groups {
-		cluster.addGroup(group, reports)
+		cluster.addGroup(group, reports, audit)
 	}
 	slowLatency := computeSlowLatency(cluster.Nodes)
 	isDraining := false
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
-		node.State = classifyNode(node, m.Nodes[index].State, slowLatency)
+		node.State = cluster.classifyNode(node, m.Nodes[index].State, slowLatency)
 		isDraining = isDraining || node.State == NodeDraining
 		cluster.StaleShardCount += node.StaleShardCount
 		cluster.DiskCapacity += node.DiskCapacity
@@ -67,9 +70,12 @@ func describeNode(row *placement.Node, report Report) Node {
 }
 
 // addGroup counts group in the summary and in its nodes. Nodes must be indexed by ID-1.
-func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
+func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.AuditReport) {
 	var voterCount, reachableReplicaCount, completeCopyCount int
 	var awaitedNodes []placement.NodeID
+	finding, hasFinding := audit.GetFinding(group.Index)
+	c.addFinding(finding)
+	isImpaired := c.addImpairedMembers(group, reports)
 	isMemberMissing, returnVersion := false, getReturnVersion(c.Map, group)
 	for index, member := range group.Members {
 		node := &c.Nodes[member.Node-1]
@@ -101,6 +107,8 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 		leaving.LeavingCount++
 		if leaving.IsReachable {
 			completeCopyCount++
+		} else if finding.HasLostData {
+			awaitedNodes = append(awaitedNodes, group.Leaving)
 		}
 	}
 	for _, replaced := range group.Replaced {
@@ -120,9 +128,9 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports) {
 		c.Groups.Colocated++
 	}
 	switch {
-	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2:
+	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData:
 		c.Groups.Unavailable++
-	case isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
+	case hasFinding || isImpaired || isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
 	case group.ChangeGeneration != 0 || group.Leaving != 0:
 		c.Groups.Rebalancing++
@@ -168,9 +176,9 @@ func computeSlowLatency(nodes []Node) time.Duration {
 	return max(minSlowLatency, slowFactor*latencies[(len(latencies)-1)/2])
 }
 
-func classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
+func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
 	switch {
-	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0:
+	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0 && !c.mayNeedFormerHolders():
 		return NodeDrained
 	case state == placement.NodeDraining:
 		return NodeDraining

@@ -13,11 +13,12 @@ type scenario struct {
 	m       *placement.Map
 	group   *placement.Group
 	reports map[placement.NodeID]*wire.NodeReport
+	audit   *wire.AuditReport
 }
 
 func newScenario(nodeCount int) *scenario {
 	s := &scenario{m: &placement.Map{Version: 9, Groups: []*placement.Group{{}}}, reports: map[placement.NodeID]*wire.NodeReport{}}
-	s.group = s.m.Groups[0]
+	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{}
 	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
 		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: id.GetName(), IsUp: true, IsInitialized: true, BootID: 1})
 		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond}
@@ -72,6 +73,19 @@ func TestEvaluate(t *testing.T) {
 			s.m.Nodes[2].State, s.group.Members[2].Node = placement.NodeDraining, 6
 			delete(s.reports, 3)
 		}, NodeDrained, Healthy, GroupSummary{Healthy: 1}},
+		{"a stopped node may have the last copy", 6, func(s *scenario) {
+			s.m.Nodes[2].State, s.group.Members[2].Node = placement.NodeDraining, 6
+			s.audit = &wire.AuditReport{Findings: []wire.Finding{{HasLostData: true, ShardCount: 1}}, DamagedDatabaseCount: 1}
+			delete(s.reports, 3)
+		}, NodeDraining, Unavailable, GroupSummary{Unavailable: 1}},
+		{"no audit", 5, func(s *scenario) { s.audit = nil }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unverified: 1}},
+		{"a log lacks a copy", 5, func(s *scenario) { s.audit.Findings = []wire.Finding{{LogCount: 1}} }, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"shards cannot grow", 5, func(s *scenario) {
+			s.reports[3].DiskCapacity, s.reports[3].DiskAvailable = 1000, 50
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"a peer is unreachable", 5, func(s *scenario) {
+			s.reports[1].Groups = []wire.GroupReport{{MergedGeneration: 1, UnreachablePeers: []placement.NodeID{3}}}
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			s := newScenario(testCase.nodeCount)
@@ -80,7 +94,7 @@ func TestEvaluate(t *testing.T) {
 			for _, report := range s.reports {
 				reports.AddReport(report)
 			}
-			actual := Evaluate(s.m, reports)
+			actual := Evaluate(s.m, reports, s.audit)
 			testCase.expectedGroups.Total = 1
 			if actual.Health != testCase.expectedHealth || actual.Groups != testCase.expectedGroups || actual.GetNode(3).State != testCase.expectedState {
 				t.Errorf("status is %s, %+v and node %s; expected %s, %+v and node %s", actual.Health, actual.Groups, actual.GetNode(3).State,

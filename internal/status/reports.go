@@ -2,6 +2,7 @@
 package status
 
 import (
+	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -15,8 +16,10 @@ type Report struct {
 	groups map[placement.GroupIndex]*wire.GroupReport
 }
 
-// IsDiskFull reports whether the node has too little free space to receive groups.
-func (r Report) IsDiskFull() bool { return r.DiskAvailable < r.DiskCapacity/minFreeSpaceDivisor }
+// IsDiskFull reports whether the node has too little free space to receive groups, or for its shards to grow.
+func (r Report) IsDiskFull() bool {
+	return r.DiskAvailable < max(r.DiskCapacity/minFreeSpaceDivisor, disk.GetReservedSpace(r.DiskCapacity))
+}
 
 // Reports holds the latest report of each node that answers.
 type Reports map[placement.NodeID]Report

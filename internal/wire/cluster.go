@@ -60,6 +60,8 @@ type GroupReport struct {
 	// StaleShardCount counts the shards that this replica is known to lack or to hold at an old version.
 	// It is at least 1 until a restarted replica has caught up with all of its peers.
 	StaleShardCount uint32
+	// UnreachablePeers lists the members that are up, and did not answer this replica's last comparison of shards.
+	UnreachablePeers []placement.NodeID
 }
 
 // CodeFields implements codec.Value.
@@ -69,6 +71,7 @@ func (g *GroupReport) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &g.AwaitedNodes, codec.CodeInteger)
 	codec.CodeInteger(c, &g.ShardGeneration)
 	codec.CodeInteger(c, &g.StaleShardCount)
+	codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger)
 }
 
 // Counter is a named measurement of a node.

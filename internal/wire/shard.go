@@ -162,11 +162,17 @@ func (*ListShards) GetType() Type { return 35 }
 // ShardList answers ListShards.
 type ShardList struct {
 	Shards []ShardState
+	// DamagedShards repeats those of Shards that are known to have lost blocks.
+	DamagedShards []ShardState
+	// IsInspected is false until the process has checked its shard files.
+	IsInspected bool
 }
 
 // CodeFields implements codec.Value.
 func (s *ShardList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.Shards)
+	codec.CodeValues(c, &s.DamagedShards)
+	codec.CodeBool(c, &s.IsInspected)
 }
 
 // GetType implements Message.

@@ -29,14 +29,15 @@ func TestTakeoverFindsCommitOnMergedNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := harness.StartClusterWithProgram(t, test.picketPath, "--nodes", "5", "--groups", "1", "--monitors", "1", "--lease", "2s")
-			takeOverAfterDiskLoss(t, cluster, test.wipesDisk).ExpectOutput("SELECT count(*) FROM item", test.expected)
+			successor := takeOverAfterDiskLoss(t, cluster, test.wipesDisk, test.picketPath != withoutMerge)
+			successor.ExpectOutput("SELECT count(*) FROM item", test.expected)
 		})
 	}
 }
 
 // takeOverAfterDiskLoss commits the second of two rows on one replica and both standbys, and replaces that
 // replica's disk. It returns a client that cannot reach the standbys, so only the merge can give it the row.
-func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk bool) *harness.Client {
+func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk, hasMerge bool) *harness.Client {
 	data := createDataset(t, cluster, "orders", 1)
 	var nodeIndexes []int // The three replicas, and then the standbys.
 	for _, member := range cluster.GetNode(0).FetchMap().Groups[0].Members {
@@ -66,7 +67,10 @@ func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk boo
 	writer.Kill()
 	node.Kill()
 	replaceDisk()
-	cluster.Start()
-	waitUntilHealthy(t, cluster)
+	cluster.Start() // It returns when every node votes.
+	// Without the merge the record keeps two copies, and the cluster stays degraded.
+	if hasMerge {
+		waitUntilHealthy(t, cluster)
+	}
 	return startClient(nodeIndexes[3:], func(wire.Message) bool { return true })
 }

@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"disk", "placement", "sqlitefile"},
 	{"delta", "disk/memdisk", "volume/blockcache", "wire"},
 	{"store/wal", "transport"},
-	{"fanout", "security", "store/lockstore", "store/shardstore"},
+	{"audit", "fanout", "security", "store/lockstore", "store/shardstore"},
 	{"commitlog", "config", "repair", "store/shardstore/shardtest"},
 	{"deployment", "node", "quorum", "status"},
 	{"localcluster", "metrics", "monitor", "volume"},

@@ -159,6 +159,7 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	cluster.MustRunPicket("db", "delete", "orders")
 	createDatabase()
 	cluster.MustRunPicket("db", "check")
+	waitForStatus(t, cluster, isHealthy)
 }
 
 func TestLostShardOfAKilledImportIsListed(t *testing.T) {
@@ -172,7 +173,7 @@ func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 	expectFailure(t, cluster, 1, `"orders" has lost the shards [0`, "db", "check")
 }
 
-func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {
+func TestGapInTheLogOfAKilledOwnerIsListedAndCanBeDeleted(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	proxies, configPath := cluster.StartMessageProxies()
@@ -192,6 +193,14 @@ func TestGapInTheLogOfAKilledOwnerIsListed(t *testing.T) {
 	owner.Kill()
 	abandonNodes(t, cluster, 1, 2, 3)
 	expectFailure(t, cluster, 1, `"orders" has a gap`, "db", "check")
+
+	cluster.MustRunPicket("db", "delete", "orders")
+	cluster.MustRunPicket("db", "check")
+	waitForStatus(t, cluster, isHealthy)
+	successor := cluster.StartClient(harness.Driver, "orders")
+	successor.MustExecute("CREATE TABLE item AS SELECT 3 AS value")
+	successor.MustClose()
+	require.Equal(t, "3", cluster.StartClient(harness.Driver, "orders").MustExecute("SELECT value FROM item"))
 }
 
 // abandonFirstShard requires that no database is damaged, and then abandons every replica of shard 0 of name.
@@ -207,7 +216,7 @@ func abandonFirstShard(t *testing.T, cluster *harness.Cluster, name string) {
 	abandonNodes(t, cluster, details.Shards[0].Replicas...)
 }
 
-// abandonNodes destroys the disks of ids, and follows the manual until the cluster is healthy.
+// abandonNodes destroys the disks of ids, and follows the manual until every member votes. The status must then report one damaged database.
 func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeID) {
 	t.Helper()
 	abandonArguments := []string{"node", "abandon", "--force"}
@@ -218,10 +227,16 @@ func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeI
 	}
 	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		_, _ = cluster.RunPicket(abandonArguments...) // It affects only the groups that the heartbeats have reported so far.
-		_, err := cluster.RunPicket("status")
-		return err
+		_, _ = cluster.RunPicket(abandonArguments...)      // It affects only the groups that the heartbeats have reported so far.
+		output, _ := cluster.RunPicket("status", "--json") // The exit status depends on the health.
+		var current status.Cluster
+		if err := json.Unmarshal(output, &current); err != nil || current.DamagedDatabaseCount == 0 ||
+			slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) {
+			return fmt.Errorf("expected a damaged database and every node up, but the status is %s", output)
+		}
+		return nil
 	})
+	expectFailure(t, cluster, 3, "UNAVAILABLE: 1 databases have data of which no reachable node has a copy", "status")
 }
 
 // waitForAbandonPreview waits until the heartbeats have told the leader that every group waits.

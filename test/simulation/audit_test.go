@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pumice-fleetworks/picket/internal/audit"
 	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/status"
@@ -71,14 +72,15 @@ func (c *cluster) checkDurableRecord(snapshot *memdisk.FileSystem, key recordKey
 	return err
 }
 
+// evaluateStatus needs no monitor, and no network fault affects it.
 func (c *cluster) evaluateStatus() *status.Cluster {
-	reports := status.Reports{}
+	result, reports := audit.Run(c.ctx, c.inventoryAuditor, c.monitors.getMap), status.Reports{}
 	for _, host := range c.nodes {
 		if report := host.getReport(); report != nil {
 			reports.AddReport(report)
 		}
 	}
-	return status.Evaluate(c.monitors.getMap(), reports)
+	return status.Evaluate(c.monitors.getMap(), reports, &result.Report)
 }
 
 // checkHealth succeeds if every member votes and no data is moving.

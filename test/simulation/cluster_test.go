@@ -61,9 +61,9 @@ type cluster struct {
 	spillDirectory string
 	network        *simnet.Network
 	observer       *observer
-	// No network fault affects auditor.
-	admin, auditor *simnet.Process
-	monitors       *monitorSet
+	// No network fault affects the auditors.
+	admin, auditor, inventoryAuditor *simnet.Process
+	monitors                         *monitorSet
 	// nodes is indexed by ID-1. Those beyond settings.NodeCount are stopped until they are added.
 	nodes []*nodeHost
 	// processes counts the goroutines that shut a process down when it ends.
@@ -110,6 +110,7 @@ func (c *cluster) startServers(random generator) {
 	c.network.AddFilter(c.observer.observeMessage)
 	c.admin = c.network.StartProcess("admin", transport.Peer{Role: transport.RoleAdmin})
 	c.auditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleAdmin})
+	c.inventoryAuditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleMonitor})
 
 	var rows []placement.Node
 	for index := range maxNodeCount {

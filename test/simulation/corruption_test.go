@@ -118,7 +118,8 @@ func TestRegressionNewcomerLearnsOfCorruptChunk(t *testing.T) {
 		s.replaceMember('C', 'D')
 		time.Sleep(time.Second)
 		unblock()
-		s.requireHealth()
+		// A and B cannot repair their logs, so the cluster stays degraded, and only D can supply the chunk.
+		s.requireSuccess("finish the change", s.waitUntil(func() error { return checkEqual(s.monitors.getMap().Groups[0].ChangeGeneration, uint64(0)) }))
 		s.verifyOn("ABD", owner)
 	})
 }

@@ -26,13 +26,13 @@ func (in *injector) claimBadDisk() *nodeHost {
 	return in.badHost
 }
 
-// watchRepair frees the claim on the bad disk once every copy has been replaced.
+// watchRepair frees the claim on the bad disk once the status is healthy, which is all that an operator knows.
 func (in *injector) watchRepair() {
 	isRepaired := new(atomic.Bool)
 	in.isRepaired = isRepaired
 	in.processes.Go(func() {
 		for !isRepaired.Load() && clock.Sleep(in.faultContext, time.Second) == nil {
-			isRepaired.Store(in.checkRedundancy() == nil)
+			isRepaired.Store(in.checkHealth() == nil)
 		}
 	})
 }

@@ -97,6 +97,8 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	if random.drawBool(0.25) {
 		// Shards that move away and back meet damaged disks too rarely otherwise.
 		faults = append(faults[:3], fault{"node drain", (*injector).drainNode}, fault{"disk corruption", (*injector).corruptDisk})
+	} else if random.drawBool(0.3) {
+		faults = append(faults[:1], listReplicaFaults()...)
 	}
 	in.startLastingFaults()
 	maxInterval := drawElement(random, time.Second, 2*time.Second, 4*time.Second)

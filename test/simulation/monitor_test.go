@@ -59,7 +59,8 @@ func (s *monitorSet) startProcesses() {
 	for index, endpoint := range s.endpoints {
 		run := func(p *process) {
 			running := monitor.New(monitor.Options{
-				Store: monitorStore{s, &s.terms[index]}, InitialMap: s.initialMap, Timeouts: s.cluster.Timeouts, Logger: newLogger(endpoint.Address),
+				Store: monitorStore{s, &s.terms[index]}, InitialMap: s.initialMap, Timeouts: s.cluster.Timeouts,
+				Network: p, Logger: newLogger(endpoint.Address),
 			})
 			p.Serve(running)
 			running.Run(p.ctx)

@@ -61,6 +61,8 @@ type observer struct {
 	releasedTokens map[uint64]bool
 	// lastPayloads holds the latest record or chunk that each node has accepted.
 	lastPayloads map[string][]byte
+	// subscriber, if set, receives each successful reply.
+	subscriber func(*simnet.Message)
 }
 
 func newObserver(c *cluster) *observer {
@@ -80,8 +82,17 @@ func (o *observer) observeMessage(message *simnet.Message) simnet.Action {
 		o.observeRequest(message)
 	} else if message.Reply.Status == wire.StatusOK {
 		o.observeSuccess(message)
+		if o.subscriber != nil {
+			o.subscriber(message)
+		}
 	}
 	return simnet.Deliver
+}
+
+func (o *observer) setSubscriber(subscriber func(*simnet.Message)) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.subscriber = subscriber
 }
 
 func (o *observer) observeRequest(message *simnet.Message) {

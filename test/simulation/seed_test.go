@@ -65,6 +65,7 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 		}))
 		time.AfterFunc(faultPhaseTime, stopFaults)
 		c.processes.Go(func() { c.auditQuorums(ctx) })
+		c.processes.Go(func() { c.auditStatus(ctx) })
 		injectFaults(ctx, w, random.forkGenerator())
 		c.logger.Info("FAULTS HAVE STOPPED")
 		c.addCount("commits before recovery", c.commitCount.Load())

@@ -116,7 +116,7 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 	defer store.Close()
 	timeouts := d.settings.FailureTimeouts
 	running := &member{store: store, monitor: monitor.New(monitor.Options{
-		Store: store, InitialMap: initialMap, Logger: d.logger,
+		Store: store, Network: network, InitialMap: initialMap, Logger: d.logger,
 		Timeouts: monitor.Timeouts{
 			Down: time.Duration(timeouts.DownTimeout), Promote: time.Duration(timeouts.PromoteTimeout), Lost: time.Duration(timeouts.LostTimeout),
 		},

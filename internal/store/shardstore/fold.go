@@ -99,6 +99,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
 	}
 	defer file.closeFile()
+	noteTruncation(shard, file, state)
 	buffer := s.borrowWindow(shard, file, state.Begun, deltas)
 	defer s.returnWindow(buffer)
 	if err := s.writeWindows(buffer, end, pace); err != nil {

@@ -70,6 +70,8 @@ type shard struct {
 	isInDescriptorCache bool
 
 	refusedTarget atomic.Uint64
+	// wasTruncated is set by noteTruncation.
+	wasTruncated atomic.Bool
 	// damage is sorted and has at most one span per window. Store.mutex guards it.
 	damage []span
 }

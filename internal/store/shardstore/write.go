@@ -6,16 +6,13 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
+	"github.com/pumice-fleetworks/picket/internal/disk"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-const (
-	// memoryTimeout bounds a writer's wait for folds.
-	memoryTimeout = 5 * time.Second
-	// maxReservedSpace bounds the disk space that shards leave to logs, fences and deletes.
-	maxReservedSpace = 1 << 30
-)
+// memoryTimeout bounds a writer's wait for folds.
+const memoryTimeout = 5 * time.Second
 
 // Fence durably raises the epoch of a shard. It refuses a lower epoch.
 func (s *Store) Fence(name string, index placement.ShardIndex, epoch uint64) error {
@@ -197,7 +194,7 @@ func (s *Store) waitForMemory(deltaSize int) error {
 // checkSpace returns an error if the disk is too full for a shard to grow.
 func (s *Store) checkSpace() error {
 	capacity, available, err := s.fileSystem.GetSpace()
-	if reserved := min(capacity/16, maxReservedSpace); err == nil && available < reserved {
+	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved {
 		return fmt.Errorf("%w: %d bytes are available and %d are reserved for logs", wire.StatusDiskFull, available, reserved)
 	}
 	return err

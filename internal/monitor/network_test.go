@@ -1,0 +1,14 @@
+package monitor_test
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// emptyNodes is a network whose nodes store nothing.
+type emptyNodes struct{}
+
+// Send implements transport.Network.
+func (emptyNodes) Send(_ transport.Endpoint, _ transport.Lane, _ wire.Message, completion transport.Completion) {
+	completion.Complete(new(wire.NewReply(&wire.Inventory{IsLastPage: true}, nil)), nil)
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/codec"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// inventoryPageSize is the size in bytes after which a wire.Inventory gets no further group.
+const inventoryPageSize = 1 << 20
+
+// getInventory returns once all that it lists is durable.
+func (n *Node) getInventory(request *wire.GetInventory) (*wire.Inventory, error) {
+	clusterMap, page, pageSize := n.clusterMap.Load(), &wire.Inventory{IsLastPage: true}, 0
+	var lastSequence wal.Sequence
+	var encoding []byte
+	for _, index := range n.listStoredGroups(clusterMap) {
+		if index < request.FirstGroup {
+			continue
+		}
+		if pageSize >= inventoryPageSize {
+			page.IsLastPage = false
+			break
+		}
+		list, sequence := n.getGroupInventory(clusterMap, index, request.ListsCopies)
+		encoding = codec.AppendValue(encoding[:0], &list)
+		page.Groups, pageSize, lastSequence = append(page.Groups, list), pageSize+len(encoding), max(lastSequence, sequence)
+	}
+	return page, n.locks.WaitDurable(lastSequence)
+}
+
+// listStoredGroups returns the groups of which the node is a member or still has data, in ascending order.
+func (n *Node) listStoredGroups(clusterMap *placement.Map) []placement.GroupIndex {
+	indexes := slices.Concat(n.listMemberships(clusterMap), n.shards.ListGroups(), n.locks.ListGroups())
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (n *Node) getGroupInventory(
+	clusterMap *placement.Map, index placement.GroupIndex, listsCopies bool,
+) (list wire.GroupInventory, lastSequence wal.Sequence) {
+	wasVoter := n.isVoter(index)
+	for _, database := range n.locks.ListDatabases(index) {
+		list.Logs = append(list.Logs, database.SummarizeLog(listsCopies))
+		if listsCopies {
+			lastSequence = max(lastSequence, database.GetSequence())
+		} else if checkpoint := readRequiredCheckpoint(database, clusterMap.Layout); checkpoint.LSN > 0 {
+			list.Checkpoints = append(list.Checkpoints, wire.CheckpointSummary{Name: database.GetName(), Checkpoint: checkpoint})
+		}
+	}
+	if listsCopies {
+		list.Shards = n.repairer.SummarizeShards(index)
+	}
+	// The node may have left the group and dropped its logs meanwhile.
+	list.Group, list.IsVoter = index, wasVoter && n.isVoter(index)
+	return list, lastSequence
+}
+
+func (n *Node) isVoter(index placement.GroupIndex) bool {
+	g := &n.groups[index]
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isVoterLocked(n.clusterMap.Load().Groups[index], n.options.ID)
+}
+
+// readRequiredCheckpoint returns the stored checkpoint, or the one that the commit of a load implies.
+// That commit is the second record above the checkpoint of an empty database.
+func readRequiredCheckpoint(database *lockstore.Database, layout placement.Layout) wire.Checkpoint {
+	_, checkpoint, last := database.GetState()
+	commitLSN := checkpoint.LSN + 2
+	if checkpoint.Size > 0 || last.LSN < commitLSN {
+		return checkpoint
+	}
+	page, err := database.ReadLog(commitLSN, commitLSN, true)
+	if err != nil {
+		return checkpoint // The node has left the group, or is stopping.
+	}
+	for _, entry := range page.Entries {
+		// The checksum identifies the payload without a read from the disk.
+		if entry.Record.Payload = wire.EncodeLoadCommit(); entry.Record.ComputeChecksum() == entry.Record.Checksum {
+			return page.Checkpoint.ApplyLoad(entry.Record.Position, layout)
+		}
+	}
+	return page.Checkpoint
+}
+
+// startRepair makes the node copy what an audit has found it to lack.
+func (n *Node) startRepair(request *wire.RepairGroup) error {
+	if int(request.Group) >= len(n.groups) {
+		return fmt.Errorf("%w: group %d of %d", wire.StatusInvalid, request.Group, len(n.groups))
+	}
+	n.repairer.RequestComparison(request.Group)
+	if len(request.Databases) > 0 {
+		g := &n.groups[request.Group]
+		g.mutex.Lock()
+		g.incompleteLogs = request.Databases
+		g.mutex.Unlock()
+		n.startMaintenance(request.Group, true)
+	}
+	return nil
+}
+
+// takeIncompleteLogs returns a predicate for the databases of the group's latest wire.RepairGroup, and forgets them.
+func (n *Node) takeIncompleteLogs(index placement.GroupIndex) (isIncomplete func(name string) bool) {
+	g := &n.groups[index]
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	databases := g.incompleteLogs
+	g.incompleteLogs = nil
+	return func(name string) bool {
+		_, isFound := slices.BinarySearch(databases, wire.HashName(name))
+		return isFound
+	}
+}

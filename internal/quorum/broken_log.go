@@ -1,0 +1,21 @@
+package quorum
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// discardedLSNCount puts the replacement of a broken log above every LSN that the lost disks can have stored.
+const discardedLSNCount = 1 << 32
+
+// replaceBrokenLog returns a log whose only record deletes the database. That record follows a gap
+// itself, so no other open succeeds until a checkpoint has trimmed the broken log.
+func (s *Session) replaceBrokenLog(grants []fanout.Response) *Recovery {
+	state := mergeStates(listStates(grants))
+	// The lost records may have filled any shard, so the deletion starts from a size that empties them all.
+	size := uint64(s.layout.ShardCount) * uint64(s.layout.StripeBlockCount) * placement.BlockSize
+	base := wire.Checkpoint{Position: wire.Position{LSN: state.Last.LSN + discardedLSNCount, Size: size}, ShardVersions: state.Checkpoint.ShardVersions}
+	s.setCommitted(base.Position)
+	return &Recovery{Checkpoint: base, Records: []wire.Record{s.buildRecord(Commit{})}}
+}
