@@ -30,7 +30,7 @@ func newNodeCommand(flags *globalFlags) *cobra.Command {
 			return runNode(command.Context(), settings, newLogger(command))
 		},
 	}
-	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags))
+	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags), newNodeAcceptCommand(flags))
 	return command
 }
 

@@ -20,13 +20,9 @@ Acknowledged commits that only those disks held are LOST. Use it only if the dis
 brought back. Without --force the command changes nothing, and counts the groups.`,
 		Example: "  picket node abandon node-1 node-2 --force --config admin.json",
 		Args:    requireArguments(1, math.MaxInt),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			for _, argument := range arguments {
-				id, err := parseNodeID(argument)
-				if err != nil {
-					return err
-				}
-				request.Nodes = append(request.Nodes, id)
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.Nodes, err = parseNodeIDs(arguments); err != nil {
+				return err
 			}
 			return runWithAdminClient(flags, func(client *adminClient) error {
 				reply, err := client.callLeader(command.Context(), &request)

@@ -21,6 +21,16 @@ func parseNodeID(text string) (placement.NodeID, error) {
 	return placement.NodeID(id), nil
 }
 
+func parseNodeIDs(texts []string) (ids []placement.NodeID, err error) {
+	ids = make([]placement.NodeID, len(texts))
+	for index, text := range texts {
+		if ids[index], err = parseNodeID(text); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
 func describeNode(id placement.NodeID) string {
 	return fmt.Sprintf("%s (ID %d)", id.GetName(), id)
 }

@@ -85,6 +85,10 @@ func formatSummary(cluster *status.Cluster) string {
 		if node.IsReachable && node.IsUnreachableByPeer {
 			addLine("Warning", "another node cannot reach %s at %s", describeNode(node.ID), node.Address)
 		}
+		if node.HasOldDisk {
+			addLine("Warning", "the disk of %s is older than what the node has reported; if groups wait for it, see `picket node accept-old-disk --help`",
+				describeNode(node.ID))
+		}
 		if node.IsDiskFull {
 			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))
 		}

@@ -82,11 +82,13 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
-			if applyHeartbeat(editor, request) {
+			if isNewProcess := applyHeartbeat(editor, request); c.recordOldDisk(editor, request) || isNewProcess {
 				bootedNodes[request.Report.Node] = true
 			}
 		case *wire.DrainNode:
 			command.err = drainNode(editor, request)
+		case *wire.AcceptOldDisks:
+			command.err = c.acceptOldDisks(editor, request, bootedNodes)
 		case *wire.AbandonDisks:
 			command.result = c.abandonDisks(editor, request)
 		}

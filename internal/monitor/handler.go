@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
@@ -27,7 +28,7 @@ func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, resp
 	body, err := m.executeRequestLocked(command)
 	if m.leader != nil {
 		mapVersion = m.leader.current.Version
-		if m.leader.needsPlan || len(m.leader.commands) > 0 {
+		if m.leader.needsPlan || len(m.leader.commands) > 0 || m.leader.disks.isSaveDue() {
 			channels.Notify(m.wake)
 		}
 	}
@@ -53,8 +54,11 @@ func validateRequest(peer *transport.Peer, request wire.Message) error {
 			return fmt.Errorf("%w: expected a node ID from 1 to %d, an address, and labels of at most %d bytes",
 				wire.StatusInvalid, placement.MaxNodeID, maxLabelSize)
 		}
+		if slices.ContainsFunc(request.Disks, func(record wire.DiskRecord) bool { return record.Node > placement.MaxNodeID }) {
+			return fmt.Errorf("%w: expected disk records of node IDs up to %d", wire.StatusInvalid, placement.MaxNodeID)
+		}
 		return nil
-	case *wire.DrainNode, *wire.AbandonDisks, *wire.RestoreMap:
+	case *wire.DrainNode, *wire.AbandonDisks, *wire.AcceptOldDisks, *wire.RestoreMap:
 		if peer.Role != transport.RoleAdmin {
 			return fmt.Errorf("%w: this command needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
 		}

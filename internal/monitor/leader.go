@@ -25,6 +25,7 @@ type leader struct {
 	logger   *slog.Logger
 	current  *placement.Map
 	detector *detector
+	disks    *diskRegistry
 	reports  status.Reports
 	commands []*command
 	updates  *updateCache
@@ -41,9 +42,9 @@ type leader struct {
 	isMoveAwaitingAudit bool
 }
 
-func newLeader(current *placement.Map, options Options) *leader {
+func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Options) *leader {
 	return &leader{
-		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()),
+		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()), disks: newDiskRegistry(diskRecords),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
 		auditSignal: make(chan struct{}, 1),
 	}
@@ -68,9 +69,14 @@ func (l *leader) answerHeartbeat(report *wire.NodeReport) (*wire.MapUpdate, erro
 	update, err := l.startUpdate(report, time.Now())
 	if err != nil && report.IsInitialized {
 		// The node has a map to work with, and would take an error for a change of leader.
-		return &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion, Version: report.MapVersion}}, nil
+		update, err = &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion, Version: report.MapVersion}}, nil
 	}
-	return update, err
+	if err != nil {
+		return nil, err
+	}
+	answer := *update // Other replies share update.
+	answer.Disks = l.disks.listRecords(l.current, report.Node)
+	return &answer, nil
 }
 
 func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapUpdate, error) {
@@ -87,6 +93,7 @@ func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapU
 // recordHeartbeat notes that the node is alive, and reports whether the reply must wait for the store.
 func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
+	l.disks.recordHeartbeat(heartbeat)
 	if report.MapVersion > l.current.Version && !l.isMapObsolete {
 		// Either another monitor has saved a version, or the monitors have lost their disks,
 		// and new versions would reuse the numbers of others. The store tells which.
@@ -110,7 +117,10 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 	}
 	l.reports.AddReport(report)
 	l.detector.recordHeartbeat(report.Node, now)
-	return row == nil || *row != registerNode(*row, heartbeat), nil
+	if row != nil && row.IsInitialized && row.BootID != report.BootID && l.disks.awaitsWitness(l.current, row.ID, l.detector.timeouts.Down) {
+		return false, nil
+	}
+	return row == nil || *row != registerNode(*row, heartbeat) || hasUnrecordedOldDisk(row, heartbeat), nil
 }
 
 // startChange takes the inputs of the next version, or returns nil if there is nothing to do.

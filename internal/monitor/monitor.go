@@ -107,8 +107,12 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	if err != nil {
 		return err
 	}
+	diskRecords, err := m.loadDiskRecords(ctx)
+	if err != nil {
+		return err
+	}
 	m.options.Logger.Info("leading", "term", term, "map_version", current.Version)
-	leader := newLeader(current, m.options)
+	leader := newLeader(current, diskRecords, m.options)
 	m.mutex.Lock()
 	m.leader = leader
 	m.mutex.Unlock()
@@ -127,6 +131,9 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 			checkTime = time.Now()
 		}
 		if err := m.advanceMap(ctx, leader); err != nil {
+			return err
+		}
+		if err := m.saveDiskRecords(ctx, leader.disks); err != nil {
 			return err
 		}
 		delay := max(batchDelay, min(time.Duration(len(leader.current.Groups))*batchDelayPerGroup, m.options.Timeouts.Down/checksPerDownTimeout))

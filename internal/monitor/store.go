@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // ErrVersionConflict reports that the stored map is not the one that SaveMap was to replace.
@@ -21,4 +22,8 @@ type MapStore interface {
 	// With next equal to previous it only makes that check, linearizably.
 	// After an error other than ErrVersionConflict it may still take effect.
 	SaveMap(ctx context.Context, previous, next *placement.Map) error
+	// LoadDiskRecords returns the saved position of each node's disk.
+	LoadDiskRecords(ctx context.Context) (wire.DiskRecords, error)
+	// AddDiskRecords raises the saved positions to those of records. It lowers none, so a deposed leader may call it.
+	AddDiskRecords(ctx context.Context, records wire.DiskRecords) error
 }

@@ -88,10 +88,14 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 	return nil
 }
 
-// checkSource returns nil if the node's disk has been complete for the group at
-// some time since the node joined it. Such a node answers merges before it votes.
+// checkSource returns nil if the node's disk has been complete for the group at some time since
+// the node joined it, and has not gone back in time since. Such a node answers merges before it votes.
 func (n *Node) checkSource(index placement.GroupIndex) error {
-	row := n.clusterMap.Load().Groups[index]
+	clusterMap := n.getRegisteredMap()
+	if clusterMap == nil {
+		return fmt.Errorf("%w: the monitors have not registered it yet", wire.StatusNotReady)
+	}
+	row := clusterMap.Groups[index]
 	members := slices.Concat(row.Members, row.Replaced)
 	selfIndex := slices.IndexFunc(members, func(member placement.Member) bool { return member.Node == n.options.ID })
 	if selfIndex < 0 {
@@ -99,6 +103,9 @@ func (n *Node) checkSource(index placement.GroupIndex) error {
 	}
 	if n.locks.GetMergedGeneration(index) < members[selfIndex].Joined {
 		return fmt.Errorf("%w: group %d", wire.StatusBlank, index)
+	}
+	if n.hasOldCopy(clusterMap, index) {
+		return fmt.Errorf("%w: group %d: %w", wire.StatusBlank, index, errOldDisk)
 	}
 	return nil
 }

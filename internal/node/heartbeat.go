@@ -7,7 +7,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/channels"
 	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -30,10 +29,12 @@ func (n *Node) runHeartbeats() {
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
 	silentIndex := -1
 	var cause error
-	updates := make(chan *placement.Update, maxQueuedUpdateCount)
+	updates := make(chan *wire.MapUpdate, maxQueuedUpdateCount)
+	trigger := newFlushTrigger(n.heartbeatRequest)
 	for n.handleMonitorUpdates(updates) {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
+		n.addDiskReport(request, trigger)
 		if silentIndex >= 0 && silentIndex != monitorIndex {
 			// It may only be overloaded, and would count the search for another leader as silence.
 			n.sendHeartbeat(n.options.Monitors[silentIndex], request, updates)
@@ -82,7 +83,7 @@ func (n *Node) getMinHeartbeatInterval() time.Duration {
 
 // sendHeartbeat returns the channel for the outcome. The reply's update goes to updates even if
 // the caller no longer waits: a large map would otherwise be sent again for as long as it is late.
-func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan *placement.Update) <-chan error {
+func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan *wire.MapUpdate) <-chan error {
 	outcome := make(chan error, 1)
 	n.options.Network.Send(monitor, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		var body *wire.MapUpdate
@@ -90,7 +91,7 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat
 			body, err = wire.GetBody[*wire.MapUpdate](reply)
 		}
 		if err == nil {
-			channels.TrySend(updates, &body.Update)
+			channels.TrySend(updates, body)
 		}
 		outcome <- err
 	}))
@@ -109,9 +110,12 @@ func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 }
 
 // handleMonitorUpdates returns false after a fatal error.
-func (n *Node) handleMonitorUpdates(updates <-chan *placement.Update) bool {
+func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 	for len(updates) > 0 {
-		if err := n.handleMonitorUpdate(<-updates); err != nil {
+		reply := <-updates
+		// The check of the disk precedes the map that registers this process.
+		n.handleDiskRecords(reply.Disks)
+		if err := n.handleMonitorUpdate(&reply.Update); err != nil {
 			n.options.OnFatalError(err)
 			return false
 		}

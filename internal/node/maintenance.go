@@ -67,6 +67,9 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 		}
 		return nil
 	}
+	if g.mergedGeneration < clusterMap.GetNode(n.options.ID).OldDisk.Version {
+		g.mergedGeneration = 0 // The disk was found to be old after that merge.
+	}
 	// After a removal, every remaining member merges, so that each record is on a quorum of the smaller group.
 	isRemoval := !slices.ContainsFunc(row.Members, func(member placement.Member) bool { return member.Joined == row.ChangeGeneration })
 	if isVoter := g.isVoterLocked(row, n.options.ID); !isVoter || isRemoval && g.mergedGeneration < row.ChangeGeneration {

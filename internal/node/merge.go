@@ -28,6 +28,9 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
 		knowsLeases, err = n.mergeSources(clusterMap, row, true)
 	}
+	if err == nil {
+		err = n.beginIncarnation(row.Generation)
+	}
 	if err != nil {
 		return err
 	}

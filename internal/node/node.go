@@ -61,6 +61,8 @@ type Node struct {
 	startTime  time.Time
 	locks      *lockstore.Store
 	counters   counters
+	diskCheck  diskCheck
+	witness    witness
 	pointReads pointReadBatch
 
 	// clusterMap is nil until the first heartbeat is answered. shards, repairer and groups are set before it.
@@ -115,6 +117,8 @@ func Start(options Options) (*Node, error) {
 	n := &Node{
 		options: options, locks: locks, startTime: time.Now(),
 		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
+		diskCheck:        diskCheck{incarnationLock: make(chan struct{}, 1)},
+		witness:          witness{saveRequest: make(chan struct{}, 1)},
 		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
@@ -126,10 +130,14 @@ func Start(options Options) (*Node, error) {
 	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)
 	}
+	if n.witness.records, err = readWitnessFile(options.FileSystem); err != nil {
+		options.Logger.Warn("ignoring the stored disk positions of other nodes", "error", err)
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.startTask(n.runHeartbeats)
 	n.startTask(n.runMaintenance)
 	n.startTask(n.runMapBackups)
+	n.startTask(n.runWitnessSaves)
 	return n, nil
 }
 

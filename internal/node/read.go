@@ -77,6 +77,9 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not merged group %d", wire.StatusNotReady, request.Group)
 	}
+	if peer.Role == transport.RoleNode {
+		list.Disks = n.getDiskEvidence()
+	}
 	now := n.options.Clock()
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()

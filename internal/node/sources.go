@@ -33,7 +33,13 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	var sources []fanout.Response
-	for (awaitsAll || len(sources) < int(row.SourceCount)) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
+	followsAcceptance := n.followsAcceptance(clusterMap, row)
+	// An accepted disk lacks commits that any other member may have.
+	lacksMember := func() bool {
+		return followsAcceptance && countMissingVoters(row, sources) > 0 && !hasAnswersOfUpNodes(clusterMap, collector, others)
+	}
+	for (awaitsAll || len(sources) < int(row.SourceCount) || lacksMember()) && collector.CountPending() > 0 && collector.ReceiveResponse(ctx) == nil {
+		n.excludeOldSources(clusterMap, collector)
 		sources = selectSources(collector, sufficientCount)
 		if !hasAllAnswers(collector) && countUpNodes(clusterMap, others) == len(others) {
 			sources = n.excludeRestartedOnHost(clusterMap, sources)
@@ -43,12 +49,17 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 		}
 	}
 	requiredCount := int(row.SourceCount)
-	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 {
+	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index) {
 		// The new member was swapped out and back in. It has read all other copies, so its own counts.
 		requiredCount--
 	}
 	var awaited []placement.NodeID
 	var err error
+	// All replaced members together stand for one member, however many blank members have answered.
+	isReplaced := func(source fanout.Response) bool { return slices.Contains(placement.ListNodes(row.Replaced), source.Node) }
+	if lacksMember() || len(slices.DeleteFunc(slices.Clone(sources), isReplaced)) < int(row.SourceCount)-1 {
+		requiredCount = max(requiredCount, len(sources)+1)
+	}
 	if len(sources) < requiredCount {
 		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool { return hasResponse(collector.Successes, node) })
 		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
@@ -80,6 +91,16 @@ func addReplacedMembers(clusterMap *placement.Map, row *placement.Group, others 
 func hasAllAnswers(collector *fanout.Collector) bool {
 	isUnknown := func(failure fanout.Response) bool { return !errors.Is(failure.Err, wire.StatusBlank) }
 	return collector.CountPending() == 0 && !slices.ContainsFunc(collector.Failures, isUnknown)
+}
+
+// hasAnswersOfUpNodes is hasAllAnswers for those of nodes that are up.
+func hasAnswersOfUpNodes(clusterMap *placement.Map, collector *fanout.Collector, nodes []placement.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node placement.NodeID) bool {
+		isBlank := func(failure fanout.Response) bool {
+			return failure.Node == node && errors.Is(failure.Err, wire.StatusBlank)
+		}
+		return clusterMap.GetNode(node).IsUp && !hasResponse(collector.Successes, node) && !slices.ContainsFunc(collector.Failures, isBlank)
+	})
 }
 
 func selectSources(collector *fanout.Collector, sufficientCount int) []fanout.Response {

@@ -53,7 +53,8 @@ type Node struct {
 	IsInitialized bool
 	// BootID identifies the node's registered process. The map version that
 	// registered it raised the generation of each of the node's groups.
-	BootID uint64
+	BootID  uint64
+	OldDisk OldDisk
 	// HostLabel is the operator's name for the node's host, if any, and MachineID identifies
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
@@ -66,6 +67,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		n.codeFormat1Fields(c)
 		codec.CodeString(c, &n.HostLabel)
 		codec.CodeFixed64(c, &n.MachineID)
+		n.OldDisk.CodeFields(c)
 	})
 }
 

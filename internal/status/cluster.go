@@ -118,6 +118,8 @@ type Node struct {
 	StoredCount int `json:"stored_count"`
 	// UnmergedCount counts the groups in which the node is a member and does not vote.
 	UnmergedCount int `json:"unmerged_count"`
+	// HasOldDisk says that the disk has gone back in time, and that the node has not caught up since.
+	HasOldDisk bool `json:"has_old_disk"`
 	// AwaitedByCount counts the groups that wait for this node's disk.
 	AwaitedByCount  int               `json:"awaited_by_count"`
 	StaleShardCount uint64            `json:"stale_shard_count"`

@@ -37,6 +37,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		node.State = cluster.classifyNode(node, m.Nodes[index].State, slowLatency)
+		node.HasOldDisk = hasOldDisk(node, &m.Nodes[index])
 		isDraining = isDraining || node.State == NodeDraining
 		cluster.StaleShardCount += node.StaleShardCount
 		cluster.DiskCapacity += node.DiskCapacity

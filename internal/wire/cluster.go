@@ -23,11 +23,13 @@ func (*GetMap) GetType() Type { return 1 }
 // MapUpdate answers GetMap and Heartbeat.
 type MapUpdate struct {
 	Update placement.Update
+	// Disks is set in the answer to a heartbeat: the position of the sender, and then those that it is to witness.
+	Disks DiskRecords
 	// encoded is set by Preencode.
 	encoded []byte
 }
 
-// Preencode makes each later encoding of m a copy, and returns its size in bytes. m must not change afterwards.
+// Preencode makes each later encoding of m.Update a copy, and returns its size in bytes. It must not change afterwards.
 func (m *MapUpdate) Preencode() int {
 	if m.encoded == nil {
 		m.encoded = codec.AppendValue(nil, &m.Update)
@@ -42,6 +44,7 @@ func (m *MapUpdate) CodeFields(c *codec.Codec) {
 	} else {
 		m.Update.CodeFields(c)
 	}
+	m.Disks.CodeFields(c)
 }
 
 // GetType implements Message.
@@ -131,6 +134,10 @@ type Heartbeat struct {
 	// HostLabel and MachineID are those of placement.Node.
 	HostLabel string
 	MachineID uint64
+	// Disks has the positions that the node witnesses, and its own.
+	Disks DiskRecords
+	// HasOldDisk says that this process has found its disk behind a position that the node had reported.
+	HasOldDisk bool
 }
 
 // CodeFields implements codec.Value.
@@ -138,6 +145,8 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	h.Report.CodeFields(c)
 	codec.CodeString(c, &h.Address)
 	codec.CodeString(c, &h.Rack)
+	h.Disks.CodeFields(c)
+	codec.CodeBool(c, &h.HasOldDisk)
 	codec.CodeString(c, &h.HostLabel)
 	codec.CodeFixed64(c, &h.MachineID)
 }

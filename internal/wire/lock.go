@@ -204,6 +204,8 @@ type LockList struct {
 	IsLastPage bool
 	// IsVoter is false if the member answers from a disk that it has not merged since its restart.
 	IsVoter bool
+	// Disks is set in the answer to a node.
+	Disks DiskEvidence
 }
 
 // CodeFields implements codec.Value.
@@ -211,6 +213,7 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &l.Locks)
 	codec.CodeBool(c, &l.IsLastPage)
 	codec.CodeBool(c, &l.IsVoter)
+	l.Disks.CodeFields(c)
 }
 
 // GetType implements Message.

@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 const (
@@ -115,6 +116,17 @@ func (s monitorStore) LoadMap(ctx context.Context) (*placement.Map, error) {
 	return s.set.store.LoadMap(ctx)
 }
 
+func (s monitorStore) LoadDiskRecords(ctx context.Context) (wire.DiskRecords, error) {
+	return s.set.store.LoadDiskRecords(ctx)
+}
+
+func (s monitorStore) AddDiskRecords(ctx context.Context, records wire.DiskRecords) error {
+	if err := clock.Sleep(ctx, mapSaveLatency); err != nil {
+		return err
+	}
+	return s.set.store.AddDiskRecords(ctx, records)
+}
+
 func (s monitorStore) SaveMap(ctx context.Context, previous, next *placement.Map) error {
 	if err := clock.Sleep(ctx, mapSaveLatency); err != nil {
 		return err
@@ -123,6 +135,7 @@ func (s monitorStore) SaveMap(ctx context.Context, previous, next *placement.Map
 		return err
 	}
 	s.set.mapsByVersion.Store(next.Version, next)
+	s.set.cluster.checkOldDisks(next)
 	for _, group := range next.CreateUpdate(previous.GetVersion()).Groups {
 		s.set.cluster.logger.Info("saved group", "row", fmt.Sprintf("%+v", group))
 	}

@@ -96,10 +96,14 @@ func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) erro
 	}
 	s.countEntry(entry, isWholeMap)
 	if isWholeMap {
-		// The next whole map repeats a compaction that fails.
-		if _, err := s.client.Compact(ctx, revision); err != nil {
-			s.logger.Warn("etcd compaction failed", "revision", revision, "error", err)
-		}
+		s.compactHistory(ctx, revision)
 	}
 	return nil
+}
+
+// compactHistory discards the values that were replaced before revision. The next call makes up for one that fails.
+func (s *Store) compactHistory(ctx context.Context, revision int64) {
+	if _, err := s.client.Compact(ctx, revision); err != nil {
+		s.logger.Warn("etcd compaction failed", "revision", revision, "error", err)
+	}
 }

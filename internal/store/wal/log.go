@@ -92,10 +92,13 @@ type Log struct {
 	pool        filePool
 	manifests   manifestFiles
 	endAtShrink uint64
+	// manifestPosition is the position of the next manifest.
+	manifestPosition wire.LogPosition
 
-	flushSignal       chan struct{}
-	maintenanceSignal chan struct{}
-	compactionSignal  chan struct{}
+	incarnationRequests chan incarnationRequest
+	flushSignal         chan struct{}
+	maintenanceSignal   chan struct{}
+	compactionSignal    chan struct{}
 	// stopped is closed when err is set.
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
@@ -108,6 +111,8 @@ type Log struct {
 	runs         []run
 	// The positions of the oldest entry, after the last entry, and after the last durable entry.
 	start, end, durableEnd uint64
+	// position is that of the saved manifest.
+	position wire.LogPosition
 	// pending receives appends while flushing, if it is not nil, is being written.
 	pending, flushing *batch
 	freeBatches       []*batch

@@ -46,6 +46,9 @@ func (l *Log) runMaintenance() {
 		select {
 		case <-l.maintenanceSignal:
 			l.adaptSpareTarget()
+		case request := <-l.incarnationRequests:
+			err = l.saveIncarnation(request.incarnation)
+			request.result <- err
 		case <-retryTimer:
 			retryTimer = nil
 		case <-shrinkTimer:
@@ -189,7 +192,10 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 func (l *Log) saveManifest(newFiles []segmentFile) error {
 	l.mutex.Lock()
 	l.runs[len(l.runs)-1].durableEnd = l.durableEnd
-	m := &manifest{segmentSize: l.segmentSize, firstSegment: l.firstSegment, start: l.start, runs: slices.Clone(l.runs), isDamaged: l.hasDamageFlag}
+	m := &manifest{
+		segmentSize: l.segmentSize, firstSegment: l.firstSegment, start: l.start, runs: slices.Clone(l.runs),
+		isDamaged: l.hasDamageFlag, position: l.manifestPosition,
+	}
 	for index := range l.segments {
 		m.fileNumbers = append(m.fileNumbers, l.segments[index].file.number)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/codec"
 	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // Manifest layout, little-endian:
@@ -18,9 +19,10 @@ import (
 //	checksum (8 bytes) | formatVersion (4 bytes) | size (4 bytes) | fields (size bytes)
 //
 // checksum is the XXH3 of the rest. formatVersion also covers the entry layout.
+// Version 1 differs only in that it lacks the position.
 const (
 	manifestHeaderSize = 16
-	formatVersion      = 1
+	formatVersion      = 2
 )
 
 var errInvalidManifest = errors.New("manifest is truncated or has a wrong checksum")
@@ -51,6 +53,10 @@ type manifest struct {
 	start     uint64
 	runs      []run
 	isDamaged bool
+	// position has an End of 0 until an Open has found where its incarnation ended.
+	position wire.LogPosition
+	// isVersion1 is set while a manifest of that format version is decoded.
+	isVersion1 bool
 }
 
 func (m *manifest) CodeFields(c *codec.Codec) {
@@ -61,6 +67,9 @@ func (m *manifest) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &m.start)
 	codec.CodeValues(c, &m.runs)
 	codec.CodeBool(c, &m.isDamaged)
+	if !m.isVersion1 {
+		m.position.CodeFields(c)
+	}
 }
 
 // encodeManifest returns m padded and aligned for a direct write.
@@ -82,10 +91,11 @@ func decodeManifest(data []byte) (*manifest, error) {
 	if end > len(data) || xxh3.Hash(data[8:end]) != binary.LittleEndian.Uint64(data) {
 		return nil, errInvalidManifest
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	version := binary.LittleEndian.Uint32(data[8:])
+	if version == 0 || version > formatVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
 	}
-	m := &manifest{}
+	m := &manifest{isVersion1: version == 1}
 	return m, codec.DecodeValue(data[manifestHeaderSize:end], m)
 }
 

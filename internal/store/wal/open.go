@@ -31,13 +31,14 @@ func Open(fileSystem disk.FileSystem, directory string, options Options, replay 
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("log", directory)
 	l := &Log{
-		options:           options,
-		sectorSize:        uint64(fileSystem.GetSectorSize()),
-		pool:              filePool{fileSystem: fileSystem, directory: directory},
-		flushSignal:       make(chan struct{}, 1),
-		maintenanceSignal: make(chan struct{}, 1),
-		compactionSignal:  make(chan struct{}, 1),
-		stopped:           make(chan struct{}),
+		options:             options,
+		sectorSize:          uint64(fileSystem.GetSectorSize()),
+		pool:                filePool{fileSystem: fileSystem, directory: directory},
+		flushSignal:         make(chan struct{}, 1),
+		maintenanceSignal:   make(chan struct{}, 1),
+		compactionSignal:    make(chan struct{}, 1),
+		incarnationRequests: make(chan incarnationRequest),
+		stopped:             make(chan struct{}),
 	}
 	if err := l.recoverState(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), l.closeFiles())
@@ -88,7 +89,7 @@ func (l *Log) loadManifest(hasSegmentFiles bool) error {
 		l.reportDamage("an earlier recovery found damage")
 	}
 	l.segmentSize, l.firstSegment, l.start, l.end, l.runs = m.segmentSize, m.firstSegment, m.start, m.start, m.runs
-	l.pool.fileSize = m.segmentSize
+	l.pool.fileSize, l.position = m.segmentSize, m.position
 	if !l.options.IsBulk {
 		l.pool.zeros = disk.AllocateAligned(int(min(zeroWriteSize, m.segmentSize)))
 	}
@@ -115,6 +116,8 @@ func (l *Log) reportDamage(cause string, attributes ...any) {
 // starts the next. Its number is part of every checksum, so the remains of a
 // torn write are invalid in it.
 func (l *Log) beginRun() error {
+	l.position = completePosition(l.position, l.end)
+	l.manifestPosition = l.position
 	next := run{number: l.manifests.revision + 1, start: alignUp(l.end, disk.Alignment)}
 	if l.wasDamaged {
 		// The run starts in a segment of its own, so that compaction can release all damaged ones.

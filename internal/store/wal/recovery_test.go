@@ -216,10 +216,10 @@ func TestOneManifestCopySurvivesTwoInterruptedSaves(t *testing.T) {
 
 func TestUnknownFormatVersionIsRejected(t *testing.T) {
 	data := encodeManifest(&manifest{})
-	if version := binary.LittleEndian.Uint32(data[8:]); version != 1 {
-		t.Fatalf("format version is %d, expected 1", version)
+	if version := binary.LittleEndian.Uint32(data[8:]); version != 2 {
+		t.Fatalf("format version is %d, expected 2", version)
 	}
-	data[8] = 2
+	data[8] = 3
 	binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:manifestHeaderSize+int(data[12])]))
 	if _, err := decodeManifest(data); err == nil || errors.Is(err, errInvalidManifest) {
 		t.Errorf("decodeManifest: %v, expected an error about the version", err)

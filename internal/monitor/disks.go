@@ -1,0 +1,139 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// maxWitnessCount is the number of other nodes that keep a copy of a node's disk position.
+	maxWitnessCount = 8
+	// A quiet cluster's positions are saved as they arrive, and a busy one's at diskSavesPerSecond.
+	diskSavesPerSecond = 1
+	diskSaveBurst      = 20
+)
+
+// diskRegistry holds the latest position that each node's disk is known to have reached. Monitor.mutex guards it.
+type diskRegistry struct {
+	positions   wire.DiskTable
+	isUnsaved   bool
+	saveLimiter *rate.Limiter
+	// hasReported holds the nodes whose witnessed positions have arrived in this term.
+	hasReported map[placement.NodeID]bool
+	startTime   time.Time
+}
+
+func newDiskRegistry(saved wire.DiskRecords) *diskRegistry {
+	registry := &diskRegistry{
+		positions: wire.DiskTable{}, saveLimiter: rate.NewLimiter(diskSavesPerSecond, diskSaveBurst),
+		hasReported: map[placement.NodeID]bool{}, startTime: time.Now(),
+	}
+	registry.positions.AddRecords(saved...)
+	return registry
+}
+
+func (r *diskRegistry) recordHeartbeat(heartbeat *wire.Heartbeat) {
+	r.hasReported[heartbeat.Report.Node] = true
+	r.isUnsaved = r.positions.AddRecords(heartbeat.Disks...) || r.isUnsaved
+}
+
+func (r *diskRegistry) isSaveDue() bool { return r.isUnsaved && r.saveLimiter.Tokens() >= 1 }
+
+// The directions of listWitnessPeers.
+const (
+	toWitnessed = 1
+	toWitnesses = -1
+)
+
+// listWitnessPeers returns the nodes that node witnesses, or those that witness it. They
+// are spread over all IDs, because the nodes of one host or rack tend to have consecutive ones.
+func listWitnessPeers(m *placement.Map, node placement.NodeID, direction int) []placement.NodeID {
+	nodeCount := max(len(m.Nodes), int(node))
+	peers := make([]placement.NodeID, min(maxWitnessCount, nodeCount-1))
+	for index := range peers {
+		offset := direction * ((index + 1) * nodeCount / (len(peers) + 1))
+		peers[index] = placement.NodeID((int(node)-1+offset+nodeCount)%nodeCount + 1)
+	}
+	return peers
+}
+
+// listRecords returns wire.MapUpdate.Disks for node.
+func (r *diskRegistry) listRecords(m *placement.Map, node placement.NodeID) wire.DiskRecords {
+	records := wire.DiskRecords{{Node: node, Position: r.positions[node]}}
+	for _, witnessed := range listWitnessPeers(m, node, toWitnessed) {
+		records = append(records, wire.DiskRecord{Node: witnessed, Position: r.positions[witnessed]})
+	}
+	return records
+}
+
+// awaitsWitness reports whether the term is younger than timeout, and a witness of node that
+// was up has not reported yet. The saved positions are old if the monitors have been restored.
+func (r *diskRegistry) awaitsWitness(m *placement.Map, node placement.NodeID, timeout time.Duration) bool {
+	return time.Since(r.startTime) < timeout && slices.ContainsFunc(listWitnessPeers(m, node, toWitnesses), func(witness placement.NodeID) bool {
+		return m.GetNode(witness).IsUp && !r.hasReported[witness]
+	})
+}
+
+func (m *Monitor) loadDiskRecords(ctx context.Context) (wire.DiskRecords, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return m.options.Store.LoadDiskRecords(ctx)
+}
+
+// saveDiskRecords stores the positions if that is due.
+func (m *Monitor) saveDiskRecords(ctx context.Context, registry *diskRegistry) error {
+	m.mutex.Lock()
+	if !registry.isUnsaved || !registry.saveLimiter.Allow() {
+		m.mutex.Unlock()
+		return nil
+	}
+	records := registry.positions.ListRecords()
+	registry.isUnsaved = false
+	m.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return m.options.Store.AddDiskRecords(ctx, records)
+}
+
+// hasUnrecordedOldDisk reports whether the sender of heartbeat has found its disk old, and row does not say so.
+func hasUnrecordedOldDisk(row *placement.Node, heartbeat *wire.Heartbeat) bool {
+	return heartbeat.HasOldDisk && row.OldDisk.BootID != heartbeat.Report.BootID
+}
+
+// recordOldDisk puts the finding of heartbeat into the sender's row, and reports whether that is new.
+func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
+	row := *editor.GetMap().GetNode(heartbeat.Report.Node)
+	if !hasUnrecordedOldDisk(&row, heartbeat) {
+		return false
+	}
+	row.OldDisk = placement.OldDisk{BootID: heartbeat.Report.BootID, Version: c.base.Version + 1}
+	editor.SetNode(row)
+	c.logger.Warn("a node's disk is older than what the node has reported", "node", row.ID.GetName())
+	return true
+}
+
+// acceptOldDisks executes request, and adds the nodes whose groups need a new generation to changedNodes.
+func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOldDisks, changedNodes map[placement.NodeID]bool) error {
+	for _, id := range request.Nodes {
+		if row := editor.GetMap().GetNode(id); row == nil || row.OldDisk.Version == 0 {
+			return fmt.Errorf("%w: %s has not reported an old disk; start it first, and see `picket status`", wire.StatusInvalid, id.GetName())
+		}
+	}
+	if !request.IsForced {
+		return nil
+	}
+	for _, id := range request.Nodes {
+		row := *editor.GetMap().GetNode(id)
+		row.OldDisk.AcceptedVersion, changedNodes[id] = c.base.Version+1, true
+		editor.SetNode(row)
+	}
+	c.logger.Warn("an operator accepted old disks; commits may be lost", "nodes", placement.JoinNodeNames(request.Nodes))
+	return nil
+}

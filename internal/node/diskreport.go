@@ -1,0 +1,58 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pumice-fleetworks/picket/internal/channels"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// A flush of the commit log triggers a heartbeat, so that the monitors know of a commit on a quiet
+// node within milliseconds. These limits keep a busy node near the rate of the periodic heartbeats.
+const (
+	flushReportsPerSecond = 1
+	flushReportBurst      = 20
+)
+
+// flushTrigger is a wal.Waiter that requests a heartbeat.
+type flushTrigger struct {
+	heartbeatRequest chan struct{}
+	limiter          *rate.Limiter
+	isWaiting        atomic.Bool
+}
+
+func newFlushTrigger(heartbeatRequest chan struct{}) *flushTrigger {
+	return &flushTrigger{heartbeatRequest: heartbeatRequest, limiter: rate.NewLimiter(flushReportsPerSecond, flushReportBurst)}
+}
+
+// NotifyDurable implements wal.Waiter.
+func (t *flushTrigger) NotifyDurable(error) { t.isWaiting.Store(false) }
+
+// FinishNotify implements wal.Waiter.
+func (t *flushTrigger) FinishNotify() { channels.Notify(t.heartbeatRequest) }
+
+// addDiskReport completes heartbeat with the disk positions, and makes trigger wait for the first flush that they omit.
+func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
+	heartbeat.Disks = n.witness.getRecords()
+	if n.clusterMap.Load() == nil {
+		return
+	}
+	if !trigger.isWaiting.Load() && trigger.limiter.Allow() {
+		trigger.isWaiting.Store(true)
+		commitLog, _ := n.locks.GetLogs()
+		commitLog.AddFlushWaiter(trigger)
+	}
+	// The first reply arrived before the shard log was open.
+	n.checkDisk(wire.DiskPosition{})
+	heartbeat.Disks, heartbeat.HasOldDisk = append(heartbeat.Disks, n.getDiskRecord()), n.diskCheck.isOld.Load()
+}
+
+// handleDiskRecords takes wire.MapUpdate.Disks.
+func (n *Node) handleDiskRecords(records wire.DiskRecords) {
+	if len(records) > 0 {
+		n.checkDisk(records[0].Position)
+		n.witness.assignRecords(records[1:])
+	}
+}

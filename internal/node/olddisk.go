@@ -1,0 +1,156 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/channels"
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+var errOldDisk = errors.New("its disk is older than what it has reported")
+
+// diskCheck is the state of the comparison between the disk and the positions that the node has reported.
+//
+// Only the node itself decides that its disk is old. It reads the position after it has received
+// a record, so neither a power loss nor a delayed message can make a current disk look old.
+type diskCheck struct {
+	// isOld stays set for the life of the process.
+	isOld atomic.Bool
+	// hasIncarnation is set once the position follows this process's flushes.
+	hasIncarnation atomic.Bool
+	// incarnationLock is held during beginIncarnation, which waits for the disk.
+	incarnationLock chan struct{}
+
+	mutex sync.Mutex
+	// reported is the latest position of this node that any monitor or witness has named.
+	reported wire.DiskPosition
+}
+
+// raiseReported merges position into the reported one, and returns the result.
+func (d *diskCheck) raiseReported(position wire.DiskPosition) wire.DiskPosition {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.reported = d.reported.MergePosition(position)
+	return d.reported
+}
+
+// listLogs returns the logs in the order of wire.DiskPosition. The node must have a cluster map.
+func (n *Node) listLogs() [len(wire.DiskPosition{})]*wal.Log {
+	commitLog, chunkLog := n.locks.GetLogs()
+	return [...]*wal.Log{commitLog, chunkLog, n.shards.GetLog()}
+}
+
+func (n *Node) getDiskRecord() wire.DiskRecord {
+	record := wire.DiskRecord{Node: n.options.ID}
+	for index, log := range n.listLogs() {
+		record.Position[index] = log.GetPosition()
+	}
+	return record
+}
+
+// checkDisk compares the disk with position, which the node has once reported, and with those of earlier calls.
+func (n *Node) checkDisk(position wire.DiskPosition) {
+	reported, clusterMap := n.diskCheck.raiseReported(position), n.clusterMap.Load()
+	if clusterMap == nil || n.diskCheck.isOld.Load() {
+		return
+	}
+	// An empty or damaged disk is no source anyway. Its first merge begins an incarnation, so the position is read second.
+	isMerged := func(row *placement.Group) bool { return n.locks.GetMergedGeneration(row.Index) > 0 }
+	if !n.diskCheck.hasIncarnation.Load() && !slices.ContainsFunc(clusterMap.Groups, isMerged) {
+		return
+	}
+	if actual := n.getDiskRecord().Position; actual.IsBehind(reported) && !n.diskCheck.isOld.Swap(true) {
+		n.options.Logger.Error("the data directory is older than what this node has reported; it is no source for other nodes until it has caught up",
+			"position", actual, "reported_position", reported)
+		channels.Notify(n.heartbeatRequest)
+	}
+}
+
+// getOldDisk returns the node's row's record. While clusterMap lacks this process's finding, no generation reaches its Version.
+func (n *Node) getOldDisk(clusterMap *placement.Map) placement.OldDisk {
+	self := clusterMap.GetNode(n.options.ID)
+	if self == nil || n.diskCheck.isOld.Load() && self.OldDisk.BootID != n.bootID {
+		return placement.OldDisk{Version: math.MaxUint64}
+	}
+	return self.OldDisk
+}
+
+// hasOldCopy reports whether the disk has gone back in time since it last merged the group, and no operator has accepted that.
+func (n *Node) hasOldCopy(clusterMap *placement.Map, index placement.GroupIndex) bool {
+	oldDisk := n.getOldDisk(clusterMap)
+	return oldDisk.AcceptedVersion == 0 && n.locks.GetMergedGeneration(index) < oldDisk.Version
+}
+
+// beginIncarnation puts the disk's position above all that the node has reported, before it votes at generation. That
+// removes the evidence of an old disk, so it fails unless the cluster map has recorded such a disk by that generation.
+func (n *Node) beginIncarnation(generation uint64) error {
+	n.diskCheck.incarnationLock <- struct{}{}
+	defer func() { <-n.diskCheck.incarnationLock }()
+	reported := n.diskCheck.raiseReported(wire.DiskPosition{})
+	n.checkDisk(reported)
+	clusterMap, actual := n.clusterMap.Load(), n.getDiskRecord().Position
+	if generation < n.getOldDisk(clusterMap).Version {
+		return fmt.Errorf("%w, which generation %d does not record yet", errOldDisk, generation)
+	}
+	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) {
+		return nil
+	}
+	// The map version alone suffices unless the monitors have been restored too.
+	incarnation := clusterMap.Version
+	for _, position := range actual.MergePosition(reported) {
+		incarnation = max(incarnation, position.Incarnation+1)
+	}
+	for _, log := range n.listLogs() {
+		if err := log.BeginIncarnation(incarnation); err != nil {
+			return err
+		}
+	}
+	n.diskCheck.hasIncarnation.Store(true)
+	return nil
+}
+
+// getDiskEvidence returns what a merging node needs for excludeOldSources.
+func (n *Node) getDiskEvidence() wire.DiskEvidence {
+	evidence := wire.DiskEvidence{Witnessed: n.witness.getRecords()}
+	if !n.diskCheck.hasIncarnation.Load() {
+		evidence.Unverified = wire.DiskRecords{n.getDiskRecord()}
+	}
+	return evidence
+}
+
+// excludeOldSources checks the disks of this node and of the sources in collector against what they have witnessed of each
+// other. Monitors that were restored with a disk may have registered its node before any witness could tell them.
+func (n *Node) excludeOldSources(clusterMap *placement.Map, collector *fanout.Collector) {
+	witnessed := wire.DiskTable{}
+	witnessed.AddRecords(n.witness.getRecords()...)
+	for _, response := range collector.Successes {
+		witnessed.AddRecords(response.Reply.Body.(*wire.LockList).Disks.Witnessed...)
+	}
+	n.checkDisk(witnessed[n.options.ID])
+	collector.Successes = slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool {
+		isBehind := func(record wire.DiskRecord) bool { return record.Position.IsBehind(witnessed[response.Node]) }
+		// A source that knows of its old disk answers only after an operator has accepted it.
+		isAccepted := clusterMap.GetNode(response.Node).OldDisk.BootID == response.Reply.Clock.BootID
+		if isAccepted || !slices.ContainsFunc(response.Reply.Body.(*wire.LockList).Disks.Unverified, isBehind) {
+			return false
+		}
+		response.Err = fmt.Errorf("%w: %w", wire.StatusNotReady, errOldDisk)
+		collector.Failures = append(collector.Failures, response)
+		return true
+	})
+}
+
+// followsAcceptance reports whether an operator has accepted the old disk of a member since this node last merged the group.
+func (n *Node) followsAcceptance(clusterMap *placement.Map, row *placement.Group) bool {
+	return slices.ContainsFunc(row.Members, func(member placement.Member) bool {
+		return clusterMap.GetNode(member.Node).OldDisk.AcceptedVersion > n.locks.GetMergedGeneration(row.Index)
+	})
+}
