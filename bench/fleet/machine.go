@@ -93,8 +93,9 @@ func (m *machine) runRole(ctx context.Context, c *cluster, phases []bench.Option
 		return m.runStorage(ctx, c, runner, hosts[index])
 	default:
 		runner.FirstProcess, runner.EndProcess = index-len(hosts), index-len(hosts)+1
-		// Without a healthy cluster by the start, the opens report the cause.
-		for runQuietly(ctx, m.flags.build.getPath("picket"), "status", "--config", c.getClientConfigPath()) != nil && time.Now().Before(runner.StartTime) {
+		// A cluster that is not healthy by then may still work, and otherwise the opens report the cause.
+		deadline := time.Now().Add(time.Until(runner.StartTime) / 2)
+		for runQuietly(ctx, m.flags.build.getPath("picket"), "status", "--config", c.getClientConfigPath()) != nil && time.Now().Before(deadline) {
 			if err := clock.Sleep(ctx, healthPollInterval); err != nil {
 				return err
 			}

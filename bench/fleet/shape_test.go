@@ -85,7 +85,7 @@ func TestMachinesMergeIntoOneReport(t *testing.T) {
 	const hostCount, machineCount = 3, 5
 	harness.MustRunCommand(t, harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf("init --dir %s --picket %s/picket --nodes 3 --hosts %[3]s.1,%[3]s.2,%[3]s.3 --monitors %[3]s.1",
 		configDirectory, filepath.Dir(fleetPath), fmt.Sprintf("127.%d.%d", 1+rand.N(254), rand.N(256))))...))
-	startTime := time.Now().Add(10 * time.Second)
+	startTime := time.Now().Add(20 * time.Second)
 	for index := range machineCount {
 		command := harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf(
 			"machine quarter --databases 4 --processes 2 --warmup 0s --duration 500ms --phase=--rate=0 --phase=--rate=50 --dir %s --output %s --start %d --index %d",

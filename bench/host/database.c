@@ -186,10 +186,12 @@ bool run_transaction(database *d) {
 }
 
 bool verify_database(database *d) {
+    // A small page cache would cost a node read for each index entry.
+    const char *cache_script = "PRAGMA picket_drop_cache; PRAGMA cache_size = -131072";
     totals actual = {0};
     bool is_intact = false;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !is_intact; attempt++) {
-        is_intact = reopen_connection(d) && execute_script(d, "PRAGMA picket_drop_cache") &&
+        is_intact = reopen_connection(d) && execute_script(d, cache_script) &&
                     query_totals(d, &actual) && expect_text(d, "PRAGMA integrity_check", "ok");
     }
     close_connection(d);

@@ -212,6 +212,9 @@ func (d *Database) ReadContent() (content Digest, err error) {
 	if err := d.reopenConnection(); err != nil {
 		return Digest{}, err
 	}
+	if _, err := d.connection.ExecContext(context.Background(), scanCacheScript); err != nil {
+		return Digest{}, err
+	}
 	var hasTables bool
 	if err := d.scanRows("SELECT count(*) > 0 FROM sqlite_schema", func() {}, &hasTables); err != nil || !hasTables {
 		return Digest{}, err

@@ -9,6 +9,8 @@ const (
 	// preloadRowCount bounds one transaction of the preload, and with it the spill file.
 	preloadRowCount     = 1 << 18
 	randomKeyExpression = "hex(randomblob(18))"
+	// scanCacheScript saves a node read for each index entry while a database is filled or checked.
+	scanCacheScript = "PRAGMA cache_size = -131072"
 )
 
 // formatCacheScript returns the statement that sizes a new connection's page cache, or "".
@@ -35,7 +37,7 @@ func (o *Options) listPreloadScripts() (scripts []string) {
 			CREATE INDEX IF NOT EXISTS event_by_account ON event(account_id);
 			%s INSERT OR IGNORE INTO account SELECT id, %d, %s FROM series;`, keyType, series, counterBase, accountPayload)
 		if o.Workload == WorkloadIndex {
-			script += fmt.Sprintf(`CREATE INDEX IF NOT EXISTS event_by_prefix ON event(substr(payload, 1, 16));
+			script = scanCacheScript + ";" + script + fmt.Sprintf(`CREATE INDEX IF NOT EXISTS event_by_prefix ON event(substr(payload, 1, 16));
 				%s INSERT INTO event SELECT %s, id, %s FROM series;`, series, randomKeyExpression, payload)
 		}
 		scripts = append(scripts, script+"COMMIT")
