@@ -34,7 +34,8 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 	network := cluster.ConnectNetwork(cluster.ClientConfigPath)
 	clusterMap := cluster.GetNode(0).FetchMap()
 	node := clusterMap.GetNode(1)
-	expectDenied(t, network, transport.GetNodeEndpoint(node), &wire.ListShards{Groups: []placement.GroupIndex{0}}, &wire.ReadChanges{Name: "orders"})
+	expectDenied(t, network, transport.GetNodeEndpoint(node), &wire.ListShards{Groups: []placement.GroupIndex{0}}, &wire.ReadChanges{Name: "orders"},
+		&wire.GetInventory{}, &wire.RepairGroup{})
 	expectDenied(t, network, transport.Endpoint{Address: cluster.LoadClientConfig().Monitors[0], ServerName: transport.AnyMonitorName},
 		&wire.Heartbeat{Report: wire.NodeReport{Node: node.ID}, Address: node.Address}, &wire.DrainNode{Node: node.ID},
 		&wire.AbandonDisks{Nodes: []placement.NodeID{node.ID}}, &wire.RestoreMap{Update: clusterMap.CreateUpdate(0)}, &wire.JoinMonitors{})

@@ -68,6 +68,9 @@ func listMutations() []mutation {
 		{"load check of a discard", harness.Patch{
 			Path: "internal/repair/discard.go", Function: "readCheckpoints", Statement: "return nil, false, nil",
 		}, "TestRuleCorruptReplicaKeepsLoadedVersion", "version of shard 0 on A"},
+		{"audit before the end of a move", harness.Patch{
+			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
+		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},
 		{"check of the prefetched log", harness.Patch{
 			Path: "internal/quorum/recovery.go", Function: "reuseLog", Statement: "return prefetched",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
