@@ -8,7 +8,13 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} groups lack a majority. Run `picket status`."
+          summary: "{{ $value }} groups lack a majority or every copy of some data. Run `picket status`."
+      - alert: PicketDatabasesDamaged
+        expr: max(picket_monitor_damaged_databases) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} databases have data that no reachable node holds. Replace no disk, and run `picket status`."
       - alert: PicketGroupsWaiting
         expr: max(picket_monitor_waiting_groups) > 0
         for: 2m
@@ -32,7 +38,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} groups lack a member or a copy."
+          summary: "{{ $value }} groups lack a member, a copy or free space."
       - alert: PicketNodeDown
         expr: max(picket_monitor_nodes{state="down"}) + max(picket_monitor_nodes{state="lost"}) > 0
         for: 2m
