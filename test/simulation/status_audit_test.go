@@ -38,6 +38,11 @@ func (c *cluster) collectStatus() (*status.Cluster, error) {
 	return status.Collect(c.ctx, c.auditor, client)
 }
 
+type checkpointKey struct {
+	name string
+	wire.Position
+}
+
 // statusAuditor checks the claims of the status against the messages that it has observed and the data on the nodes.
 type statusAuditor struct {
 	*cluster
@@ -47,14 +52,14 @@ type statusAuditor struct {
 	mutex sync.Mutex
 	// checkpoints has the highest checkpoint of each database that a majority has acknowledged.
 	checkpoints       map[string]wire.Checkpoint
-	checkpointHolders map[recordKey]map[string]bool
+	checkpointHolders map[checkpointKey]map[string]bool
 }
 
 // auditStatus checks until ctx ends that "healthy" and "drained" are true of all that was committed before the status was requested.
 func (c *cluster) auditStatus(ctx context.Context) {
 	a := &statusAuditor{
 		cluster: c, verifiedDiskVersions: slices.Repeat([]uint64{1}, len(c.nodes)),
-		checkpoints: map[string]wire.Checkpoint{}, checkpointHolders: map[recordKey]map[string]bool{},
+		checkpoints: map[string]wire.Checkpoint{}, checkpointHolders: map[checkpointKey]map[string]bool{},
 	}
 	c.observer.setSubscriber(a.observeCheckpoint)
 	for clock.Sleep(ctx, statusAuditInterval) == nil {
@@ -94,12 +99,12 @@ func (a *statusAuditor) observeCheckpoint(message *simnet.Message) {
 	majority := a.monitors.getGroupAt(a.Layout.GetLockGroup(request.Name), request.Generation).CountMajority()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	key := recordKey{name: request.Name, lsn: request.Checkpoint.LSN}
+	key := checkpointKey{request.Name, request.Checkpoint.Position}
 	if a.checkpointHolders[key] == nil {
 		a.checkpointHolders[key] = map[string]bool{}
 	}
 	a.checkpointHolders[key][message.Server] = true
-	if len(a.checkpointHolders[key]) >= majority && key.lsn > a.checkpoints[key.name].LSN {
+	if len(a.checkpointHolders[key]) >= majority && key.LSN > a.checkpoints[key.name].LSN {
 		a.checkpoints[key.name] = request.Checkpoint
 	}
 }
@@ -116,6 +121,7 @@ func (a *statusAuditor) checkStatus(current topology) error {
 	if err != nil {
 		return err
 	}
+	a.omitTruncatedShards(checkpoints)
 	var errs []error
 	for index, model := range a.databases {
 		if collected.Health == status.Healthy {
@@ -130,6 +136,18 @@ func (a *statusAuditor) checkStatus(current topology) error {
 		a.addCount(auditedStatusesName, 1)
 	}
 	return err
+}
+
+// omitTruncatedShards lowers the size of each checkpoint to that of the later ones, which no longer need the other shards.
+func (a *statusAuditor) omitTruncatedShards(checkpoints map[string]wire.Checkpoint) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for later := range a.checkpointHolders {
+		if checkpoint := checkpoints[later.name]; later.LSN > checkpoint.LSN {
+			checkpoint.Size = min(checkpoint.Size, later.Size)
+			checkpoints[later.name] = checkpoint
+		}
+	}
 }
 
 func (a *statusAuditor) checkShardCopies(current topology, claim, name string, checkpoint wire.Checkpoint, expectedCount int) error {
