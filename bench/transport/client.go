@@ -55,7 +55,7 @@ func runClient(o options) {
 // rate, latency is counted from the scheduled start.
 func runWriter(o options, client *transport.Client, replicas []transport.Endpoint) (latencies []time.Duration) {
 	runtime.LockOSThread()
-	request := &wire.Append{Record: wire.Record{Payload: make([]byte, o.payloadSize)}}
+	request := &wire.Append{Records: []wire.GuardedRecord{{Record: wire.Record{Payload: make([]byte, o.payloadSize)}}}}
 	waiter := &quorumWaiter{signal: transport.NewSignal(client)}
 	commitRecord := func() {
 		waiter.remainingCount.Store(replicaCount)

@@ -35,7 +35,7 @@ type logHandler struct {
 func (h *logHandler) HandleRequest(_ *transport.Peer, request wire.Message, responder transport.Responder) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.size += copy(h.block[h.size:], request.(*wire.Append).Record.Payload)
+	h.size += copy(h.block[h.size:], request.(*wire.Append).Records[0].Record.Payload)
 	h.responders = append(h.responders, responder)
 }
 

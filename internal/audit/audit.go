@@ -49,8 +49,8 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 	nodes := listUpNodes(getMap())
 	for delay := firstRecheckDelay; ; delay *= recheckDelayFactor {
 		reader.readNodes(ctx, nodes, true)
-		current := getMap()
-		audits = slices.DeleteFunc(audits, func(a *groupAudit) bool { return a.countCopies(current, reader.inventories) })
+		current, moved := getMap(), reader.inventories.listMovedLogs()
+		audits = slices.DeleteFunc(audits, func(a *groupAudit) bool { return a.countCopies(current, reader.inventories, moved) })
 		nodes = nil
 		for _, repair := range listRepairs(audits) {
 			nodes = append(nodes, repair.Node)

@@ -14,6 +14,8 @@ type groupAudit struct {
 	logs   []logRequirement
 	// hasMajority says that a majority of voters has listed the group's checkpoints and logs.
 	hasMajority bool
+	// hasAllMajorities says the same of all groups, any of which can hold a part of a log.
+	hasAllMajorities bool
 
 	// The other fields are the result of the latest countCopies.
 	finding          wire.Finding
@@ -23,10 +25,10 @@ type groupAudit struct {
 }
 
 // countCopies reports whether the group has no finding.
-func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories) bool {
+func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, moved map[wire.NameHash]logCopies) bool {
 	group := clusterMap.Groups[a.finding.Group]
 	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
-	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored)
+	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
 		if stored.isVoter(member.Node, group.Index) {
@@ -75,7 +77,7 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 	return count
 }
 
-func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories) (count uint32) {
+func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {
 	members := placement.ListNodes(group.Members)
 	holders := members
 	if group.ChangeGeneration != 0 {
@@ -93,13 +95,13 @@ func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventori
 	}
 	for _, required := range a.logs {
 		copies := copiesByDatabase[required.database]
-		copyCount, completeNodes := copies.findFewestCopies(required.lsn, countCommitCopies(group))
+		copyCount, completeNodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group))
 		if copyCount < placement.ReplicaCount {
 			count++
 			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }
 			a.addLaggingNodes(slices.DeleteFunc(slices.Clone(members), isComplete), required.database)
 		}
-		if copyCount == 0 && a.hasMajority {
+		if copyCount == 0 && a.hasAllMajorities {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
 		}
 	}

@@ -29,6 +29,21 @@ func (i inventories) isVoter(node placement.NodeID, group placement.GroupIndex) 
 	return stored != nil && stored.IsVoter
 }
 
+// listMovedLogs returns, in no particular order, the parts of each log that voters hold outside its home group.
+func (i inventories) listMovedLogs() map[wire.NameHash]logCopies {
+	moved := map[wire.NameHash]logCopies{}
+	for node, groups := range i {
+		for _, list := range groups {
+			for index := range list.Logs {
+				if log := &list.Logs[index]; list.IsVoter && !log.IsHome {
+					moved[log.Database] = append(moved[log.Database], logCopy{node, log})
+				}
+			}
+		}
+	}
+	return moved
+}
+
 type inventoryReader struct {
 	network     transport.Network
 	getMap      func() *placement.Map

@@ -25,31 +25,47 @@ func (c logCopy) findOriginEpoch(lsn uint64) uint64 {
 // logCopies are the members' parts of one log. A member that has trimmed a record or a chunk counts as a copy of it.
 type logCopies []logCopy
 
-// findFewestCopies returns the lowest number of copies of any record or chunk up to lastLSN, and the nodes
+// findFewestCopies returns the lowest number of copies of any record or chunk for which the group answers, and the nodes
 // that have those copies. It ignores a chunk on fewer than commitCopyCount nodes, which no record can index.
-func (l logCopies) findFewestCopies(lastLSN uint64, commitCopyCount int) (count int, nodes []placement.NodeID) {
+func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, commitCopyCount int) (count int, nodes []placement.NodeID) {
 	count = placement.ReplicaCount
 	var holders []placement.NodeID
 	checkRecord := func(lsn uint64) {
-		if holders = l.appendRecordHolders(holders[:0], lsn); lsn <= lastLSN && len(holders) < count {
+		if holders = l.appendRecordHolders(holders[:0], lsn); len(holders) < count && l.isRequired(lsn, required, moved) {
 			count, nodes = len(holders), slices.Clone(holders)
 		}
 	}
-	// The number of copies can fall only where one member's records end.
+	// The number of copies can fall only where one member's records start or end.
 	checkRecord(1)
-	for _, log := range l {
+	checkRecord(required.movedTrimLSN + 1)
+	for _, log := range slices.Concat(l, moved) {
 		checkRecord(log.TrimLSN + 1)
 		for _, records := range log.Ranges {
+			checkRecord(records.FirstLSN)
 			checkRecord(records.GetEnd())
 		}
 	}
 	for _, chunk := range l.listChunks() {
 		holders = l.appendTrimmedNodes(chunk.intactNodes, chunk.lsn)
-		if chunk.lsn <= lastLSN && chunk.storedCount >= commitCopyCount && len(holders) < count {
+		if chunk.storedCount >= commitCopyCount && len(holders) < count && l.isRequired(chunk.lsn, required, moved) {
 			count, nodes = len(holders), holders
 		}
 	}
 	return count, nodes
+}
+
+// isRequired reports whether the group of l answers for lsn. moved holds the parts of the log outside its home group.
+func (l logCopies) isRequired(lsn uint64, required logRequirement, moved logCopies) bool {
+	hasRecord := func(log logCopy) bool { return log.findOriginEpoch(lsn) != 0 }
+	switch {
+	case lsn > required.lsn:
+		return false
+	case lsn <= required.movedTrimLSN:
+		return required.isHome
+	case required.isHome:
+		return !slices.ContainsFunc(moved, func(log logCopy) bool { return log.TrimLSN >= lsn || hasRecord(log) })
+	}
+	return slices.ContainsFunc(l, hasRecord)
 }
 
 func (l logCopies) appendTrimmedNodes(nodes []placement.NodeID, lsn uint64) []placement.NodeID {

@@ -23,6 +23,9 @@ type shardRequirement struct {
 type logRequirement struct {
 	database wire.NameHash
 	lsn      uint64
+	isHome   bool
+	// movedTrimLSN is the highest trim LSN outside the home group. The home group alone answers for the LSNs up to it.
+	movedTrimLSN uint64
 }
 
 // createGroupAudits returns an audit for each group, from the checkpoints and the ends of the logs in stored.
@@ -43,6 +46,7 @@ func createGroupAudits(clusterMap *placement.Map, stored inventories) []*groupAu
 			logs: listLogRequirements(group, listsByGroup[index]),
 		}
 	}
+	combineLogRequirements(audits)
 	layout := clusterMap.Layout
 	for name, checkpoint := range selectLatestCheckpoints(slices.Concat(listsByGroup...)) {
 		database := wire.HashName(name)
@@ -74,8 +78,14 @@ func countCommitCopies(group *placement.Group) int {
 // listLogRequirements includes the last record of a log if enough members have one at its LSN. Each earlier record is committed.
 func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) []logRequirement {
 	lastLSNs := map[wire.NameHash][]uint64{}
+	requirementsByDatabase := map[wire.NameHash]logRequirement{}
 	for _, list := range lists {
 		for _, log := range list.Logs {
+			required := logRequirement{database: log.Database, isHome: log.IsHome}
+			if !log.IsHome {
+				required.movedTrimLSN = max(log.TrimLSN, requirementsByDatabase[log.Database].movedTrimLSN)
+			}
+			requirementsByDatabase[log.Database] = required
 			lastLSNs[log.Database] = append(lastLSNs[log.Database], log.LastLSN)
 		}
 	}
@@ -87,7 +97,30 @@ func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) [
 		if index := len(lsns) - countCommitCopies(group); lsn > 0 && (index < 0 || lsns[index] < lsn) {
 			lsn--
 		}
-		requirements = append(requirements, logRequirement{database, lsn})
+		required := requirementsByDatabase[database]
+		required.lsn = lsn
+		requirements = append(requirements, required)
 	}
 	return requirements
+}
+
+// combineLogRequirements makes the home group of each log answer for every LSN that no other group holds.
+func combineLogRequirements(audits []*groupAudit) {
+	combined := map[wire.NameHash]logRequirement{}
+	hasAllMajorities := !slices.ContainsFunc(audits, func(a *groupAudit) bool { return !a.hasMajority })
+	for _, a := range audits {
+		for _, required := range a.logs {
+			previous := combined[required.database]
+			combined[required.database] = logRequirement{lsn: max(previous.lsn, required.lsn), movedTrimLSN: max(previous.movedTrimLSN, required.movedTrimLSN)}
+		}
+	}
+	for _, a := range audits {
+		a.hasAllMajorities = hasAllMajorities
+		for index := range a.logs {
+			required := &a.logs[index]
+			if required.movedTrimLSN = combined[required.database].movedTrimLSN; required.isHome {
+				required.lsn = combined[required.database].lsn
+			}
+		}
+	}
 }

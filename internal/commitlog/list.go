@@ -30,6 +30,11 @@ func ListStates(ctx context.Context, network transport.Network, clusterMap *plac
 		}
 		states = append(states, page.Locks...)
 	}
+	return MergeStatesByName(states), nil
+}
+
+// MergeStatesByName returns one state for each name, in name order. It reuses the memory of states.
+func MergeStatesByName(states []wire.LockState) []wire.LockState {
 	slices.SortStableFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
 	merged := states[:0]
 	for _, state := range states {
@@ -39,5 +44,5 @@ func ListStates(ctx context.Context, network transport.Network, clusterMap *plac
 			merged = append(merged, state)
 		}
 	}
-	return merged, nil
+	return merged
 }

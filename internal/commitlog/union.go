@@ -34,15 +34,15 @@ type Union struct {
 	headers []wire.LogPage
 }
 
-// ReadUnion reads the record headers of all sources.
-func ReadUnion(ctx context.Context, sources []Source) (*Union, error) {
+// ReadUnion reads the record headers of all sources, from firstLSN on.
+func ReadUnion(ctx context.Context, sources []Source, firstLSN uint64) (*Union, error) {
 	union := &Union{sources: sources, headers: make([]wire.LogPage, len(sources))}
 	readers, ctx := errgroup.WithContext(ctx)
 	for index, source := range sources {
 		readers.Go(func() (err error) {
 			defer panics.Capture(&err)
 			header := &union.headers[index]
-			request := wire.ReadLog{FirstLSN: 1, LastLSN: math.MaxUint64, OmitsPayloads: true}
+			request := wire.ReadLog{FirstLSN: firstLSN, LastLSN: math.MaxUint64, OmitsPayloads: true}
 			return readPages(ctx, source, request, func(page *wire.LogPage) {
 				header.Checkpoint, header.Chunks = page.Checkpoint, page.Chunks
 				header.Entries = append(header.Entries, page.Entries...)
@@ -193,29 +193,4 @@ func (u *Union) ListChunksMissingFrom(sourceIndex int) []wire.ChunkID {
 		}
 	}
 	return chunks
-}
-
-// ErrBrokenChain reports a log with a gap or with a record that does not follow its predecessor.
-var ErrBrokenChain = errors.New("commit log is not a chain")
-
-// VerifyChain returns the records, which must follow Checkpoint without a gap. The sources have
-// granted epoch. If a later owner has written since, their logs are from different times and
-// need not form a chain, so the error wraps wire.StatusStaleEpoch.
-func (u *Union) VerifyChain(epoch uint64) ([]wire.Record, error) {
-	for _, entry := range u.Entries {
-		if entry.Epoch > epoch {
-			return nil, fmt.Errorf("%w: LSN %d has epoch %d, above %d", wire.StatusStaleEpoch, entry.Record.LSN, entry.Epoch, epoch)
-		}
-	}
-	records := make([]wire.Record, 0, len(u.Entries)+1)
-	previous := u.Checkpoint.Position
-	for _, entry := range u.Entries {
-		record := entry.Record
-		if record.LSN != previous.LSN+1 || record.PreviousChecksum != previous.Checksum {
-			return nil, fmt.Errorf("%w: LSN %d with previous checksum %016x follows LSN %d with checksum %016x",
-				ErrBrokenChain, record.LSN, record.PreviousChecksum, previous.LSN, previous.Checksum)
-		}
-		records, previous = append(records, record), record.Position
-	}
-	return records, nil
 }

@@ -57,7 +57,7 @@ func readUnion(t *testing.T, members ...*memberLog) *commitlog.Union {
 	for _, member := range members {
 		sources = append(sources, member.readLog)
 	}
-	union, err := commitlog.ReadUnion(t.Context(), sources)
+	union, err := commitlog.ReadUnion(t.Context(), sources, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,8 +69,8 @@ func requireRecords(t *testing.T, union *commitlog.Union, expected ...wire.Recor
 	if err := union.FetchPayloads(t.Context(), requireAllSources); err != nil {
 		t.Fatal(err)
 	}
-	if actual, err := union.VerifyChain(readerEpoch); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("VerifyChain() = %v, %v; expected %v", actual, err, expected)
+	if actual, err := commitlog.FollowChain(union, readerEpoch, nil); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("FollowChain() = %v, %v; expected %v", actual, err, expected)
 	}
 }
 
@@ -101,19 +101,19 @@ func TestUnionFollowsTrimDuringFetch(t *testing.T) {
 	requireRecords(t, union, chain[2])
 }
 
-func TestVerifyChainReportsLaterOwnerInsteadOfGap(t *testing.T) {
+func TestFollowChainReportsLaterOwnerInsteadOfGap(t *testing.T) {
 	chain := buildChain(wire.Position{}, "a", "b", "c")
 	earlyLog, lateLog := &memberLog{entries: acceptRecords(1, chain[0])}, &memberLog{entries: acceptRecords(readerEpoch+1, chain[2])}
-	if _, err := readUnion(t, earlyLog, lateLog).VerifyChain(readerEpoch); !errors.Is(err, wire.StatusStaleEpoch) {
-		t.Errorf("VerifyChain returned %v, expected %v", err, wire.StatusStaleEpoch)
+	if _, err := commitlog.FollowChain(readUnion(t, earlyLog, lateLog), readerEpoch, nil); !errors.Is(err, wire.StatusStaleEpoch) {
+		t.Errorf("FollowChain returned %v, expected %v", err, wire.StatusStaleEpoch)
 	}
 }
 
-func TestVerifyChainRejectsGapAndFork(t *testing.T) {
+func TestFollowChainRejectsGapAndFork(t *testing.T) {
 	chain, fork := buildChain(wire.Position{}, "a", "b", "c"), buildChain(wire.Position{}, "x", "y")
 	for name, records := range map[string][]wire.Record{"gap": {chain[0], chain[2]}, "fork": {chain[0], fork[1]}} {
-		if _, err := readUnion(t, &memberLog{entries: acceptRecords(1, records...)}).VerifyChain(readerEpoch); !errors.Is(err, commitlog.ErrBrokenChain) {
-			t.Errorf("VerifyChain of a %s returned %v, expected %v", name, err, commitlog.ErrBrokenChain)
+		if _, err := commitlog.FollowChain(readUnion(t, &memberLog{entries: acceptRecords(1, records...)}), readerEpoch, nil); !errors.Is(err, commitlog.ErrBrokenChain) {
+			t.Errorf("FollowChain of a %s returned %v, expected %v", name, err, commitlog.ErrBrokenChain)
 		}
 	}
 }

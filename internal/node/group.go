@@ -21,6 +21,8 @@ type group struct {
 	mutex sync.Mutex
 	// mergedGeneration is the generation of this process's latest merge, or 0.
 	mergedGeneration uint64
+	// mergeTime is the node's clock at the end of that merge, and latestTime the highest at which the group was locked.
+	mergeTime, latestTime time.Duration
 	// assumedExpiry ends the full lease that is assumed for every unreleased lock after a merge from too few voters.
 	assumedExpiry time.Duration
 	leases        map[string]*lease
@@ -40,10 +42,7 @@ func (g *group) isVoterLocked(row *placement.Group, node placement.NodeID) bool 
 
 // inheritLease makes the lease of database last at least until expiry. Its holder is unknown, so no contender can end it early.
 func (g *group) inheritLease(database *lockstore.Database, expiry time.Duration) {
-	l := g.leases[database.GetName()]
-	if l == nil {
-		l = g.addLease(database, g.assumedExpiry)
-	}
+	l := g.ensureLease(database)
 	l.expiry, l.holderToken = max(l.expiry, expiry), 0
 }
 
@@ -53,21 +52,40 @@ type voter struct {
 	node       *Node
 	name       string
 	groupIndex placement.GroupIndex
+	isHome     bool
 	// now and leaseDuration are on the node's clock.
 	now, leaseDuration time.Duration
 }
 
-// lockVoter locks the lock group of route if the node may vote in it. The caller unlocks voter.mutex.
+// lockVoter locks the group of route if the node may vote in it. The caller unlocks voter.mutex.
 //
 // A generation above the node's own is accepted: a member that stays in the
 // group keeps voting across changes, and route.Joined shows that it has stayed.
 func (n *Node) lockVoter(route *wire.Route) (voter, error) {
-	index := n.clusterMap.Load().Layout.GetLockGroup(route.Name)
+	return n.lockVoterAt(route, n.options.Clock())
+}
+
+// resolveGroup returns the index of the group that route names.
+func (n *Node) resolveGroup(route *wire.Route) (placement.GroupIndex, error) {
+	layout := n.clusterMap.Load().Layout
+	index := layout.ResolveLogGroup(route.Name, route.Group)
+	if uint32(index) >= layout.GroupCount || route.Group != layout.GetLogGroup(route.Name, index) {
+		return 0, fmt.Errorf("%w: log group %d of %q, with %d groups", wire.StatusInvalid, route.Group, route.Name, layout.GroupCount)
+	}
+	return index, nil
+}
+
+// lockVoterAt is lockVoter for a caller that has just read the node's clock, which costs a system call.
+func (n *Node) lockVoterAt(route *wire.Route, now time.Duration) (voter, error) {
+	index, err := n.resolveGroup(route)
+	if err != nil {
+		return voter{}, err
+	}
 	g := &n.groups[index]
 	g.mutex.Lock()
 	clusterMap := n.clusterMap.Load()
 	row := clusterMap.Groups[index]
-	err := n.checkGeneration(row, route.Generation)
+	err = n.checkGeneration(row, route.Generation)
 	if member, _ := row.FindMember(n.options.ID); err == nil && (member.Joined != route.Joined || !g.isVoterLocked(row, n.options.ID)) {
 		err = fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, index, row.Generation)
 	}
@@ -75,7 +93,23 @@ func (n *Node) lockVoter(route *wire.Route) (voter, error) {
 		g.mutex.Unlock()
 		return voter{}, err
 	}
-	return voter{g, n, route.Name, index, n.options.Clock(), clusterMap.LeaseDuration}, nil
+	g.latestTime = max(g.latestTime, now)
+	return voter{g, n, route.Name, index, route.Group == placement.HomeGroup, g.latestTime, clusterMap.LeaseDuration}, nil
+}
+
+// lockHomeVoter is lockVoter for a request that concerns the lock object.
+func (n *Node) lockHomeVoter(route *wire.Route) (voter, error) {
+	if err := checkHomeRoute(route, true); err != nil {
+		return voter{}, err
+	}
+	return n.lockVoter(route)
+}
+
+func checkHomeRoute(route *wire.Route, expectsHome bool) error {
+	if isHome := route.Group == placement.HomeGroup; isHome != expectsHome {
+		return fmt.Errorf("%w: the request does not apply to log group %d of %q", wire.StatusInvalid, route.Group, route.Name)
+	}
+	return nil
 }
 
 func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {

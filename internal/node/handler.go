@@ -37,7 +37,13 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	}
 	switch request := request.(type) {
 	case *wire.Append:
-		c.replyWhenDurable(n.appendRecord(request))
+		n.appendRecords(c, peer, request)
+	case *wire.Seal:
+		state, sequence, err := n.sealLog(request)
+		c.body = state
+		c.replyWhenDurable(sequence, err)
+	case *wire.TrimLog:
+		c.queueReply(nil, n.trimLog(request))
 	case *wire.SetCheckpoint:
 		c.replyWhenDurable(n.setCheckpoint(request))
 	case *wire.Release:
@@ -107,6 +113,7 @@ func (c *call) queueReply(body wire.Message, err error) {
 	reply := wire.NewReply(body, err)
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
+	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
 	c.responder.QueueReply(&reply)
 }
 

@@ -46,10 +46,12 @@ func (n *Node) getGroupInventory(
 ) (list wire.GroupInventory, lastSequence wal.Sequence) {
 	wasVoter := n.isVoter(index)
 	for _, database := range n.locks.ListDatabases(index) {
-		list.Logs = append(list.Logs, database.SummarizeLog(listsCopies))
+		log := database.SummarizeLog(listsCopies)
+		log.IsHome = clusterMap.Layout.GetLockGroup(database.GetName()) == index
+		list.Logs = append(list.Logs, log)
 		if listsCopies {
 			lastSequence = max(lastSequence, database.GetSequence())
-		} else if checkpoint := readRequiredCheckpoint(database, clusterMap.Layout); checkpoint.LSN > 0 {
+		} else if checkpoint := readRequiredCheckpoint(database, clusterMap.Layout); log.IsHome && checkpoint.LSN > 0 {
 			list.Checkpoints = append(list.Checkpoints, wire.CheckpointSummary{Name: database.GetName(), Checkpoint: checkpoint})
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // maxHostSize is the limit in bytes of wire.Owner.Host.
 const maxHostSize = 255
 
-// lease is the volatile part of a lock object.
+// lease is the volatile part of a lock object. Outside the home group, expiry only shows that the owner has written recently.
 type lease struct {
 	database *lockstore.Database
 	expiry   time.Duration
@@ -21,6 +21,8 @@ type lease struct {
 	// lock's: a merge can store the lock of a contender while an owner with a lower epoch is alive.
 	holderToken  uint64
 	renewalCount uint64
+	// emptyState is set once a pass of forgetEmptyLogs has found no data.
+	emptyState *emptyLogState
 }
 
 // findLease returns the lease of the voter's database, or nil if the node has no lock object for it.
@@ -28,20 +30,22 @@ func (v *voter) findLease() *lease {
 	if l := v.leases[v.name]; l != nil {
 		return l
 	}
-	database := v.node.locks.GetDatabase(v.name)
+	database := v.node.locks.GetDatabase(v.name, v.groupIndex)
 	if database == nil {
 		return nil
 	}
-	return v.addLease(database, v.assumedExpiry)
+	return v.ensureLease(database)
 }
 
-func (g *group) addLease(database *lockstore.Database, expiry time.Duration) *lease {
+func (g *group) ensureLease(database *lockstore.Database) *lease {
 	if g.leases == nil {
 		g.leases = map[string]*lease{}
 	}
-	l := &lease{database: database, expiry: expiry}
-	g.leases[database.GetName()] = l
-	return l
+	name := database.GetName()
+	if g.leases[name] == nil {
+		g.leases[name] = &lease{database: database, expiry: g.assumedExpiry}
+	}
+	return g.leases[name]
 }
 
 func (v *voter) findOrCreateLease() (*lease, error) {
@@ -115,7 +119,7 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 	if len(request.Owner.Host) > maxHostSize {
 		return nil, 0, fmt.Errorf("%w: host name of %d bytes, limit %d", wire.StatusInvalid, len(request.Owner.Host), maxHostSize)
 	}
-	v, err := n.lockVoter(&request.Route)
+	v, err := n.lockHomeVoter(&request.Route)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -150,7 +154,7 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) error {
 	if err := authorizeName(peer, claim.Name); err != nil {
 		return err
 	}
-	v, err := n.lockVoter(&claim.Route)
+	v, err := n.lockHomeVoter(&claim.Route)
 	if err != nil {
 		return err
 	}
@@ -164,7 +168,7 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) error {
 }
 
 func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
-	v, err := n.lockVoter(&request.Route)
+	v, err := n.lockHomeVoter(&request.Route)
 	if err != nil {
 		return 0, err
 	}

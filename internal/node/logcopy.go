@@ -73,6 +73,10 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 	return copiers.Wait()
 }
 
+func (m *merge) getRoute(name string) wire.Route {
+	return wire.Route{Name: name, Group: m.node.clusterMap.Load().Layout.GetLogGroup(name, m.groupIndex)}
+}
+
 func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error {
 	database := m.node.locks.CreateDatabase(state.Name, m.groupIndex)
 	if err := m.runMutator(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state) }); err != nil {
@@ -84,11 +88,11 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	}}
 	for _, endpoint := range m.sources {
 		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			request.Name = state.Name
+			request.Route = m.getRoute(state.Name)
 			return fetchFromSource[*wire.LogPage](ctx, m.node, endpoint, &request)
 		})
 	}
-	union, err := commitlog.ReadUnion(ctx, sources)
+	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
 		err = union.FetchPayloads(ctx, m.isSufficientWithout)
 	}
@@ -139,7 +143,7 @@ func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union)
 // copyCheckpoint stores a checkpoint that may have freed chunks before copyChunks
 // read them. Without it the node would hold a record whose chunks exist nowhere.
 func (m *merge) copyCheckpoint(ctx context.Context, database *lockstore.Database, sources []commitlog.Source) error {
-	latest, err := commitlog.ReadUnion(ctx, sources)
+	latest, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err != nil {
 		return err
 	}
@@ -157,7 +161,7 @@ func (m *merge) copyChunks(ctx context.Context, database *lockstore.Database, ch
 
 // copyChunk skips a chunk that enough intact sources lack. A checkpoint has freed it, or it was never committed.
 func (m *merge) copyChunk(ctx context.Context, database *lockstore.Database, id wire.ChunkID) error {
-	request := &wire.ReadChunk{Route: wire.Route{Name: database.GetName()}, ID: id}
+	request := &wire.ReadChunk{Route: m.getRoute(database.GetName()), ID: id}
 	var corruptIndexes []int
 	var failure, corruption error
 	for offset, endpoint := range m.sources {

@@ -48,7 +48,7 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 		// After a removal too: the lease may rest on members that have left.
 		g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
 	}
-	g.mergedGeneration = row.Generation
+	g.mergedGeneration, g.mergeTime = row.Generation, n.options.Clock()
 	channels.Notify(n.heartbeatRequest)
 	return nil
 }

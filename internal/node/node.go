@@ -61,6 +61,7 @@ type Node struct {
 	startTime  time.Time
 	locks      *lockstore.Store
 	counters   counters
+	recordRate rateMeter
 	diskCheck  diskCheck
 	witness    witness
 	pointReads pointReadBatch

@@ -11,24 +11,29 @@ import (
 // lockPageSize is the number of lock objects in one wire.LockList.
 const lockPageSize = 1000
 
-// readDatabase calls read with the database of route, or with nil if the node
-// has none. An owner gets an answer from a voter only, even if it is a node.
+// readDatabase calls read with the database of route, or with nil if the node has none. An
+// owner gets an answer only from a voter that passes checkVoter, even if it is a node.
 // A merging node, which names no generation, gets one from any source.
-func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, read func(*lockstore.Database) error) error {
+func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter func(voter) error, read func(*lockstore.Database) error) error {
+	index, err := n.resolveGroup(route)
+	if err != nil {
+		return err
+	}
 	checkAccess := func() error {
 		if peer.Role == transport.RoleNode && route.Generation == 0 {
-			return n.checkSource(n.clusterMap.Load().Layout.GetLockGroup(route.Name))
+			return n.checkSource(index)
 		}
 		v, err := n.lockVoter(route)
-		if err == nil {
-			v.mutex.Unlock()
+		if err != nil {
+			return err
 		}
-		return err
+		defer v.mutex.Unlock()
+		return checkVoter(v)
 	}
 	if err := checkAccess(); err != nil {
 		return err
 	}
-	readErr := read(n.locks.GetDatabase(route.Name))
+	readErr := read(n.locks.GetDatabase(route.Name, index))
 	// The node may have left the group and dropped its data during the read.
 	if err := checkAccess(); err != nil {
 		return err
@@ -38,7 +43,13 @@ func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, read func(*
 
 func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPage, error) {
 	page := &wire.LogPage{IsLastPage: true}
-	err := n.readDatabase(peer, &request.Route, func(database *lockstore.Database) (err error) {
+	checkVoter := func(v voter) error {
+		if v.isHome {
+			return nil
+		}
+		return v.checkReading(request.Reading, retentionLeaseCount*v.leaseDuration)
+	}
+	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *lockstore.Database) (err error) {
 		if database != nil {
 			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
 		}
@@ -49,7 +60,8 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 
 func (n *Node) readChunk(peer *transport.Peer, request *wire.ReadChunk) (*wire.Chunk, error) {
 	chunk := &wire.Chunk{}
-	err := n.readDatabase(peer, &request.Route, func(database *lockstore.Database) (err error) {
+	// A chunk's ID proves its content, so the request needs no clock reading.
+	err := n.readDatabase(peer, &request.Route, func(voter) error { return nil }, func(database *lockstore.Database) (err error) {
 		if database == nil {
 			return fmt.Errorf("%w: database %q", wire.StatusNotFound, request.Name)
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -50,10 +51,19 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 	})
 }
 
-// reconcileGroup merges the databases that have no owner to repair their logs.
+// reconcileGroup is a member's periodic work in a group.
+func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
+	return errors.Join(
+		n.pollCheckpoints(clusterMap, index),
+		n.mergeOwnerlessLogs(clusterMap, index),
+		n.forgetEmptyLogs(clusterMap.Layout, index, retentionLeaseCount*clusterMap.LeaseDuration),
+	)
+}
+
+// mergeOwnerlessLogs merges the databases that have no owner to repair their logs.
 // That restores the copies of a lost member's records, replaces corrupt ones,
 // and trims a log whose last checkpoint this node has missed.
-func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
+func (n *Node) mergeOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(clusterMap.Groups[index]))
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
@@ -61,8 +71,11 @@ func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIn
 	collector.AwaitAll(ctx)
 	return n.mergeDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
 		var checkpoint wire.Checkpoint
-		if database := n.locks.GetDatabase(state.Name); database != nil {
+		if database := n.locks.GetDatabase(state.Name, index); database != nil {
 			_, checkpoint, _ = database.GetState()
+		} else if clusterMap.Layout.GetLockGroup(state.Name) != index {
+			// Members would otherwise copy an empty log back to each other after they forget it.
+			checkpoint = state.Checkpoint
 		}
 		return state.RemainingLease == 0 && checkpoint.LSN < state.Last.LSN || isIncomplete(state.Name)
 	})

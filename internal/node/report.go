@@ -12,6 +12,7 @@ import (
 
 type counters struct {
 	appendedRecords         atomic.Uint64
+	appendedFrames          atomic.Uint64
 	appliedShardParts       atomic.Uint64
 	rejectedStaleEpoch      atomic.Uint64
 	rejectedLeaseExpired    atomic.Uint64
@@ -40,6 +41,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},
+			wire.Counter{Name: "appended_frames", Value: n.counters.appendedFrames.Load()},
 			wire.Counter{Name: "applied_shard_parts", Value: n.counters.appliedShardParts.Load()},
 			wire.Counter{Name: "rejected_stale_epoch", Value: n.counters.rejectedStaleEpoch.Load()},
 			wire.Counter{Name: "rejected_lease_expired", Value: n.counters.rejectedLeaseExpired.Load()},

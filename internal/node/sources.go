@@ -56,7 +56,9 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var awaited []placement.NodeID
 	var err error
 	// All replaced members together stand for one member, however many blank members have answered.
-	isReplaced := func(source fanout.Response) bool { return slices.Contains(placement.ListNodes(row.Replaced), source.Node) }
+	isReplaced := func(source fanout.Response) bool {
+		return slices.Contains(placement.ListNodes(row.Replaced), source.Node)
+	}
 	if lacksMember() || len(slices.DeleteFunc(slices.Clone(sources), isReplaced)) < int(row.SourceCount)-1 {
 		requiredCount = max(requiredCount, len(sources)+1)
 	}

@@ -22,8 +22,8 @@ func (n *Node) checkDeadline(deadline wire.NodeTime, now time.Duration) error {
 }
 
 // applyGuarded calls apply atomically with the checks of generation, deadline, epoch and lease.
-func (n *Node) applyGuarded(guard *wire.Guard, apply func(*lease) (wal.Sequence, error)) (wal.Sequence, error) {
-	v, err := n.lockVoter(&guard.Route)
+func (n *Node) applyGuarded(guard *wire.Guard, now time.Duration, apply func(*lease) (wal.Sequence, error)) (wal.Sequence, error) {
+	v, err := n.lockVoterAt(&guard.Route, now)
 	if err != nil {
 		return 0, err
 	}
@@ -31,14 +31,22 @@ func (n *Node) applyGuarded(guard *wire.Guard, apply func(*lease) (wal.Sequence,
 	if err := n.checkDeadline(guard.Deadline, v.now); err != nil {
 		return 0, err
 	}
-	l, err := v.admitOwner(&guard.Claim)
-	if err == nil && v.now >= l.expiry {
-		err = fmt.Errorf("%w: %v ago, for %q", wire.StatusLeaseExpired, v.now-l.expiry, guard.Name)
-	}
+	l, err := v.admitWrite(&guard.Claim)
 	if err != nil {
 		return 0, n.counters.countRejection(err)
 	}
 	return apply(l)
+}
+
+func (v *voter) admitWrite(claim *wire.Claim) (*lease, error) {
+	if !v.isHome {
+		return v.admitEpoch(claim.Epoch, claim.Reading, v.leaseDuration)
+	}
+	l, err := v.admitOwner(claim)
+	if err == nil && v.now >= l.expiry {
+		err = fmt.Errorf("%w: %v ago, for %q", wire.StatusLeaseExpired, v.now-l.expiry, claim.Name)
+	}
+	return l, err
 }
 
 func checkPayloadSize(payload []byte) error {
@@ -48,28 +56,14 @@ func checkPayloadSize(payload []byte) error {
 	return nil
 }
 
-func (n *Node) appendRecord(request *wire.Append) (wal.Sequence, error) {
-	record := &request.Record
-	if err := checkPayloadSize(record.Payload); err != nil {
+func (n *Node) setCheckpoint(request *wire.SetCheckpoint) (wal.Sequence, error) {
+	if err := checkHomeRoute(&request.Route, true); err != nil {
 		return 0, err
 	}
-	if checksum := record.ComputeChecksum(); checksum != record.Checksum {
-		return 0, fmt.Errorf("%w: record at LSN %d has checksum %016x, expected %016x", wire.StatusInvalid, record.LSN, checksum, record.Checksum)
-	}
-	return n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
-		if err := l.database.CheckConflict(request.Epoch, record.Position); err != nil {
-			return 0, err
-		}
-		n.counters.appendedRecords.Add(1)
-		return l.database.PutRecord(request.Epoch, record)
-	})
-}
-
-func (n *Node) setCheckpoint(request *wire.SetCheckpoint) (wal.Sequence, error) {
 	if count, limit := len(request.Checkpoint.ShardVersions), n.clusterMap.Load().Layout.ShardCount; count > int(limit) {
 		return 0, fmt.Errorf("%w: checkpoint has %d shard versions, limit %d", wire.StatusInvalid, count, limit)
 	}
-	return n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+	return n.applyGuarded(&request.Guard, n.options.Clock(), func(l *lease) (wal.Sequence, error) {
 		sequence, err := l.database.SetCheckpoint(request.Checkpoint)
 		if err != nil || !request.ReleasesLease {
 			return sequence, err
@@ -87,7 +81,7 @@ func (n *Node) writeChunk(request *wire.WriteChunk) error {
 	}
 	var database *lockstore.Database
 	checkGuard := func() error {
-		_, err := n.applyGuarded(&request.Guard, func(l *lease) (wal.Sequence, error) {
+		_, err := n.applyGuarded(&request.Guard, n.options.Clock(), func(l *lease) (wal.Sequence, error) {
 			database = l.database
 			return 0, nil
 		})

@@ -32,7 +32,7 @@ func (l *Layout) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.ShardCount)
 }
 
-// GetLockGroup returns the group that stores the lock object and commit log of name.
+// GetLockGroup returns the home group of name, which stores its lock object.
 func (l Layout) GetLockGroup(name string) GroupIndex {
 	return GroupIndex(xxh3.HashString(name) % uint64(l.GroupCount))
 }

@@ -99,7 +99,7 @@ func (b *Batch) sendPart(view *clusterView, group *placement.Group, receivers []
 		}
 		start := time.Now()
 		receiver, completion := view.getPeer(node), collector.AddRequest(node)
-		request := &wire.WriteShard{Guard: s.buildGuard(route, epoch, receiver), Shard: b.shard, Part: b.part}
+		request := &wire.WriteShard{Guard: s.buildGuard(route, epoch, view, node), Shard: b.shard, Part: b.part}
 		s.client.sendRequest(view, node, transport.LaneBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil && time.Since(start) < lateReplicaTimeout {
 				setFlag(&receiver.missesBatches, false)

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -11,11 +10,11 @@ const discardedLSNCount = 1 << 32
 
 // replaceBrokenLog returns a log whose only record deletes the database. That record follows a gap
 // itself, so no other open succeeds until a checkpoint has trimmed the broken log.
-func (s *Session) replaceBrokenLog(grants []fanout.Response) *Recovery {
-	state := mergeStates(listStates(grants))
+func (s *Session) replaceBrokenLog(reader *logReader) *Recovery {
+	state := mergeStates(reader.listHomeStates())
 	// The lost records may have filled any shard, so the deletion starts from a size that empties them all.
 	size := uint64(s.layout.ShardCount) * uint64(s.layout.StripeBlockCount) * placement.BlockSize
 	base := wire.Checkpoint{Position: wire.Position{LSN: state.Last.LSN + discardedLSNCount, Size: size}, ShardVersions: state.Checkpoint.ShardVersions}
-	s.setCommitted(base.Position)
-	return &Recovery{Checkpoint: base, Records: []wire.Record{s.buildRecord(Commit{})}}
+	s.setCommitted(base.Position, false)
+	return &Recovery{Checkpoint: base, Records: []wire.Record{s.buildRecord(Commit{}, placement.HomeGroup)}}
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -26,13 +24,15 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 		return merged, err
 	}
 	err := c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
-		collector := c.sendToMembers(view, name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message { return &wire.Probe{Route: route} })
-		collector.Check = fanout.RequireBody[*wire.LockState]
-		err := collector.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
-		for _, state := range listStates(collector.Successes) {
-			merged = commitlog.MergeStates(merged, *state)
+		for groups := []placement.LogGroup{placement.HomeGroup}; ; groups = append(groups, merged.Last.Next) {
+			address := logAddress{name, groups[len(groups)-1]}
+			collector := c.probeMembers(view, address)
+			err := collector.AwaitSuccesses(ctx, view.getLogGroup(address).CountMajority())
+			merged = mergeGroupState(merged, mergeStates(listStates(collector.Successes)), address.group)
+			if err != nil || slices.Contains(groups, merged.Last.Next) {
+				return err
+			}
 		}
-		return err
 	})
 	if err == nil && !merged.Last.Exists {
 		err = ErrNotFound
@@ -41,6 +41,14 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 		return merged, fmt.Errorf("describe %q: %w", name, err)
 	}
 	return merged, nil
+}
+
+// mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position.
+func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wire.LockState {
+	if group != placement.HomeGroup {
+		state = wire.LockState{Name: state.Name, Last: state.Last}
+	}
+	return commitlog.MergeStates(merged, state)
 }
 
 // ListLockStates returns the state of every name that the client's certificate may open, in name order.
@@ -52,10 +60,13 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
 			return nil, err
 		}
-		return commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+		states, err := commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+		for index, state := range states {
+			states[index] = mergeGroupState(wire.LockState{}, state, view.Layout.GetLogGroup(state.Name, group.Index))
+		}
+		return states, err
 	})
-	slices.SortFunc(states, func(left, right wire.LockState) int { return strings.Compare(left.Name, right.Name) })
-	return states, err
+	return commitlog.MergeStatesByName(states), err
 }
 
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
@@ -64,10 +75,11 @@ func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wi
 	s := c.newSession(name)
 	var log *Recovery
 	err = c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		term := c.startLeaseTerm()
 		probes := s.probeLock(view)
 		err := probes.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
 		if err == nil {
-			log, err = s.readLog(ctx, probes.Successes, chooseEpoch(probes)-1)
+			log, err = s.newUnsealedReader(term, probes.Successes).readLog(ctx, chooseEpoch(probes)-1)
 		}
 		if errors.Is(err, commitlog.ErrBrokenChain) {
 			return permanentError{err}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/config"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
@@ -46,6 +47,11 @@ type Options struct {
 	Seed uint64
 	// GenerateToken returns an identifier that no other process has. If it is nil, tokens follow from Seed.
 	GenerateToken func() uint64
+	// ChooseLogGroup returns the group for the record that follows a commit to the database called name,
+	// whose log is in current. If it is nil, the busy databases of the process share a group with a low load.
+	ChooseLogGroup func(name string, current placement.GroupIndex) placement.GroupIndex
+	// BusyRecordCount is the number of records in flight to one group from which the next ones share a frame. 0 selects the default.
+	BusyRecordCount int
 	// Host and ProcessID describe this process to operators.
 	Host      string
 	ProcessID int
@@ -61,6 +67,7 @@ type Client struct {
 	// hedgeCredit is the budget for hedged appends; see hedgeCost.
 	hedgeCredit atomic.Int64
 	readLatency medianLatency
+	selector    groupSelector
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
 	// stripeTransfers limits checkpoints and large reads. commitTransfers limits large records and chunks, so that they never wait for those.
@@ -75,6 +82,7 @@ type Client struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	sessions []*Session
+	streams  map[placement.GroupIndex]*stream
 	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 }
@@ -111,9 +119,11 @@ func readKernelRandom() uint64 {
 // NewClient returns a client that uses the network and the clock of options.
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.BusyRecordCount = cmp.Or(options.BusyRecordCount, defaultBusyRecordCount)
 	client := &Client{
 		options:        options,
 		random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		streams:        map[placement.GroupIndex]*stream{},
 		firstMapLock:   semaphore.NewWeighted(1),
 		renewalRequest: make(chan struct{}, 1),
 	}
@@ -121,6 +131,7 @@ func NewClient(options Options) *Client {
 	if options.GenerateToken == nil {
 		client.options.GenerateToken = client.generateRandom
 	}
+	client.selector.client = client
 	client.hedgeCredit.Store(maxHedgeCredit)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.background.Go(client.runRenewals)
@@ -157,6 +168,13 @@ func (c *Client) generateRandom() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.random.Uint64()
+}
+
+// drawFraction returns a random number in [0, 1).
+func (c *Client) drawFraction() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.random.Float64()
 }
 
 // drawDuration returns a random duration in [0, limit], or 0 if limit is negative.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/panics"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -18,9 +19,7 @@ const lateProbeTimeout = 50 * time.Millisecond
 // probeLock reads the members' states. A member that would refuse the session a
 // new epoch counts as a failure, with its state in the reply.
 func (s *Session) probeLock(view *clusterView) *fanout.Collector {
-	collector := s.client.sendToMembers(view, s.name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message {
-		return &wire.Probe{Route: route}
-	})
+	collector := s.client.probeMembers(view, getHomeAddress(s.name))
 	collector.Check = func(response *fanout.Response) error {
 		state, err := wire.GetBody[*wire.LockState](&response.Reply)
 		if err == nil && state.RemainingLease > 0 && state.Lock.Owner.Token != s.owner.Token {
@@ -53,17 +52,14 @@ func chooseEpoch(probes *fanout.Collector) uint64 {
 	return highestEpoch + 1
 }
 
-// acquireEpoch returns the responses of a majority that has made epoch durable.
-func (s *Session) acquireEpoch(ctx context.Context, view *clusterView, epoch uint64) ([]fanout.Response, error) {
-	collector := s.client.sendToMembers(view, s.name, transport.LaneControl, func(route wire.Route, _ *peer) wire.Message {
+// acquireEpoch returns a reader with the responses of a majority that has made epoch durable.
+func (s *Session) acquireEpoch(ctx context.Context, view *clusterView, epoch uint64) (*logReader, error) {
+	reader := &logReader{session: s, term: s.client.startLeaseTerm(), sealEpoch: epoch}
+	collector := s.client.sendToMembers(view, getHomeAddress(s.name), transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 		return &wire.Acquire{Route: route, Epoch: epoch, Owner: s.owner}
 	})
-	collector.Check = fanout.RequireBody[*wire.LockState]
-	if s.awaitsAllGrants {
-		collector.AwaitAll(ctx)
-	}
-	err := collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())
-	return collector.Successes, err
+	_, err := reader.addResponses(ctx, view, placement.HomeGroup, collector)
+	return reader, err
 }
 
 // startReacquisition takes a higher epoch in the background, after a node refused the current one.
@@ -72,16 +68,17 @@ func (s *Session) startReacquisition() {
 		return
 	}
 	s.client.startBackground(func() {
-		defer s.isReacquiring.Store(false)
 		defer panics.Recover(s.setFailure)
-		if err := s.client.retryOperation(s.client.ctx, s.reacquireEpoch); err != nil {
+		err := s.client.retryOperation(s.client.ctx, s.reacquireEpoch)
+		if s.isReacquiring.Store(false); err != nil {
 			s.client.options.Logger.Warn("cannot regain the lease", "database", s.name, "error", err)
+			return
 		}
+		s.writer.appendLateBarrier()
 	})
 }
 
-// reacquireEpoch needs no barrier: it continues only if no other owner's open
-// succeeded, so no earlier owner can have a commit of unknown outcome.
+// reacquireEpoch continues only if no other owner's open has succeeded.
 func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 	if s.getFailure() != nil {
 		return nil
@@ -99,23 +96,45 @@ func (s *Session) reacquireEpoch(ctx context.Context, view *clusterView) error {
 	lateProbeCtx, cancel := context.WithTimeout(ctx, lateProbeTimeout)
 	probes.AwaitAll(lateProbeCtx)
 	cancel()
-	epoch, sendTime := max(chooseEpoch(probes), s.epoch.Load()+1), s.client.options.Clock()
-	grants, err := s.acquireEpoch(ctx, view, epoch)
+	reader, err := s.acquireEpoch(ctx, view, max(chooseEpoch(probes), s.epoch.Load()+1))
 	if errors.Is(err, wire.StatusLeaseHeld) {
 		// A member that has merged an epoch that this session did not win assumes that the lease is another's.
 		s.noteForeignGrants(probes.Successes)
 	} else if err == nil {
-		if failure := s.checkNoForeignRecord(listStates(grants)); failure != nil {
-			err = permanentError{failure}
-		} else {
-			s.epoch.Store(epoch)
-			s.extendLease(sendTime, view.LeaseDuration)
-		}
+		err = s.adoptEpoch(ctx, reader)
 	}
 	if s.getFailure() != nil {
 		s.releaseGrants(ctx)
 	}
 	return err
+}
+
+// adoptEpoch switches to the epoch that reader has acquired, unless another owner's record follows the session's.
+func (s *Session) adoptEpoch(ctx context.Context, reader *logReader) error {
+	if err := s.sealLogEnd(ctx, reader); err != nil {
+		return err
+	}
+	if failure := s.checkNoForeignRecord(reader.listStates()); failure != nil {
+		return permanentError{failure}
+	}
+	s.epoch.Store(reader.sealEpoch)
+	s.extendLease(reader.term)
+	return nil
+}
+
+// sealLogEnd seals each group in which a record can follow the session's. Until one is sealed, commits
+// under the previous epoch can continue, and move the log again.
+func (s *Session) sealLogEnd(ctx context.Context, reader *logReader) error {
+	for groupCount := 0; groupCount < len(reader.groups); {
+		groupCount = len(reader.groups)
+		committed, inFlight := s.getPositions()
+		for _, group := range []placement.LogGroup{committed.Next, inFlight.Next} {
+			if _, err := reader.fetchResponses(ctx, group); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // noteForeignGrants makes CheckLease wait for the longest lease in probes.
@@ -131,9 +150,7 @@ func (s *Session) noteForeignGrants(probes []fanout.Response) {
 
 // checkNoForeignRecord fails the session if another owner has appended to the log.
 func (s *Session) checkNoForeignRecord(states []*wire.LockState) error {
-	s.mutex.Lock()
-	committed, inFlight := s.committed, s.inFlight
-	s.mutex.Unlock()
+	committed, inFlight := s.getPositions()
 	for _, state := range states {
 		if state.Last.LSN > committed.LSN && state.Last != inFlight {
 			return s.recordFailure(fmt.Errorf("another owner has taken over and written LSN %d under an epoch above %d",

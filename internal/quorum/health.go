@@ -12,6 +12,8 @@ const (
 	probeInterval = 20 * time.Millisecond
 	// requiredProbeCount is the number of consecutive timely probes that end the avoidance.
 	requiredProbeCount = 3
+	// penaltyLifetime is the time without a probe after which the groups of an avoided node can be chosen again.
+	penaltyLifetime = time.Minute
 	// failurePenalty ranks a node that failed behind every node that is merely slow.
 	failurePenalty = 10 * time.Second
 )
@@ -29,6 +31,16 @@ type appendHealth struct {
 }
 
 func (h *appendHealth) getPenalty() time.Duration { return time.Duration(h.penalty.Load()) }
+
+// isSlow reports whether the node has recently failed, or been late by more than a routine hedge explains.
+func (h *appendHealth) isSlow() bool {
+	if h.getPenalty() < pollInterval {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.probeStart) < penaltyLifetime
+}
 
 // recordLateness avoids the node, which took at least latency or failed.
 func (h *appendHealth) recordLateness(latency time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 const leaseWaitTimeout = 3 * time.Second
 
 func (s *Session) hasValidLease() bool {
-	return s.client.options.Clock() < time.Duration(s.leaseDeadline.Load())
+	return s.client.options.Clock() < s.term.Load().deadline
 }
 
 // CheckLease returns nil while no other owner can have opened the database.
@@ -68,25 +69,41 @@ func (s *Session) announceLeaseChange() {
 	}
 }
 
-// extendLease records that a majority granted a request sent at sendTime.
-func (s *Session) extendLease(sendTime, leaseDuration time.Duration) {
-	s.leaseDeadline.Store(int64(sendTime + subtractDrift(leaseDuration)))
+// leaseTerm is what the sender of a lease request gains if a majority of the home group grants it.
+type leaseTerm struct {
+	// sendTime and deadline are on the client's clock.
+	sendTime, deadline time.Duration
+	// readings are those of wire.Route.Reading.
+	readings clockReadings
+}
+
+// startLeaseTerm must precede the request.
+func (c *Client) startLeaseTerm() *leaseTerm {
+	now := c.options.Clock()
+	return &leaseTerm{now, now + subtractDrift(c.view.Load().LeaseDuration), c.copyClockReadings()}
+}
+
+// extendLease records that a majority has granted the request of term.
+func (s *Session) extendLease(term *leaseTerm) {
+	s.term.Store(term)
 	s.needsRenewal.Store(false)
 	s.announceLeaseChange()
 }
 
-// suspendLease ends the lease, because a member has refused the epoch of a renewal sent at sendTime. If this
+// suspendLease ends the lease, because a member has refused the epoch in the request of refused. If this
 // machine's clock has stood still, another owner may have opened the database. A majority's grant restores the lease.
-func (s *Session) suspendLease(sendTime, leaseDuration time.Duration) {
-	if deadline := s.leaseDeadline.Load(); time.Duration(deadline) <= sendTime+subtractDrift(leaseDuration) {
-		s.leaseDeadline.CompareAndSwap(deadline, min(deadline, int64(sendTime)))
+func (s *Session) suspendLease(refused *leaseTerm) {
+	if term := s.term.Load(); term.sendTime <= refused.sendTime {
+		s.term.CompareAndSwap(term, &leaseTerm{term.sendTime, min(term.deadline, refused.sendTime), term.readings})
 	}
 }
 
-func (s *Session) buildGuard(route wire.Route, epoch uint64, receiver *peer) wire.Guard {
+func (s *Session) buildGuard(route wire.Route, epoch uint64, view *clusterView, receiver placement.NodeID) wire.Guard {
+	term := s.term.Load()
+	route.Reading = term.readings.getReading(receiver).node
 	return wire.Guard{
 		Claim:    wire.Claim{Route: route, Epoch: epoch, Token: s.owner.Token},
-		Deadline: receiver.convertDeadline(time.Duration(s.leaseDeadline.Load())),
+		Deadline: view.getPeer(receiver).convertDeadline(term.deadline),
 	}
 }
 
@@ -94,7 +111,7 @@ func (s *Session) buildGuard(route wire.Route, epoch uint64, receiver *peer) wir
 func (s *Session) handleRefusal(err error) {
 	if errors.Is(err, wire.StatusStaleEpoch) {
 		s.startReacquisition()
-	} else if errors.Is(err, wire.StatusLeaseExpired) {
+	} else if errors.Is(err, wire.StatusLeaseExpired) || errors.Is(err, wire.StatusStaleReading) {
 		s.requestRenewal()
 	}
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
-	"github.com/pumice-fleetworks/picket/internal/fanout"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
@@ -58,13 +56,13 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		session := c.newSession(name)
 		session.awaitsAllGrants = hasSeenCorruption
 		watcher.holders = nil
-		grants, err := session.takeLease(ctx, options.Creates, watcher)
+		reader, err := session.takeLease(ctx, options.Creates, watcher)
 		switch {
 		case err == nil:
 			if recoveryDeadline.IsZero() {
 				recoveryDeadline = time.Now().Add(operationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, grants, watcher.prefetchedLog, options)
+			recovery, err := session.recoverDatabase(ctx, reader, watcher.prefetchedLog, options)
 			if err == nil {
 				return session, recovery, nil
 			}
@@ -97,37 +95,40 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 
 func (c *Client) newSession(name string) *Session {
 	layout := c.view.Load().Layout
-	return &Session{
+	s := &Session{
 		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name),
-		appendSignal: transport.NewSignal(c.options.Network),
-		owner:        wire.Owner{Token: c.options.GenerateToken(), Host: c.options.Host, ProcessID: c.options.ProcessID},
+		owner:              wire.Owner{Token: c.options.GenerateToken(), Host: c.options.Host, ProcessID: c.options.ProcessID},
+		checkpointRequests: make(chan struct{}, 1),
 	}
+	s.term.Store(&leaseTerm{})
+	s.writer = newLogWriter(s)
+	return s
 }
 
-// takeLease returns the grants of a majority, or ErrLocked if another owner or contender has the lease.
-func (s *Session) takeLease(ctx context.Context, creates bool, watcher *ownerWatcher) (grants []fanout.Response, err error) {
+// takeLease returns a reader with the grants of a majority, or ErrLocked if another owner or contender has the lease.
+func (s *Session) takeLease(ctx context.Context, creates bool, watcher *ownerWatcher) (reader *logReader, err error) {
 	err = s.client.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
 		majority := view.Groups[s.groupIndex].CountMajority()
 		probes := s.probeLock(view)
 		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
 			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
 		}
-		epoch, sendTime := max(chooseEpoch(probes), s.epoch.Load()+1), s.client.options.Clock()
+		epoch := max(chooseEpoch(probes), s.epoch.Load()+1)
 		if epoch == 1 && !creates {
 			return permanentError{ErrNotFound}
 		}
 		s.epoch.Store(epoch)
 		var err error
-		if grants, err = s.acquireEpoch(ctx, view, epoch); errors.Is(err, wire.StatusLeaseHeld) {
+		if reader, err = s.acquireEpoch(ctx, view, epoch); errors.Is(err, wire.StatusLeaseHeld) {
 			return permanentError{fmt.Errorf("%w: %w", ErrLocked, err)}
 		} else if err != nil {
 			return err
 		}
-		s.extendLease(sendTime, view.LeaseDuration)
+		s.extendLease(reader.term)
 		return nil
 	})
 	if err != nil && s.epoch.Swap(0) > 0 {
 		s.releaseGrants(ctx)
 	}
-	return grants, err
+	return reader, err
 }

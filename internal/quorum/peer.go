@@ -27,8 +27,12 @@ type clockReading struct {
 type peer struct {
 	// rank is random, and orders the healthy members of every group. A client's
 	// records then share few connections and flushes, and many clients spread evenly.
-	rank    uint64
-	reading atomic.Pointer[clockReading]
+	rank uint64
+	// isPreferred ranks the node first, because groupSelector has chosen it for its low load.
+	isPreferred atomic.Bool
+	reading     atomic.Pointer[clockReading]
+	// recordRate is the latest wire.Reply.RecordRate.
+	recordRate atomic.Uint32
 	// isUnreachable is set while the latest request has ended with a transport error.
 	isUnreachable atomic.Bool
 	appends       appendHealth
@@ -38,6 +42,13 @@ type peer struct {
 	missesBatches atomic.Bool
 	// readAvoidanceEnd is the client time until which reads prefer other replicas.
 	readAvoidanceEnd atomic.Int64
+}
+
+func (p *peer) getRank() uint64 {
+	if p.isPreferred.Load() {
+		return 0
+	}
+	return p.rank
 }
 
 // convertDeadline returns a time on the node's clock that is no later than
@@ -58,15 +69,38 @@ func setFlag(flag *atomic.Bool, value bool) {
 	}
 }
 
-// observeReply learns the node's reachability and map version from the outcome of a request.
+// observeReply learns the node's reachability, load and map version from the outcome of a request.
 func (c *Client) observeReply(node placement.NodeID, reply *wire.Reply, err error) {
 	view := c.view.Load()
 	setFlag(&view.getPeer(node).isUnreachable, err != nil)
-	if err == nil && reply.MapVersion > view.Version {
+	if err != nil {
+		return
+	}
+	if view.getPeer(node).recordRate.Store(reply.RecordRate); reply.MapVersion > view.Version {
 		c.requestMap(node)
 	}
 }
 
 func (c *Client) observeClock(node placement.NodeID, reply *wire.Reply) {
 	c.view.Load().getPeer(node).reading.Store(&clockReading{reply.Clock, c.options.Clock()})
+}
+
+// clockReadings holds what the client knew of each node's clock at one moment. It is indexed like clusterView.peers.
+type clockReadings []*clockReading
+
+func (c *Client) copyClockReadings() clockReadings {
+	peers := c.view.Load().peers
+	readings := make(clockReadings, len(peers))
+	for index, p := range peers {
+		readings[index] = p.reading.Load()
+	}
+	return readings
+}
+
+// getReading returns the zero value, which every node refuses, if there is no reading of node.
+func (r clockReadings) getReading(node placement.NodeID) clockReading {
+	if int(node) > len(r) || r[node-1] == nil {
+		return clockReading{}
+	}
+	return *r[node-1]
 }

@@ -97,14 +97,15 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 
 // ReadChunk returns the verified content of a chunk. It wraps wire.StatusNotFound if a checkpoint has freed it.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) (payload []byte, err error) {
-	err = s.retryTransfer(ctx, placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members), estimatedChunkSize, func(ctx context.Context, view *clusterView) error {
-		group := view.Groups[s.groupIndex]
+	address := logAddress{s.name, s.findLogGroup(id.LSN)}
+	err = s.retryTransfer(ctx, placement.ListNodes(s.client.view.Load().getLogGroup(address).Members), estimatedChunkSize, func(ctx context.Context, view *clusterView) error {
+		group := view.getLogGroup(address)
 		nodes := placement.ListNodes(group.Members)
 		return s.client.readFromAny(ctx, view, hedgedRead{
 			nodes: nodes, lane: transport.LaneBulk, hedgeDelay: max(chunkHedgeDelay, s.client.stripeTransfers.getHedgeDelay(nodes)),
 			buildRequest: func(node placement.NodeID) wire.Message {
 				member, _ := group.FindMember(node)
-				return &wire.ReadChunk{Route: getMemberRoute(s.name, group, member), ID: id}
+				return &wire.ReadChunk{Route: address.getRoute(group, member), ID: id}
 			},
 			isSuperseded: func(failure fanout.Response) bool {
 				return errors.Is(failure.Err, wire.StatusNotFound) && id.LSN <= s.checkpointLSN.Load()

@@ -4,49 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/commitlog"
-	"github.com/pumice-fleetworks/picket/internal/fanout"
 	"github.com/pumice-fleetworks/picket/internal/panics"
 	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
-
-// logPageTimeout bounds the read of one log page, after which the open starts again with another majority.
-const logPageTimeout = 4 * time.Second
 
 // Recovery is the state of a database that a new owner finds.
 type Recovery struct {
 	Checkpoint wire.Checkpoint
 	// Records holds every record above Checkpoint. The last one is the new owner's barrier.
 	Records []wire.Record
-	// IsCheckpointOnMinority means that one lost disk may undo Checkpoint, so the owner must store another.
-	IsCheckpointOnMinority bool
+	// NeedsCheckpoint obliges the owner to store a checkpoint even if it commits nothing: one lost disk may undo
+	// Checkpoint, or a group other than the home group waits to free the barrier.
+	NeedsCheckpoint bool
 }
 
-// recoverDatabase settles the end of the log and fences the shards. grants are the responses to the session's
+// listPositions returns the position of Checkpoint and of each record.
+func (r *Recovery) listPositions() []wire.Position {
+	positions := []wire.Position{r.Checkpoint.Position}
+	for _, record := range r.Records {
+		positions = append(positions, record.Position)
+	}
+	return positions
+}
+
+// recoverDatabase settles the end of the log and fences the shards. reader is the result of the session's
 // Acquire, and prefetchedLog is the log that was read before it, or nil.
-func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
+func (s *Session) recoverDatabase(ctx context.Context, reader *logReader, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
 	// Until the end of the log is known, a refused epoch ends the attempt.
 	s.isReacquiring.Store(true)
 	s.startRenewals()
-	var err error
-	recovery := reuseLog(prefetchedLog, grants)
-	if recovery == nil {
-		if recovery, err = s.readLog(ctx, grants, s.epoch.Load()); options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
-			recovery = s.replaceBrokenLog(grants)
-		} else if err != nil {
-			return nil, err
-		}
+	recovery, err := s.sealLog(ctx, reader, prefetchedLog)
+	if options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
+		recovery = s.replaceBrokenLog(reader)
+	} else if err != nil {
+		return nil, err
 	}
-	s.setCommitted(recovery.Checkpoint.Position)
-	holders := slices.DeleteFunc(listStates(grants), func(state *wire.LockState) bool { return state.Checkpoint.LSN < recovery.Checkpoint.LSN })
-	recovery.IsCheckpointOnMinority = len(holders) < s.client.view.Load().Groups[s.groupIndex].CountMajority()
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {
 		fences.Go(func() (err error) {
@@ -61,10 +59,10 @@ func (s *Session) recoverDatabase(ctx context.Context, grants []fanout.Response,
 	if err != nil {
 		return nil, err
 	}
-	if !s.committed.Exists && !options.Creates {
+	if barrier := s.getCommitted(); !barrier.Exists && !options.Creates {
 		if len(recovery.Records) == 1 {
 			// Without this trim, every failed open would lengthen the log. It is safe to skip.
-			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: s.committed, ShardVersions: recovery.Checkpoint.ShardVersions})
+			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: barrier, ShardVersions: recovery.Checkpoint.ShardVersions})
 		}
 		return nil, ErrNotFound
 	}
@@ -79,58 +77,73 @@ func mergeStates(states []*wire.LockState) (merged wire.LockState) {
 	return merged
 }
 
-// readLog combines the logs of the members that sent responses. It fails if one has a record above maxEpoch.
-func (s *Session) readLog(ctx context.Context, responses []fanout.Response, maxEpoch uint64) (*Recovery, error) {
-	merged := mergeStates(listStates(responses))
-	if merged.Last.LSN <= merged.Checkpoint.LSN {
-		return &Recovery{Checkpoint: merged.Checkpoint}, nil
-	}
-	view := s.client.view.Load()
-	group := view.Groups[s.groupIndex]
-	sources := make([]commitlog.Source, len(responses))
-	for index, response := range responses {
-		member, _ := group.FindMember(response.Node) // A node that has left the group refuses the zero Member.
-		sources[index] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			ctx, cancel := context.WithTimeout(ctx, logPageTimeout)
-			defer cancel()
-			request.Route = getMemberRoute(s.name, group, member)
-			return transport.Fetch[*wire.LogPage](ctx, s.client.options.Network, view.endpoints[response.Node-1], transport.LaneBulk, &request)
+// maxSealAttemptCount allows for one attempt in each group of a long chain whose members' clocks are all unknown.
+const maxSealAttemptCount = 64
+
+// sealLog seals and reads each group of the log. If a group refuses the clock readings or has been trimmed
+// further, it starts again at the home group, because the group may have forgotten the records after the old checkpoint.
+func (s *Session) sealLog(ctx context.Context, reader *logReader, prefetchedLog *Recovery) (*Recovery, error) {
+	var knownTrimLSN uint64
+	for attemptCount, start := 1, time.Now(); ; attemptCount++ {
+		recovery, err := reader.reuseLog(ctx, prefetchedLog)
+		if recovery == nil && err == nil {
+			recovery, err = reader.readLog(ctx, reader.sealEpoch)
+		}
+		trimmed, isTrimmed := errors.AsType[*commitlog.TrimmedError](err)
+		switch {
+		case err == nil:
+			recovery.NeedsCheckpoint = recovery.Checkpoint.Next != placement.HomeGroup || !reader.isOnHomeMajority(recovery.Checkpoint)
+			return recovery, nil
+		case isTrimmed && trimmed.CheckpointLSN < knownTrimLSN:
+			return nil, fmt.Errorf("%w: %w", commitlog.ErrBrokenChain, err)
+		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > operationTimeout:
+			return nil, err
+		case isTrimmed:
+			knownTrimLSN = trimmed.TrimLSN
+		}
+		if reader, err = s.rereadHome(ctx, reader); err != nil {
+			return nil, err
 		}
 	}
-	union, err := commitlog.ReadUnion(ctx, sources)
-	if err != nil {
-		return nil, err
-	}
-	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
-		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
-	}
-	isMajorityWithout := func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() }
-	if err := union.FetchPayloads(ctx, isMajorityWithout); err != nil {
-		return nil, err
-	}
-	records, err := union.VerifyChain(maxEpoch)
-	if err != nil {
-		return nil, err
-	}
-	return &Recovery{Checkpoint: union.Checkpoint, Records: records}, nil
 }
 
-// appendBarrier gives the last record its quorum under the new epoch, and then
-// commits an empty record, which outranks any record that recovery did not see.
-func (s *Session) appendBarrier(recovery *Recovery, creates bool) error {
-	// Three copies under an old epoch do not make the rewrite unnecessary: merges
-	// can add copies after a higher epoch has put another record at that LSN.
-	if recordCount := len(recovery.Records); recordCount > 0 {
-		if err := s.replicateRecord(recovery.Records[recordCount-1]); err != nil {
-			return fmt.Errorf("rewrite the last record: %w", err)
-		}
+// rereadHome repeats the Acquire of reader, which confirms newer clock readings and returns the latest checkpoint.
+func (s *Session) rereadHome(ctx context.Context, reader *logReader) (*logReader, error) {
+	ctx, cancel := context.WithTimeout(ctx, logRequestTimeout)
+	defer cancel()
+	reader, err := s.acquireEpoch(ctx, s.client.view.Load(), reader.sealEpoch)
+	if err == nil {
+		s.extendLease(reader.term)
 	}
-	barrier := s.buildRecord(Commit{Size: s.committed.Size, Exists: s.committed.Exists || creates})
-	if err := s.replicateRecord(barrier); err != nil {
+	return reader, err
+}
+
+// appendBarrier gives the last record its quorum under the new epoch, in that record's group. It
+// then commits an empty record, which outranks any record that recovery did not see, and moves the log home.
+func (s *Session) appendBarrier(recovery *Recovery, creates bool) error {
+	if err := s.rewriteLastRecord(recovery); err != nil {
+		return fmt.Errorf("rewrite the last record: %w", err)
+	}
+	last := s.getCommitted()
+	barrier := s.buildRecord(Commit{Size: last.Size, Exists: last.Exists || creates}, placement.HomeGroup)
+	if err := s.writer.replicateRecord(barrier, operationTimeout); err != nil {
 		return fmt.Errorf("write the barrier: %w", err)
 	}
 	recovery.Records = append(recovery.Records, barrier)
 	return nil
+}
+
+// rewriteLastRecord is necessary even with three copies under an old epoch: merges
+// can add copies after a higher epoch has put another record at that LSN.
+func (s *Session) rewriteLastRecord(recovery *Recovery) error {
+	recordCount := len(recovery.Records)
+	for _, position := range recovery.listPositions()[:max(recordCount, 1)] {
+		s.setCommitted(position, false)
+	}
+	if recordCount == 0 {
+		return nil
+	}
+	return s.writer.replicateRecord(recovery.Records[recordCount-1], operationTimeout)
 }
 
 // countUsedShards returns how many shards an earlier owner can have written.
@@ -161,19 +174,4 @@ func (s *Session) fenceShard(ctx context.Context, shard placement.ShardIndex) er
 		return fmt.Errorf("fence shard %d: %w", shard, err)
 	}
 	return nil
-}
-
-// reuseLog returns what readLog would find in grants if prefetched has it, and otherwise nil. The
-// last record's checksum covers the whole chain, so it suffices that the members with the highest LSN agree on it.
-func reuseLog(prefetched *Recovery, grants []fanout.Response) *Recovery {
-	if prefetched == nil || len(prefetched.Records) == 0 {
-		return nil
-	}
-	states, last := listStates(grants), prefetched.Records[len(prefetched.Records)-1].Position
-	merged := mergeStates(states)
-	hasConflictingRecord := slices.ContainsFunc(states, func(state *wire.LockState) bool { return state.Last.LSN == last.LSN && state.Last != last })
-	if hasConflictingRecord || merged.Last != last || merged.Checkpoint.Position != prefetched.Checkpoint.Position {
-		return nil
-	}
-	return &Recovery{Checkpoint: merged.Checkpoint, Records: slices.Clip(prefetched.Records)}
 }

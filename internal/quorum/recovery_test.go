@@ -28,6 +28,8 @@ func TestPrefetchedLogIsReusedOnlyIfGrantsConfirmIt(t *testing.T) {
 			{Reply: wire.Reply{Body: &wire.LockState{Last: test.firstLast}}},
 			{Reply: wire.Reply{Body: &wire.LockState{Last: test.secondLast, Checkpoint: wire.Checkpoint{Position: test.checkpoint}}}},
 		}
-		require.Equal(t, test.isReused, reuseLog(prefetched, grants) != nil, test.name)
+		reused, err := new(Session).newUnsealedReader(nil, grants).reuseLog(t.Context(), prefetched)
+		require.NoError(t, err)
+		require.Equal(t, test.isReused, reused != nil, test.name)
 	}
 }

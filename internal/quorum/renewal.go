@@ -64,7 +64,7 @@ type renewalSchedule struct {
 func (r *renewalSchedule) startRound(now time.Time, sessions []*Session, leaseDuration time.Duration) {
 	var lsnSum uint64
 	for _, session := range sessions {
-		lsnSum += session.GetStatus().LSN
+		lsnSum += session.getCommitted().LSN
 	}
 	r.interval = leaseDuration / renewalsPerLease
 	if lsnSum == r.lsnSum && len(sessions) >= minIdleSessionCount {
@@ -86,7 +86,7 @@ func (c *Client) runRenewals() {
 			case isRetry:
 				limit := c.options.Clock() + view.LeaseDuration - schedule.interval - roundTimeout
 				sessions = slices.DeleteFunc(sessions, func(s *Session) bool {
-					return !s.needsRenewal.Load() && time.Duration(s.leaseDeadline.Load()) > limit
+					return !s.needsRenewal.Load() && s.term.Load().deadline > limit
 				})
 			case schedule.roundTime.IsZero():
 				// A random phase keeps processes that start together from renewing together.
@@ -96,6 +96,7 @@ func (c *Client) runRenewals() {
 				schedule.startRound(time.Now(), sessions, view.LeaseDuration)
 			}
 			c.renewLeases(view, sessions, isRetry)
+			c.selector.updateTargets(view)
 			nextAttempt = time.After(view.LeaseDuration / attemptsPerLease)
 			_ = clock.Sleep(c.ctx, minRenewalInterval) // The select below handles the end of the client.
 		}
@@ -127,7 +128,10 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 			session.setFailure(err)
 		}
 	})
-	if isRetry && len(sessions) > 0 {
+	if len(sessions) == 0 {
+		return
+	}
+	if isRetry {
 		c.requestMapFromAnyNode()
 	}
 	// A delayed reply must arrive well before the round is repeated.
@@ -136,31 +140,41 @@ func (c *Client) renewLeases(view *clusterView, sessions []*Session, isRetry boo
 		lane = transport.LaneRenewal
 	}
 	batches := map[placement.NodeID]*renewalBatch{}
-	for _, session := range sessions {
-		group := view.Groups[session.groupIndex]
-		attempt := &renewal{session: session, epoch: session.epoch.Load()}
-		attempt.missingCount.Store(int32(group.CountMajority()))
+	// The members of each log's group get a request even without a claim, because the next renewal confirms the clock in their replies.
+	addBatches := func(group *placement.Group) {
 		for _, member := range group.Members {
 			if batches[member.Node] == nil {
 				batches[member.Node] = &renewalBatch{}
 			}
+		}
+	}
+	for _, index := range c.selector.listGroups() {
+		addBatches(view.Groups[index])
+	}
+	for _, session := range sessions {
+		group := view.Groups[session.groupIndex]
+		attempt := &renewal{session: session, epoch: session.epoch.Load()}
+		attempt.missingCount.Store(int32(group.CountMajority()))
+		addBatches(group)
+		addBatches(view.getLogGroup(session.getLogAddress()))
+		for _, member := range group.Members {
 			batch := batches[member.Node]
-			claim := wire.Claim{Route: getMemberRoute(session.name, group, member), Epoch: attempt.epoch, Token: session.owner.Token}
+			claim := wire.Claim{Route: getHomeAddress(session.name).getRoute(group, member), Epoch: attempt.epoch, Token: session.owner.Token}
 			batch.request.Claims, batch.renewals = append(batch.request.Claims, claim), append(batch.renewals, attempt)
 		}
 	}
-	sendTime := c.options.Clock()
+	term := c.startLeaseTerm()
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		batch := batches[node]
 		c.sendRequest(view, node, lane, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
-				batch.countGrants(reply, sendTime, view.LeaseDuration)
+				batch.countGrants(reply, term)
 			}
 		}))
 	}
 }
 
-func (b *renewalBatch) countGrants(reply *wire.Reply, sendTime, leaseDuration time.Duration) {
+func (b *renewalBatch) countGrants(reply *wire.Reply, term *leaseTerm) {
 	result, err := wire.GetBody[*wire.RenewResult](reply)
 	if err != nil || len(result.Statuses) != len(b.renewals) {
 		return
@@ -168,10 +182,10 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, sendTime, leaseDuration ti
 	for index, attempt := range b.renewals {
 		switch status := result.Statuses[index]; {
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
-			attempt.session.extendLease(sendTime, leaseDuration)
+			attempt.session.extendLease(term)
 		case status == wire.StatusStaleEpoch && attempt.epoch == attempt.session.epoch.Load():
 			if attempt.missingCount.Load() > 0 {
-				attempt.session.suspendLease(sendTime, leaseDuration)
+				attempt.session.suspendLease(term)
 			}
 			attempt.session.startReacquisition()
 		}

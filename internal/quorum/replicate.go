@@ -35,14 +35,34 @@ func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
 	return 2*acknowledgementLatency + hedgeMargin
 }
 
-// write is a record or a chunk that must reach three members.
+// write is a frame or a chunk that must reach three members.
 type write struct {
 	lane    transport.Lane
 	request wire.Message
-	// guard points into request, and is set for each receiver.
-	guard *wire.Guard
+	parts   []writePart
 	// signal wakes the writer, possibly for an earlier write.
-	signal transport.Signal
+	signal   transport.Signal
+	deadline time.Time
+	// inFlightCount is the share of stream.inFlightCount that the write releases after its first wait.
+	inFlightCount int
+}
+
+// writePart is one database's record or chunk in a write.
+type writePart struct {
+	session *Session
+	group   placement.LogGroup
+	// guard points into the request, and is set for each receiver.
+	guard *wire.Guard
+	// hasQuorum is set by a successful replicateWrite, unless members have refused this part and accepted others.
+	hasQuorum bool
+}
+
+// partProgress is the state of a writePart in one round. It outlives the write while a copy is pending.
+type partProgress struct {
+	session *Session
+	epoch   uint64
+	// refusalCount counts the acknowledgements that exclude the part.
+	refusalCount int
 }
 
 type copyState uint8
@@ -72,11 +92,11 @@ type memberCopy struct {
 // Acknowledgements from different rounds never add up to a quorum.
 type round struct {
 	write
-	session *Session
-	view    *clusterView
-	group   *placement.Group
-	epoch   uint64
-	start   time.Time
+	stream   *stream
+	view     *clusterView
+	group    *placement.Group
+	progress []partProgress
+	start    time.Time
 
 	mutex spin.Mutex
 	// copies lists the members in order of preference.
@@ -84,60 +104,75 @@ type round struct {
 	copyStorage          [placement.MaxMemberCount]memberCopy
 	acknowledgementCount int
 	// latestLatency is that of the latest acknowledgement that counted toward the quorum.
-	latestLatency time.Duration
-	isFinished    bool
+	latestLatency          time.Duration
+	isNotified, isFinished bool
 }
 
 var roundPool = sync.Pool{New: func() any { return new(round) }}
 
 var errRoundSuperseded = errors.New("the generation or the epoch has changed")
 
+// replicateLargeWrite is replicateWrite for one part of size bytes, within the members' transfer windows. Only a valid lease lets it outlast a timeout.
+func (s *stream) replicateLargeWrite(w write, size int) error {
+	nodes := placement.ListNodes(s.client.view.Load().Groups[s.groupIndex].Members)
+	isRepetition := false
+	return s.client.commitTransfers.runTransfer(s.client.ctx, nodes, size, func() error {
+		if isRepetition {
+			if err := w.parts[0].session.CheckLease(); err != nil {
+				return err
+			}
+		}
+		isRepetition, w.lane, w.deadline = true, transport.LaneBulk, time.Now().Add(operationTimeout)
+		return s.replicateWrite(w)
+	})
+}
+
 // replicateWrite returns once three members have acknowledged w.
-func (s *Session) replicateWrite(w write) error {
+func (s *stream) replicateWrite(w write) error {
 	if credit := &s.client.hedgeCredit; credit.Load() < maxHedgeCredit {
 		credit.Add(1)
 	}
-	start := time.Now()
-	deadline := start.Add(operationTimeout)
-	for {
-		attempt := s.newRound(w, start)
-		err := attempt.runRound(deadline)
+	for ; ; w.inFlightCount = 0 {
+		attempt := s.newRound(w)
+		err := attempt.runRound()
 		if hasPendingCopy := attempt.finishRound(err == nil); !hasPendingCopy {
-			*attempt = round{}
+			clear(attempt.progress)
+			*attempt = round{progress: attempt.progress[:0]}
 			roundPool.Put(attempt)
 		}
 		if !errors.Is(err, errRoundSuperseded) {
 			return err
 		}
-		start = time.Now()
 	}
 }
 
-func (s *Session) newRound(w write, start time.Time) *round {
+func (s *stream) newRound(w write) *round {
 	view := s.client.view.Load()
 	r := roundPool.Get().(*round)
-	*r = round{write: w, session: s, view: view, group: view.Groups[s.groupIndex], epoch: s.epoch.Load(), start: start}
+	*r = round{write: w, stream: s, view: view, group: view.Groups[s.groupIndex], progress: r.progress, start: time.Now()}
+	for _, part := range w.parts {
+		r.progress = append(r.progress, partProgress{session: part.session, epoch: part.session.epoch.Load()})
+	}
 	r.copies = r.copyStorage[:len(r.group.Members)]
 	for index, member := range r.group.Members {
 		r.copies[index] = memberCopy{round: r, member: member, peer: view.getPeer(member.Node)}
 	}
 	slices.SortFunc(r.copies, func(left, right memberCopy) int {
-		return cmp.Or(cmp.Compare(left.peer.appends.getPenalty(), right.peer.appends.getPenalty()), cmp.Compare(left.peer.rank, right.peer.rank))
+		return cmp.Or(cmp.Compare(left.peer.appends.getPenalty(), right.peer.appends.getPenalty()), cmp.Compare(left.peer.getRank(), right.peer.getRank()))
 	})
 	return r
 }
 
-func (r *round) runRound(deadline time.Time) error {
-	r.sendFirstCopies()
-	r.awaitFirstCopies()
+func (r *round) runRound() error {
+	r.exchangeFirstCopies()
 	for {
 		elapsed := time.Since(r.start)
-		additions, hasResult, err := r.examineCopies(elapsed, deadline)
+		additions, hasResult, err := r.examineCopies(elapsed)
 		if hasResult {
 			return err
 		}
 		if elapsed > firstAttemptTimeout {
-			r.session.client.requestMapFromAnyNode()
+			r.stream.client.requestMapFromAnyNode()
 		}
 		r.sendCopies(additions)
 		r.signal.Wait(min(max(elapsed/2, hedgeMargin), pollInterval))
@@ -145,16 +180,24 @@ func (r *round) runRound(deadline time.Time) error {
 }
 
 // examineCopies returns the round's result, or else the copies to send.
-func (r *round) examineCopies(elapsed time.Duration, deadline time.Time) (additions []*memberCopy, hasResult bool, err error) {
+func (r *round) examineCopies(elapsed time.Duration) (additions []*memberCopy, hasResult bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.hasQuorumLocked(elapsed) {
 		return nil, true, nil
 	}
-	if err := r.checkProgressLocked(elapsed, deadline); err != nil {
+	if err := r.checkProgressLocked(elapsed); err != nil {
 		return nil, true, err
 	}
 	return r.chooseAdditionsLocked(elapsed), false, nil
+}
+
+func (r *round) exchangeFirstCopies() {
+	if r.inFlightCount > 0 {
+		defer r.stream.releaseRecords(r.inFlightCount)
+	}
+	r.sendFirstCopies()
+	r.awaitFirstCopies()
 }
 
 // sendFirstCopies sends to the three preferred members, and to each avoided member that is due a probe.
@@ -173,19 +216,31 @@ func (r *round) sendFirstCopies() {
 
 // awaitFirstCopies waits for the preferred members, until a third copy would be late for a typical write.
 func (r *round) awaitFirstCopies() {
-	timeout := min(getHedgeDelay(time.Duration(r.session.typicalLatency.Load())), pollInterval)
+	timeout := min(getHedgeDelay(r.stream.getTypicalLatency(r.lane)), pollInterval)
 	endpoints := make([]transport.Endpoint, 0, placement.ReplicaCount)
 	for index := range min(len(r.copies), placement.ReplicaCount) {
 		endpoints = append(endpoints, r.view.endpoints[r.copies[index].member.Node-1])
 	}
-	transport.AwaitReplies(endpoints, r.lane, r.signal, timeout)
+	// The signal may still be set from an earlier write.
+	for isNotified := true; isNotified && !r.hasFirstResult(); {
+		isNotified = transport.AwaitReplies(endpoints, r.lane, r.signal, timeout)
+	}
+}
+
+// hasFirstResult reports whether the write has its quorum, or a copy has failed.
+func (r *round) hasFirstResult() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isNotified
 }
 
 func (r *round) sendCopies(receivers []*memberCopy) {
-	s := r.session
 	for _, c := range receivers {
-		*r.guard = s.buildGuard(getMemberRoute(s.name, r.group, c.member), r.epoch, c.peer)
-		s.client.options.Network.Send(r.view.endpoints[c.member.Node-1], r.lane, r.request, c)
+		for index, part := range r.parts {
+			route := logAddress{part.session.name, part.group}.getRoute(r.group, c.member)
+			*part.guard = part.session.buildGuard(route, r.progress[index].epoch, r.view, c.member.Node)
+		}
+		r.stream.client.options.Network.Send(r.view.endpoints[c.member.Node-1], r.lane, r.request, c)
 	}
 }
 
@@ -202,10 +257,14 @@ func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
 }
 
 // checkProgressLocked returns an error if the round cannot or must not continue.
-func (r *round) checkProgressLocked(elapsed time.Duration, deadline time.Time) error {
-	s := r.session
-	if err := s.getFailure(); err != nil {
-		return err
+func (r *round) checkProgressLocked(elapsed time.Duration) error {
+	isSuperseded := r.stream.client.view.Load().Groups[r.group.Index].Generation != r.group.Generation
+	for index := range r.progress {
+		part := &r.progress[index]
+		if err := part.session.getFailure(); err != nil {
+			return err
+		}
+		isSuperseded = isSuperseded || part.session.epoch.Load() != part.epoch
 	}
 	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount}
 	rejectionCount := 0
@@ -218,10 +277,10 @@ func (r *round) checkProgressLocked(elapsed time.Duration, deadline time.Time) e
 			rejectionCount++
 		}
 	}
-	if len(r.copies)-rejectionCount < r.group.CountMajority() || r.start.Add(elapsed).After(deadline) {
+	if len(r.copies)-rejectionCount < r.group.CountMajority() || r.start.Add(elapsed).After(r.deadline) {
 		return shortfall
 	}
-	if s.epoch.Load() != r.epoch || s.client.view.Load().Groups[s.groupIndex].Generation != r.group.Generation {
+	if isSuperseded {
 		return errRoundSuperseded
 	}
 	return nil
@@ -254,7 +313,7 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 // startHedgeLocked reports whether the pending copy c is so late that another member replaces it.
 func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	delay := getHedgeDelay(r.latestLatency)
-	credit := &r.session.client.hedgeCredit
+	credit := &r.stream.client.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
 	switch {
 	case r.acknowledgementCount == 0 && r.lane == transport.LaneBulk:
@@ -270,7 +329,9 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	if c.isHedged = true; hasCredit {
 		credit.Add(-hedgeCost)
 	}
-	r.session.hedgeCount.Add(1)
+	for _, part := range r.parts {
+		part.session.hedgeCount.Add(1)
+	}
 	return true
 }
 
@@ -283,11 +344,14 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	if !hasQuorum {
 		return hasPendingCopy
 	}
-	typicalLatency := &r.session.typicalLatency
+	typicalLatency := &r.stream.typicalLatencies[r.lane]
 	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
 	isTwoCopy := r.acknowledgementCount < placement.ReplicaCount
-	if isTwoCopy {
-		r.session.twoCopyCommitCount.Add(1)
+	for index, part := range r.progress {
+		r.parts[index].hasQuorum = r.isPartDurableLocked(part)
+		if isTwoCopy && r.parts[index].hasQuorum {
+			part.session.twoCopyCommitCount.Add(1)
+		}
 	}
 	for index := range r.copies {
 		c := &r.copies[index]
@@ -301,17 +365,39 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	return hasPendingCopy
 }
 
+// isPartDurableLocked requires that the write has its quorum.
+func (r *round) isPartDurableLocked(part partProgress) bool {
+	return part.refusalCount == 0 || r.acknowledgementCount-part.refusalCount >= placement.ReplicaCount
+}
+
+// handleRefusals passes the refusals in reply to their sessions, and returns those that an acknowledgement lists.
+func (r *round) handleRefusals(node placement.NodeID, reply *wire.Reply) (refusals []wire.Refusal) {
+	if result, isResult := reply.Body.(*wire.AppendResult); isResult {
+		refusals = result.Refusals
+	} else if reply.Status == wire.StatusOK {
+		return nil
+	}
+	r.stream.client.observeClock(node, reply)
+	for index := range r.progress {
+		status := reply.Status
+		if refusalIndex := slices.IndexFunc(refusals, func(refusal wire.Refusal) bool { return int(refusal.Index) == index }); refusalIndex >= 0 {
+			status = refusals[refusalIndex].Status
+		}
+		if part := &r.progress[index]; part.epoch == part.session.epoch.Load() {
+			part.session.handleRefusal(status)
+		}
+	}
+	return refusals
+}
+
 // Complete implements transport.Completion.
 func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 	r := c.round
 	elapsed := time.Since(r.start)
-	client := r.session.client
-	client.observeReply(c.member.Node, reply, err)
-	if err == nil && reply.Status != wire.StatusOK {
-		client.observeClock(c.member.Node, reply)
-		if err = reply.GetError(); r.epoch == r.session.epoch.Load() {
-			r.session.handleRefusal(err)
-		}
+	r.stream.client.observeReply(c.member.Node, reply, err)
+	var refusals []wire.Refusal
+	if err == nil {
+		refusals, err = r.handleRefusals(c.member.Node, reply), reply.GetError()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -322,11 +408,16 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 	}
 	if c.err = err; err != nil {
 		c.state = copyFailed
+		r.isNotified = true
 		r.signal.Notify()
 		return
 	}
+	for _, refusal := range refusals {
+		r.progress[refusal.Index].refusalCount++
+	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
 	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {
+		r.isNotified = true
 		r.signal.Notify()
 	}
 }
@@ -337,7 +428,7 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 		if latency < twoCopyTimeout {
 			setFlag(&c.peer.missesAppends, false)
 		}
-	case wire.StatusStaleGeneration, wire.StatusStaleEpoch, wire.StatusLeaseExpired, wire.StatusDeadlineExpired:
+	case wire.StatusStaleGeneration, wire.StatusStaleEpoch, wire.StatusLeaseExpired, wire.StatusDeadlineExpired, wire.StatusStaleReading, wire.StatusConflict:
 		// These refusals concern the session, not the node.
 	default:
 		latency = failurePenalty

@@ -17,19 +17,35 @@ func (c *Client) sendRequest(view *clusterView, node placement.NodeID, lane tran
 	}))
 }
 
-func getMemberRoute(name string, group *placement.Group, member placement.Member) wire.Route {
-	return wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
+// logAddress names one database's state in one group.
+type logAddress struct {
+	name  string
+	group placement.LogGroup
 }
 
-// sendToMembers sends a request to every member of the lock group of name. All
+func getHomeAddress(name string) logAddress { return logAddress{name, placement.HomeGroup} }
+
+func (a logAddress) getRoute(group *placement.Group, member placement.Member) wire.Route {
+	return wire.Route{Name: a.name, Generation: group.Generation, Joined: member.Joined, Group: a.group}
+}
+
+// sendToMembers sends a request to every member of the group of address. All
 // requests carry one generation, so any majority of the replies is a quorum.
-func (c *Client) sendToMembers(view *clusterView, name string, lane transport.Lane, buildRequest func(wire.Route, *peer) wire.Message) *fanout.Collector {
-	group := view.getLockGroup(name)
+func (c *Client) sendToMembers(view *clusterView, address logAddress, lane transport.Lane, buildRequest func(wire.Route, placement.NodeID) wire.Message) *fanout.Collector {
+	group := view.getLogGroup(address)
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
-		request := buildRequest(getMemberRoute(name, group, member), view.getPeer(member.Node))
-		c.sendRequest(view, member.Node, lane, request, collector.AddRequest(member.Node))
+		c.sendRequest(view, member.Node, lane, buildRequest(address.getRoute(group, member), member.Node), collector.AddRequest(member.Node))
 	}
+	return collector
+}
+
+// probeMembers reads the members' states without side effects.
+func (c *Client) probeMembers(view *clusterView, address logAddress) *fanout.Collector {
+	collector := c.sendToMembers(view, address, transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+		return &wire.Probe{Route: route}
+	})
+	collector.Check = fanout.RequireBody[*wire.LockState]
 	return collector
 }
 

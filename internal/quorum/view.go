@@ -27,6 +27,10 @@ func (v *clusterView) getLockGroup(name string) *placement.Group {
 	return v.Groups[v.Layout.GetLockGroup(name)]
 }
 
+func (v *clusterView) getLogGroup(address logAddress) *placement.Group {
+	return v.Groups[v.Layout.ResolveLogGroup(address.name, address.group)]
+}
+
 func (v *clusterView) getShardGroup(name string, shard placement.ShardIndex) *placement.Group {
 	return v.Groups[v.Layout.GetShardGroup(name, shard)]
 }

@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -131,7 +130,7 @@ func (w *ownerWatcher) awaitChange(ctx context.Context, s *Session, deadline tim
 		// An owner that has missed two renewals is probably dead.
 		if leaseDuration := c.view.Load().LeaseDuration; needsPrefetch && time.Until(w.expiry) < leaseDuration-2*leaseDuration/renewalsPerLease {
 			needsPrefetch = false
-			w.prefetchedLog, _ = s.readLog(leaseCtx, w.responses, math.MaxUint64) // After an error, recovery reads the log itself.
+			w.prefetchedLog = s.prefetchLog(leaseCtx, w.responses)
 		}
 	}
 	if leaseCtx.Err() != nil {
@@ -148,7 +147,7 @@ func (s *Session) isLeaseUnchanged(ctx context.Context, previous *fanout.Respons
 	view := s.client.view.Load()
 	group := view.Groups[s.groupIndex]
 	member, _ := group.FindMember(previous.Node) // A node that has left the group refuses the zero Member.
-	poll := s.client.sendToNodes(view, []placement.NodeID{previous.Node}, &wire.Probe{Route: getMemberRoute(s.name, group, member)})
+	poll := s.client.sendToNodes(view, []placement.NodeID{previous.Node}, &wire.Probe{Route: getHomeAddress(s.name).getRoute(group, member)})
 	poll.Check = fanout.RequireBody[*wire.LockState]
 	if poll.AwaitSuccesses(ctx, 1) != nil {
 		return false

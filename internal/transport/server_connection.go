@@ -41,10 +41,10 @@ func (c *serverConnection) isSaturated() bool {
 }
 
 func (c *serverConnection) handleFrame(received frame) error {
-	// A message starts with its type. Only an Append may alias the poller's buffer.
-	isAppend := len(received.payload) > 0 && wire.Type(received.payload[0]) == (*wire.Append)(nil).GetType()
+	// A message starts with its type.
+	isTransient := len(received.payload) > 0 && wire.IsTransient(wire.Type(received.payload[0]))
 	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
-	if err := received.decodePayload(&call.request, isAppend); err != nil {
+	if err := received.decodePayload(&call.request, isTransient); err != nil {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, err))
 		return nil
 	}

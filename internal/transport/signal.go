@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,9 @@ type Signal interface {
 	Wait(timeout time.Duration) (isNotified bool)
 }
 
+// NoTimeout makes Signal.Wait start no timer.
+const NoTimeout = time.Duration(math.MaxInt64)
+
 // NewSignal returns a signal for the completions of network.
 func NewSignal(network Network) Signal {
 	if client, isClient := network.(*Client); isClient {
@@ -36,6 +40,10 @@ type channelSignal chan struct{}
 func (s channelSignal) Notify() { channels.Notify(s) }
 
 func (s channelSignal) Wait(timeout time.Duration) bool {
+	if timeout == NoTimeout {
+		<-s
+		return true
+	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {

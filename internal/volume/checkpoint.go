@@ -202,6 +202,8 @@ func (c *checkpointer) waitUntilDue() bool {
 		}
 		select {
 		case <-c.wake:
+		case <-c.volume.session.GetCheckpointRequests():
+			return true
 		case <-timer:
 			timer = nil
 			intervalCount++

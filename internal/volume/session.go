@@ -21,6 +21,8 @@ type session interface {
 	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
 	StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) batch
 	SetCheckpoint(context.Context, wire.Checkpoint) error
+	GetCheckpointRequests() <-chan struct{}
+	MoveLogHome(head wire.Position) wire.Position
 	Close(ctx context.Context, final *wire.Checkpoint) error
 }
 

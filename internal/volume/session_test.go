@@ -342,3 +342,7 @@ func (s *modelSession) Close(_ context.Context, final *wire.Checkpoint) error {
 		return nil
 	})
 }
+
+func (*modelSession) GetCheckpointRequests() <-chan struct{} { return nil }
+
+func (*modelSession) MoveLogHome(head wire.Position) wire.Position { return head }

@@ -1,6 +1,10 @@
 package volume
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/placement"
+)
 
 // Status describes an open volume. The counters start at 0 on each open.
 type Status struct {
@@ -13,6 +17,8 @@ type Status struct {
 	Size           int64  `json:"size_bytes"`
 	// BacklogSize counts the deltas above the checkpoint, in memory and in chunks.
 	BacklogSize int64 `json:"backlog_bytes"`
+	// LogGroup is the placement group that will store the next commit.
+	LogGroup placement.GroupIndex `json:"log_group"`
 	// CheckpointError is the failure of the last checkpoint, if any.
 	CheckpointError string `json:"checkpoint_error,omitempty"`
 
@@ -47,6 +53,7 @@ func (v *Volume) GetStatus() Status {
 		OwnerProcessID:       sessionStatus.Owner.ProcessID,
 		Epoch:                sessionStatus.Epoch,
 		LSN:                  sessionStatus.LSN,
+		LogGroup:             sessionStatus.LogGroup,
 		Size:                 v.GetSize(),
 		CommitCount:          v.counters.commits.Load(),
 		HedgeCount:           sessionStatus.HedgeCount,

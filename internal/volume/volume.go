@@ -101,7 +101,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
 	recovered := overlay{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
 	records := recovery.Records
-	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.IsCheckpointOnMinority {
+	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.NeedsCheckpoint {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
 		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
 		return recovered, nil
@@ -188,7 +188,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.overlay.closeSpillFiles(head.LSN)
 	v.mutex.Unlock()
 	v.manager.adjustOpenCount(v.cache, -1)
-	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: head})
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.namespace.Load(), position: v.session.MoveLogHome(head)})
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc

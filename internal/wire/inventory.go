@@ -84,6 +84,7 @@ func (s *CheckpointSummary) CodeFields(c *codec.Codec) {
 // LogSummary is one member's part of the commit log of one database in one group.
 type LogSummary struct {
 	Database NameHash
+	IsHome   bool
 	// The member has discarded the records up to TrimLSN, because the stripes hold them. LastLSN is at least TrimLSN.
 	TrimLSN, LastLSN uint64
 	// Ranges holds the intact records in ascending order.
@@ -94,6 +95,7 @@ type LogSummary struct {
 // CodeFields implements codec.Value.
 func (s *LogSummary) CodeFields(c *codec.Codec) {
 	s.Database.CodeFields(c)
+	codec.CodeBool(c, &s.IsHome)
 	codec.CodeInteger(c, &s.TrimLSN)
 	codec.CodeInteger(c, &s.LastLSN)
 	codec.CodeValues(c, &s.Ranges)

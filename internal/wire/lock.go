@@ -37,7 +37,8 @@ func (l *Lock) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &l.IsReleased)
 }
 
-// LockState is one member's view of a database.
+// LockState is one member's view of a database. Outside the home group, Lock has only
+// an epoch, and Checkpoint only the position up to which the log is trimmed.
 type LockState struct {
 	Name       string
 	Lock       Lock
@@ -70,6 +71,11 @@ type Route struct {
 	Generation uint64
 	// Joined is the receiver's placement.Member.Joined in the sender's map. Shard requests leave it 0.
 	Joined uint64
+	// Group is placement.HomeGroup, except in a request for a part of the log that is stored elsewhere.
+	Group placement.LogGroup
+	// Reading is the receiver's clock, as the sender learned it before it sent a request that a majority
+	// of the home group accepted. Outside the home group, each seal, write and log read needs a recent one.
+	Reading NodeTime
 }
 
 // CodeFields implements codec.Value.
@@ -77,6 +83,10 @@ func (r *Route) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &r.Name)
 	codec.CodeInteger(c, &r.Generation)
 	codec.CodeInteger(c, &r.Joined)
+	codec.CodeInteger(c, &r.Group)
+	if r.Group != placement.HomeGroup {
+		r.Reading.CodeFields(c)
+	}
 }
 
 // GetRoute gives access to the route of any request that embeds one.

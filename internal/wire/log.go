@@ -4,20 +4,37 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/codec"
 )
 
-// Append stores a record. The reply is sent once it is durable.
-type Append struct {
-	Guard
-	Record Record
+// Seal makes a member of a group other than the home group reject the epochs below Epoch.
+// The reply is a LockState, sent once the epoch is durable.
+type Seal struct {
+	Route
+	Epoch uint64
 }
 
 // CodeFields implements codec.Value.
-func (a *Append) CodeFields(c *codec.Codec) {
-	a.Guard.CodeFields(c)
-	a.Record.CodeFields(c)
+func (s *Seal) CodeFields(c *codec.Codec) {
+	s.Route.CodeFields(c)
+	codec.CodeInteger(c, &s.Epoch)
 }
 
 // GetType implements Message.
-func (*Append) GetType() Type { return 20 }
+func (*Seal) GetType() Type { return 28 }
+
+// TrimLog frees the records and chunks up to Position in a group other than the home group.
+// A majority of the home group must hold a checkpoint at Position.
+type TrimLog struct {
+	Route
+	Position Position
+}
+
+// CodeFields implements codec.Value.
+func (t *TrimLog) CodeFields(c *codec.Codec) {
+	t.Route.CodeFields(c)
+	t.Position.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*TrimLog) GetType() Type { return 29 }
 
 // SetCheckpoint advances the checkpoint of a lock object, which trims its log.
 type SetCheckpoint struct {
@@ -125,7 +142,8 @@ func (v *Chunk) CodeFields(c *codec.Codec) {
 func (*Chunk) GetType() Type { return 26 }
 
 func init() {
-	registerMessage[Append]()
+	registerMessage[Seal]()
+	registerMessage[TrimLog]()
 	registerMessage[SetCheckpoint]()
 	registerMessage[ReadLog]()
 	registerMessage[LogPage]()

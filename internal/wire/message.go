@@ -10,7 +10,7 @@ import (
 
 const (
 	// Protocol names this version of the wire format in the TLS handshake.
-	Protocol = "picket/1"
+	Protocol = "picket/2"
 	// MaxPayloadSize is the limit in bytes of one record, chunk, shard part or block read.
 	MaxPayloadSize = 4 << 20
 	// MaxMessageSize is the limit in bytes of one encoded request or reply.

@@ -19,6 +19,17 @@ type Position struct {
 	Size uint64
 	// Exists is false before the database is created and after it is deleted.
 	Exists bool
+	// Next is the group that stores the next LSN. A record that changes it is a move.
+	Next placement.LogGroup
+}
+
+// packFlags returns Exists in bit 0 and Next above it. At home that is the boolean of format 1.
+func (p *Position) packFlags() uint64 {
+	flags := uint64(p.Next) << 1
+	if p.Exists {
+		flags |= 1
+	}
+	return flags
 }
 
 // CodeFields implements codec.Value.
@@ -26,7 +37,10 @@ func (p *Position) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &p.LSN)
 	codec.CodeFixed64(c, &p.Checksum)
 	codec.CodeInteger(c, &p.Size)
-	codec.CodeBool(c, &p.Exists)
+	flags := p.packFlags()
+	if codec.CodeInteger(c, &flags); c.IsDecoding() {
+		p.Exists, p.Next = flags&1 != 0, placement.LogGroup(flags>>1)
+	}
 }
 
 // Record is one entry of a commit log. Its bytes never change once it is sent.
@@ -53,11 +67,7 @@ func (r *Record) ComputeChecksum() uint64 {
 	for index, field := range [...]uint64{xxh3.Hash(r.Payload), r.LSN, r.Size, r.PreviousChecksum, r.OriginEpoch} {
 		binary.LittleEndian.PutUint64(header[8*index:], field)
 	}
-	var seed uint64
-	if r.Exists {
-		seed = 1
-	}
-	return xxh3.HashSeed(header[:], seed)
+	return xxh3.HashSeed(header[:], r.packFlags())
 }
 
 // LogEntry is a record as one member accepted it.

@@ -36,6 +36,7 @@ const (
 	StatusNotLeader
 	StatusBlank
 	StatusConflict
+	StatusStaleReading
 )
 
 var statusDescriptions = [...]string{
@@ -59,6 +60,7 @@ var statusDescriptions = [...]string{
 	StatusNotLeader:       "monitor is not the leader",
 	StatusBlank:           "member has no copy",
 	StatusConflict:        "another record has that LSN",
+	StatusStaleReading:    "clock reading of the request is too old",
 }
 
 func (s Status) Error() string {
@@ -101,6 +103,8 @@ type Reply struct {
 	Clock NodeTime
 	// MapVersion is the version of the server's cluster map.
 	MapVersion uint64
+	// RecordRate is the number of records per second that a storage node has recently appended.
+	RecordRate uint32
 	// Body is nil for a request that only needs a status.
 	Body Message
 }
@@ -111,6 +115,7 @@ func (r *Reply) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &r.Detail)
 	r.Clock.CodeFields(c)
 	codec.CodeInteger(c, &r.MapVersion)
+	codec.CodeInteger(c, &r.RecordRate)
 	codeMessage(c, &r.Body)
 }
 

@@ -108,7 +108,8 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 		endpoint := transport.GetNodeEndpoint(&node)
 		expectDenied(t, network, endpoint,
 			&wire.Probe{Route: route}, &wire.Acquire{Route: route, Epoch: lock.Epoch + 1}, &wire.Release{Claim: claim},
-			&wire.Append{Guard: guard}, &wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
+			&wire.Append{Records: []wire.GuardedRecord{{Guard: guard}}}, &wire.Seal{Route: route}, &wire.TrimLog{Route: route},
+			&wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
 		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.LaneControl, &wire.Renew{Claims: []wire.Claim{claim}})

@@ -34,7 +34,7 @@ func TestSkipExistingSkipsOnlyCompletedImports(t *testing.T) {
 
 func isCommitOfContent(request wire.Message) bool {
 	appendRequest, isAppend := request.(*wire.Append)
-	return isAppend && len(appendRequest.Record.Payload) > 0 && appendRequest.Record.Size > 0
+	return isAppend && len(appendRequest.Records[0].Record.Payload) > 0 && appendRequest.Records[0].Record.Size > 0
 }
 
 func TestClusterFreesTheSpaceOfAKilledImport(t *testing.T) {

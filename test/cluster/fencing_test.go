@@ -26,7 +26,7 @@ func isMessage[T wire.Message](message wire.Message) bool {
 func getGuard(message wire.Message) *wire.Guard {
 	switch write := message.(type) {
 	case *wire.Append:
-		return &write.Guard
+		return &write.Records[0].Guard
 	case *wire.WriteShard:
 		return &write.Guard
 	case *wire.SetCheckpoint:

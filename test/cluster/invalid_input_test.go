@@ -110,7 +110,7 @@ func TestNodeRejectsInvalidMessages(t *testing.T) {
 	frames := map[string][]byte{
 		"empty message":        encodeFrame(0, nil),
 		"unknown message type": encodeFrame(1, []byte{127}),
-		"truncated message":    encodeRequest(&wire.Append{Record: wire.Record{Payload: []byte("payload")}}, 3),
+		"truncated message":    encodeRequest(&wire.Append{Records: []wire.GuardedRecord{{Record: wire.Record{Payload: []byte("payload")}}}}, 3),
 		"oversized message":    encodeFrame(wire.MaxMessageSize+1, nil),
 		"invalid name":         encodeRequest(&wire.Acquire{Route: invalidRoute, Epoch: 1}, 0),
 	}

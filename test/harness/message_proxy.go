@@ -125,8 +125,10 @@ func (p *MessageProxy) tryHold(request wire.Message, responder transport.Respond
 		return false
 	}
 	if original, isAppend := request.(*wire.Append); isAppend {
-		clone := *original
-		clone.Record.Payload = slices.Clone(original.Record.Payload)
+		clone := wire.Append{Records: slices.Clone(original.Records)}
+		for index := range clone.Records {
+			clone.Records[index].Record.Payload = slices.Clone(clone.Records[index].Record.Payload)
+		}
 		request = &clone
 	}
 	p.held = append(p.held, heldRequest{request, responder})

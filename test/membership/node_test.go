@@ -186,7 +186,7 @@ func TestGapInTheLogOfAKilledOwnerIsListedAndCanBeDeleted(t *testing.T) {
 	for index, proxy := range proxies {
 		proxy.Hold(func(request wire.Message) bool {
 			appendRequest, isAppend := request.(*wire.Append)
-			return isAppend && slices.Contains(heldIndexesByLSN[appendRequest.Record.LSN], index)
+			return isAppend && slices.Contains(heldIndexesByLSN[appendRequest.Records[0].Record.LSN], index)
 		})
 	}
 	owner.MustExecute("INSERT INTO item VALUES (1)", "INSERT INTO item VALUES (2)")

@@ -23,7 +23,7 @@ const lockStoreDirectory = "locks"
 // checkCopies checks P6 for a commit that has just returned. For some commits
 // it also opens what a power loss would leave of each acknowledging disk.
 func (c *cluster) checkCopies(key recordKey) error {
-	groupIndex := c.Layout.GetLockGroup(key.name)
+	groupIndex := c.Layout.ResolveLogGroup(key.name, c.observer.getLogGroup(key))
 	acknowledgements := c.observer.getAcknowledgements(key)
 	expectedCount := placement.ReplicaCount
 	for _, acknowledged := range acknowledgements {
@@ -61,7 +61,7 @@ func (c *cluster) checkDurableRecord(snapshot *memdisk.FileSystem, key recordKey
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	stored := store.GetDatabase(key.name)
+	stored := store.GetDatabase(key.name, c.Layout.ResolveLogGroup(key.name, c.observer.getLogGroup(key)))
 	if stored == nil {
 		return errors.New("the disk has no lock object")
 	}

@@ -41,7 +41,8 @@ type client struct {
 
 // startClient calls run, and then waits for the process to be killed.
 func (c *cluster) startClient(name string, limits volume.Limits, random generator, run func(*client)) *client {
-	options := quorum.Options{Seed: random.Uint64(), Host: name, Logger: newLogger(name)}
+	options := c.clientOptions
+	options.Seed, options.Host, options.Logger = random.Uint64(), name, newLogger(name)
 	for _, row := range c.monitors.getMap().Nodes {
 		options.Seeds = append(options.Seeds, transport.Endpoint{Address: row.Address, ServerName: transport.AnyNodeName})
 	}

@@ -29,9 +29,9 @@ func TestRegressionClonedOwnerCannotReplaceRecord(t *testing.T) {
 		owner.client.killProcess()
 		unblock()
 
-		getRequest := func(letter rune) wire.Append {
+		getRequest := func(letter rune) wire.GuardedRecord {
 			request, _ := requests.Load(s.getMember(letter).name)
-			return *request.(*wire.Append)
+			return request.(*wire.Append).Records[0]
 		}
 		rival := getRequest('C').Record
 		rival.Payload = nil
@@ -39,7 +39,8 @@ func TestRegressionClonedOwnerCannotReplaceRecord(t *testing.T) {
 		for _, letter := range "CDE" {
 			request := getRequest(letter)
 			request.Record = rival
-			s.requireEqual("acceptance of the clone's record by "+string(letter), s.callMember(letter, &request) == nil, letter != 'C')
+			err := s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{request}})
+			s.requireEqual("acceptance of the clone's record by "+string(letter), err == nil, letter != 'C')
 		}
 		releaseGrants, grantCount := s.addFilter(simnet.Hold, selectTypes("AB", &wire.Acquire{}))
 		startOperation(func() error {

@@ -14,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/clock"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
@@ -59,8 +60,10 @@ type cluster struct {
 	settings
 	logger         *slog.Logger
 	spillDirectory string
-	network        *simnet.Network
-	observer       *observer
+	// clientOptions holds the policies of the clients that start from now on.
+	clientOptions quorum.Options
+	network       *simnet.Network
+	observer      *observer
 	// No network fault affects the auditors.
 	admin, auditor, inventoryAuditor *simnet.Process
 	monitors                         *monitorSet

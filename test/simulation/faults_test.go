@@ -62,6 +62,7 @@ func listFaults() []fault {
 func listMessageTypes() []wire.Message {
 	return []wire.Message{
 		&wire.Append{}, &wire.Append{}, &wire.Append{}, &wire.Acquire{}, &wire.Probe{}, &wire.Release{}, &wire.Renew{},
+		&wire.Seal{}, &wire.TrimLog{},
 		&wire.SetCheckpoint{}, &wire.ReadLog{}, &wire.WriteChunk{}, &wire.ReadChunk{}, &wire.ListLocks{}, &wire.FenceShard{},
 		&wire.WriteShard{}, &wire.WriteShard{}, &wire.ReadBlocks{}, &wire.ListShards{}, &wire.ReadChanges{}, &wire.Heartbeat{}, &wire.GetMap{},
 	}

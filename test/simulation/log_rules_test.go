@@ -59,10 +59,10 @@ func TestRuleGapFailsOpen(t *testing.T) {
 		owner.requireCommit(1, "acknowledged")
 		removeFilter()
 		owner.client.killProcess()
-		forged := *captured.Load()
+		forged := captured.Load().Records[0]
 		forged.Record.LSN += 2
 		forged.Record.Checksum = forged.Record.ComputeChecksum()
-		_, err := transport.Call(s.ctx, s.admin, s.getMember('A').getEndpoint(), transport.LaneCommit, &forged)
+		_, err := transport.Call(s.ctx, s.admin, s.getMember('A').getEndpoint(), transport.LaneCommit, &wire.Append{Records: []wire.GuardedRecord{forged}})
 		s.requireSuccess("store a record after a gap", err)
 
 		contender := s.startLimitedClient("ABC")

@@ -26,7 +26,7 @@ func listMutations() []mutation {
 		}, "TestPromiseNodesRejectLapsedLease", "after the lease had lapsed"},
 		{"barrier", harness.Patch{
 			Path: "internal/quorum/recovery.go", Function: "appendBarrier",
-			Statement: "if count := len(recovery.Records); count > 0 { return s.replicateRecord(recovery.Records[count-1]) }",
+			Statement: "if len(recovery.Records) > 0 { return s.rewriteLastRecord(recovery) }",
 		}, "TestRuleOpenEndsWithBarrier", "state after an open on ABC"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
@@ -50,8 +50,8 @@ func listMutations() []mutation {
 			Path: "internal/store/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
 		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
 		{"rewrite of the last record", harness.Patch{
-			Path: "internal/quorum/session.go", Function: "replicateRecord",
-			Statement: "if record.OriginEpoch != s.epoch.Load() { s.setCommitted(record.Position); return nil }",
+			Path: "internal/quorum/log_writer.go", Function: "replicateRecord",
+			Statement: "if record.OriginEpoch != w.session.epoch.Load() { w.session.setCommitted(record.Position, false); return nil }",
 		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
 		{"merge of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
@@ -72,14 +72,14 @@ func listMutations() []mutation {
 			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
 		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},
 		{"check of the prefetched log", harness.Patch{
-			Path: "internal/quorum/recovery.go", Function: "reuseLog", Statement: "return prefetched",
+			Path: "internal/quorum/log_reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
 	}
 }
 
 func TestMutations(t *testing.T) {
 	t.Parallel()
-	for _, removed := range listMutations() {
+	for _, removed := range append(listMutations(), listMoveMutations()...) {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := buildWorker(t, false, removed.patch).runTests(t.Context(), "^"+removed.test+"$")

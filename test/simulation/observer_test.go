@@ -8,8 +8,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// The names of the counts that each seed must reach on average.
+const (
+	sealsName        = "seals"
+	sharedFramesName = "shared frames"
 )
 
 // lockShard stands for the lock object in a fenceKey.
@@ -19,6 +26,7 @@ const lockShard = -1
 type fenceKey struct {
 	name       string
 	shard      int
+	group      placement.LogGroup
 	bootID     uint64
 	generation uint64
 }
@@ -55,10 +63,14 @@ type observer struct {
 	// acknowledgements is indexed by node name at the second level.
 	acknowledgements map[recordKey]map[string]acknowledgement
 	sentChunks       map[recordKey][]wire.ChunkID
-	sentPayloads     map[recordKey][]byte
+	sentRecords      map[recordKey]wire.GuardedRecord
 	// opens holds each database's successful open with the highest epoch.
 	opens          map[string]fence
 	releasedTokens map[uint64]bool
+	// checkpointLSNs holds, by database and then by node, the highest checkpoint that a home member has reported.
+	checkpointLSNs map[string]map[string]uint64
+	// storedCheckpointLSNs holds each database's highest checkpoint that a majority has reported.
+	storedCheckpointLSNs map[string]uint64
 	// lastPayloads holds the latest record or chunk that each node has accepted.
 	lastPayloads map[string][]byte
 	// subscriber, if set, receives each successful reply.
@@ -69,7 +81,8 @@ func newObserver(c *cluster) *observer {
 	return &observer{
 		cluster: c, fences: map[fenceKey]fence{}, entryChecksums: map[entryKey]uint64{},
 		acknowledgements: map[recordKey]map[string]acknowledgement{},
-		sentChunks:       map[recordKey][]wire.ChunkID{}, sentPayloads: map[recordKey][]byte{},
+		sentChunks:       map[recordKey][]wire.ChunkID{}, sentRecords: map[recordKey]wire.GuardedRecord{},
+		checkpointLSNs: map[string]map[string]uint64{}, storedCheckpointLSNs: map[string]uint64{},
 		opens: map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
 }
@@ -105,7 +118,9 @@ func (o *observer) observeRequest(message *simnet.Message) {
 		key := recordKey{message.Client, request.Name, request.ID.LSN}
 		o.sentChunks[key] = append(o.sentChunks[key], request.ID)
 	case *wire.Append:
-		o.sentPayloads[recordKey{message.Client, request.Name, request.Record.LSN}] = request.Record.Payload
+		for _, sent := range request.Records {
+			o.sentRecords[recordKey{message.Client, sent.Name, sent.Record.LSN}] = sent
+		}
 	}
 }
 
@@ -113,6 +128,9 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 	switch request := message.Request.(type) {
 	case *wire.Acquire:
 		o.raiseFence(message, &request.Route, lockShard, request.Epoch)
+	case *wire.Seal:
+		o.raiseFence(message, &request.Route, lockShard, request.Epoch)
+		o.cluster.addCount(sealsName, 1)
 	case *wire.FenceShard:
 		o.raiseFence(message, &request.Route, int(request.Shard), request.Epoch)
 	case *wire.WriteShard:
@@ -122,15 +140,61 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 		o.lastPayloads[message.Server] = request.Payload
 	case *wire.SetCheckpoint:
 		o.checkFence(message, &request.Claim, lockShard)
+		o.addCheckpoint(message.Server, &request.Route, request.Checkpoint.LSN)
+	case *wire.Probe:
+		o.addCheckpoint(message.Server, &request.Route, message.Reply.Body.(*wire.LockState).Checkpoint.LSN)
 	case *wire.Append:
-		o.checkFence(message, &request.Claim, lockShard)
-		o.addAcknowledgement(message, request)
-		o.lastPayloads[message.Server] = request.Record.Payload
+		o.observeFrame(message, request)
 	}
 }
 
+func (o *observer) observeFrame(message *simnet.Message, frame *wire.Append) {
+	if len(frame.Records) > 1 {
+		o.cluster.addCount(sharedFramesName, 1)
+	}
+	result, hasRefusals := message.Reply.Body.(*wire.AppendResult)
+	for index := range frame.Records {
+		if hasRefusals && slices.ContainsFunc(result.Refusals, func(refusal wire.Refusal) bool { return int(refusal.Index) == index }) {
+			o.cluster.addCount("refusals in shared frames", 1)
+			continue
+		}
+		accepted := &frame.Records[index]
+		o.checkFence(message, &accepted.Claim, lockShard)
+		o.addAcknowledgement(message, accepted)
+		o.lastPayloads[message.Server] = accepted.Record.Payload
+	}
+}
+
+func (o *observer) addCheckpoint(node string, route *wire.Route, lsn uint64) {
+	if route.Group != placement.HomeGroup {
+		return
+	}
+	if o.checkpointLSNs[route.Name] == nil {
+		o.checkpointLSNs[route.Name] = map[string]uint64{}
+	}
+	reported := o.checkpointLSNs[route.Name]
+	reported[node] = max(reported[node], lsn)
+	majority := o.cluster.monitors.getGroupAt(o.cluster.Layout.GetLockGroup(route.Name), route.Generation).CountMajority()
+	if lsns := slices.Sorted(maps.Values(reported)); len(lsns) >= majority {
+		o.storedCheckpointLSNs[route.Name] = max(o.storedCheckpointLSNs[route.Name], lsns[len(lsns)-majority])
+	}
+}
+
+func (o *observer) getStoredCheckpointLSN(name string) uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.storedCheckpointLSNs[name]
+}
+
+// getLogGroup returns the group to which the record was sent.
+func (o *observer) getLogGroup(key recordKey) placement.LogGroup {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.sentRecords[key].Group
+}
+
 func getFenceKey(message *simnet.Message, route *wire.Route, shard int) fenceKey {
-	return fenceKey{route.Name, shard, message.Reply.Clock.BootID, route.Generation}
+	return fenceKey{route.Name, shard, route.Group, message.Reply.Clock.BootID, route.Generation}
 }
 
 func (o *observer) raiseFence(message *simnet.Message, route *wire.Route, shard int, epoch uint64) {
@@ -152,7 +216,7 @@ func (o *observer) checkFence(message *simnet.Message, claim *wire.Claim, shard 
 	}
 }
 
-func (o *observer) addAcknowledgement(message *simnet.Message, request *wire.Append) {
+func (o *observer) addAcknowledgement(message *simnet.Message, request *wire.GuardedRecord) {
 	record := &request.Record
 	entry := entryKey{request.Name, record.LSN, request.Epoch}
 	if checksum, isKnown := o.entryChecksums[entry]; isKnown && checksum != record.Checksum {
@@ -180,7 +244,7 @@ func (o *observer) listChunks(key recordKey) (chunks []wire.ChunkID) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, id := range o.sentChunks[key] {
-		if bytes.Contains(o.sentPayloads[key], binary.LittleEndian.AppendUint64(nil, id.Checksum)) && !slices.Contains(chunks, id) {
+		if bytes.Contains(o.sentRecords[key].Record.Payload, binary.LittleEndian.AppendUint64(nil, id.Checksum)) && !slices.Contains(chunks, id) {
 			chunks = append(chunks, id)
 		}
 	}

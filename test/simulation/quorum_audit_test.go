@@ -24,6 +24,7 @@ const (
 type committedRecord struct {
 	lsn    uint64
 	chunks []wire.ChunkID
+	group  placement.LogGroup
 }
 
 // logSurvey is what the voters of one generation hold of a committedRecord.
@@ -35,17 +36,38 @@ type logSurvey struct {
 	isCheckpointed bool
 }
 
-func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
-	group := c.monitors.getMap().Groups[c.Layout.GetLockGroup(name)]
+// queryMembers returns the auditor's responses from the members of a log's group.
+func (c *cluster) queryMembers(name string, logGroup placement.LogGroup, buildRequest func(wire.Route, placement.NodeID) wire.Message) (*placement.Group, *fanout.Collector) {
+	group := c.monitors.getMap().Groups[c.Layout.ResolveLogGroup(name, logGroup)]
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
-		route := wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined}
-		request := &wire.ReadLog{Route: route, FirstLSN: record.lsn, LastLSN: record.lsn, OmitsPayloads: true}
+		request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined, Group: logGroup}, member.Node)
 		c.auditor.Send(c.getNode(member.Node).getEndpoint(), transport.LaneBulk, request, collector.AddRequest(member.Node))
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, quorumAuditTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
+	return group, collector
+}
+
+func buildProbe(route wire.Route, _ placement.NodeID) wire.Message { return &wire.Probe{Route: route} }
+
+func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
+	readings := map[placement.NodeID]wire.NodeTime{}
+	if record.group != placement.HomeGroup {
+		_, probes := c.queryMembers(name, record.group, buildProbe)
+		for _, probe := range probes.Successes {
+			readings[probe.Node] = probe.Reply.Clock
+		}
+	}
+	group, collector := c.queryMembers(name, record.group, func(route wire.Route, node placement.NodeID) wire.Message {
+		route.Reading = readings[node]
+		return &wire.ReadLog{Route: route, FirstLSN: record.lsn, LastLSN: record.lsn, OmitsPayloads: true}
+	})
+	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn {
+		// The members may have forgotten the log.
+		return logSurvey{group: group, isCheckpointed: true}
+	}
 
 	survey := logSurvey{group: group}
 	// missingCounts has an element for each chunk, and then one for the record.

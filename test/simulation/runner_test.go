@@ -183,8 +183,10 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
 		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
 	}
-	if statusCount := total.counts[auditedStatusesName]; statusCount < total.passedCount {
-		t.Errorf("%d seeds audited %d healthy statuses, expected at least 1 each", total.passedCount, statusCount)
+	for _, name := range []string{auditedStatusesName, sealsName, sharedFramesName} {
+		if total.counts[name] < total.passedCount {
+			t.Errorf("%d seeds had %d %s, expected at least 1 each", total.passedCount, total.counts[name], name)
+		}
 	}
 	if chunkCount := total.counts[auditedChunksName]; chunkCount < total.passedCount {
 		t.Errorf("%d seeds audited %d chunks, expected at least 1 each: does observer.listChunks match the record format?", total.passedCount, chunkCount)

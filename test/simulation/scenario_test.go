@@ -87,7 +87,7 @@ func (s *scenario) addFilter(action simnet.Action, selected selector) (removeFil
 		if selected.isReply != (message.Reply != nil) || selected.client != "" && selected.client != message.Client ||
 			selected.members != "" && !strings.ContainsFunc(selected.members, isServer) ||
 			selected.types != nil && !slices.ContainsFunc(selected.types, isType) ||
-			isAppend && request.Record.LSN < selected.minLSN {
+			isAppend && request.Records[0].Record.LSN < selected.minLSN {
 			return simnet.Deliver
 		}
 		matchCount.Add(1)

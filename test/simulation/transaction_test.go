@@ -88,7 +88,7 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 		c.addCount("commits", 1)
 		key := recordKey{s.client.name, s.model.name, lsn}
 		c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
-		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key)})
+		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key), c.observer.getLogGroup(key)})
 	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
 		commit.Outcome = history.Rejected
 		c.addCount("rejected commits", 1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/clock"
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/quorum"
 	"github.com/pumice-fleetworks/picket/internal/volume"
 )
@@ -25,7 +26,9 @@ type workload struct {
 	// maxOperationCount bounds the length of a session.
 	maxOperationCount int
 	hasLoads          bool
-	workers           sync.WaitGroup
+	// burstInterval, unless it is 0, aligns the operations on all databases, so that their records share frames.
+	burstInterval time.Duration
+	workers       sync.WaitGroup
 
 	mutex      sync.Mutex
 	random     generator
@@ -39,13 +42,34 @@ func startWorkload(ctx context.Context, c *cluster, random generator, hasLoads b
 		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
 		maxOperationCount: drawElement(random, 20, 120, 120), hasLoads: hasLoads,
 	}
-	for index := range 1 + random.IntN(3) {
+	databaseCount := 1 + random.IntN(3)
+	if random.drawBool(0.2) {
+		databaseCount, w.burstInterval, c.clientOptions.BusyRecordCount = 6, 200*time.Millisecond, 1
+		w.clients = w.clients[:2]
+	}
+	if moveProbability := drawElement(random, 0, 0.03, 0.3); moveProbability > 0 {
+		c.clientOptions.ChooseLogGroup = createRandomMoves(c.Layout, moveProbability, random.forkGenerator())
+	}
+	for index := range databaseCount {
 		c.addDatabase(fmt.Sprintf("db-%d", index))
 	}
 	for index := range w.clients {
 		w.restartClient(index)
 	}
 	return w
+}
+
+// createRandomMoves returns a quorum.Options.ChooseLogGroup that moves far more often than load does.
+func createRandomMoves(layout placement.Layout, probability float64, random generator) func(string, placement.GroupIndex) placement.GroupIndex {
+	var mutex sync.Mutex
+	return func(_ string, current placement.GroupIndex) placement.GroupIndex {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if random.drawBool(probability) {
+			return placement.GroupIndex(random.Uint32N(layout.GroupCount))
+		}
+		return current
+	}
 }
 
 // restartClient kills the process at index, if there is one, and starts another.
@@ -99,7 +123,8 @@ type worker struct {
 
 // sleepRandomly reports whether the worker continues.
 func (w *worker) sleepRandomly(limit time.Duration, halvingCount int) bool {
-	return clock.Sleep(w.ctx, w.random.drawDuration(limit, halvingCount)) == nil && w.client.WaitUntilResumed()
+	end := time.Now().Add(w.random.drawDuration(limit, halvingCount) + w.burstInterval).Truncate(w.burstInterval)
+	return clock.Sleep(w.ctx, time.Until(end)) == nil && w.client.WaitUntilResumed()
 }
 
 func (w *worker) runSessions() {

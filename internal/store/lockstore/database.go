@@ -10,7 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
-// Database is the lock object, commit log and chunks of one name. It is safe for concurrent use.
+// Database is the lock object, commit log and chunks of one name in one group. It is safe for concurrent use.
 type Database struct {
 	store *Store
 	name  string
@@ -55,6 +55,15 @@ func (d *Database) GetState() (lock wire.Lock, checkpoint wire.Checkpoint, last 
 	return d.lock, d.checkpoint, last
 }
 
+// HasData reports whether the database has a record or a chunk.
+func (d *Database) HasData() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.hasDataLocked()
+}
+
+func (d *Database) hasDataLocked() bool { return len(d.records)+len(d.chunks)+len(d.corruptChunks) > 0 }
+
 // GetSequence returns the sequence of the latest mutation.
 func (d *Database) GetSequence() wal.Sequence {
 	d.mutex.Lock()
@@ -90,7 +99,7 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 
 func (d *Database) checkNotDroppedLocked() error {
 	if d.isDropped {
-		return fmt.Errorf("%w: database %q was dropped with group %d", wire.StatusNotFound, d.name, d.group)
+		return fmt.Errorf("%w: database %q was dropped from group %d", wire.StatusNotFound, d.name, d.group)
 	}
 	return nil
 }

@@ -9,7 +9,9 @@ import (
 
 // An entry of either log is formatVersion, its kind and the fields of that kind,
 // in the encoding of package codec. Package wal adds the checksum.
-const formatVersion uint8 = 1
+//
+// Version 1 is the subset without kindDropDatabase, in which each database is only in its home group.
+const formatVersion uint8 = 2
 
 type entryKind uint8
 
@@ -29,6 +31,8 @@ const (
 	kindResetMerged
 	// kindChunk is the only kind in the chunk log.
 	kindChunk
+	// kindDropDatabase cancels all earlier entries of a name in a group.
+	kindDropDatabase
 )
 
 type entry struct {
@@ -49,8 +53,8 @@ type entry struct {
 func (e *entry) CodeFields(c *codec.Codec) {
 	version := formatVersion
 	codec.CodeInteger(c, &version)
-	if version != formatVersion {
-		c.Reject("entry has format version %d, expected %d", version, formatVersion)
+	if version == 0 || version > formatVersion {
+		c.Reject("entry has format version %d, expected 1 to %d", version, formatVersion)
 	}
 	codec.CodeInteger(c, &e.kind)
 	codec.CodeInteger(c, &e.group)
@@ -64,7 +68,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		e.logEntry.CodeFields(c)
 	case kindMerged:
 		codec.CodeInteger(c, &e.generation)
-	case kindDropGroup, kindResetMerged:
+	case kindDropGroup, kindResetMerged, kindDropDatabase:
 	case kindChunk:
 		codec.CodeInteger(c, &e.databaseID)
 		e.chunkID.CodeFields(c)

@@ -52,7 +52,8 @@ func (m model) clone() model {
 	return m
 }
 
-func getDatabaseName(index int) string { return fmt.Sprintf("database-%d", index) }
+// getDatabaseName repeats each name in every group.
+func getDatabaseName(index int) string { return fmt.Sprintf("database-%d", index/modelGroupCount) }
 
 // readModel reads all of store and verifies the payloads.
 func readModel(t *testing.T, store *Store) (result model) {
@@ -63,7 +64,7 @@ func readModel(t *testing.T, store *Store) (result model) {
 	for index := range result.Databases {
 		state := &result.Databases[index]
 		*state = newDatabaseModel()
-		database := store.GetDatabase(getDatabaseName(index))
+		database := store.GetDatabase(getDatabaseName(index), placement.GroupIndex(index%modelGroupCount))
 		if database == nil {
 			continue
 		}
@@ -90,7 +91,13 @@ func applyRandomMutation(random *rand.Rand, store *Store, m *model) error {
 	lsn, epoch := max(state.CheckpointLSN+random.Uint64N(6), 1), 1+random.Uint64N(3)
 	var sequence wal.Sequence
 	var err error
-	switch choice := random.IntN(100); {
+	switch choice := random.IntN(105); {
+	case choice >= 100:
+		if len(state.Records)+len(state.Chunks) == 0 {
+			*state = newDatabaseModel()
+		}
+		_, err = database.DropIfEmpty()
+		sequence = store.commitLog.GetEnd()
 	case choice < 55:
 		record := createRecord(lsn, epoch, random.IntN(3)*random.IntN(4000))
 		if lsn > state.CheckpointLSN && epoch > state.Records[lsn].Epoch {

@@ -15,9 +15,8 @@ import (
 // Open opens or creates the store in directory.
 func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
 	s := &Store{
-		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		databases: make(map[string]*Database),
-		groups:    make(map[placement.GroupIndex]*groupState),
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		groups: make(map[placement.GroupIndex]*groupState),
 	}
 	s.encoders.New = func() any { return &encoder{} }
 	logOptions := wal.Options{SegmentSize: options.SegmentSize, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError}
@@ -36,7 +35,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	}
 	chunkReplay.freeDeadEntries(s.chunkLog)
 
-	for _, database := range sortDatabases(s.databases) {
+	for _, database := range s.listAllDatabases() {
 		if database.id == 0 {
 			// The lock object was in a damaged part of the log.
 			s.assignDatabaseIDLocked(database)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/pumice-fleetworks/picket/internal/placement"
 	"github.com/pumice-fleetworks/picket/internal/store/wal"
 	"github.com/pumice-fleetworks/picket/internal/wire"
 )
@@ -22,6 +23,7 @@ type indexedRecord struct {
 	lsn, checksum, size, previousChecksum, originEpoch, epoch uint64
 
 	location wal.Location
+	next     placement.LogGroup
 	exists   bool
 	// isLost says that the payload is corrupt on this disk.
 	isLost bool
@@ -29,13 +31,13 @@ type indexedRecord struct {
 
 func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) indexedRecord {
 	return indexedRecord{
-		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists,
+		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists, next: record.Next,
 		previousChecksum: record.PreviousChecksum, originEpoch: record.OriginEpoch, epoch: epoch, location: location,
 	}
 }
 
 func (r *indexedRecord) getHeader() wire.LogEntry {
-	position := wire.Position{LSN: r.lsn, Checksum: r.checksum, Size: r.size, Exists: r.exists}
+	position := wire.Position{LSN: r.lsn, Checksum: r.checksum, Size: r.size, Exists: r.exists, Next: r.next}
 	return wire.LogEntry{Epoch: r.epoch, Record: wire.Record{Position: position, PreviousChecksum: r.previousChecksum, OriginEpoch: r.originEpoch}}
 }
 

@@ -53,6 +53,9 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 	case kindDropGroup:
 		s.removeGroupLocked(e.group, r.addDeadLocation)
 		r.addDeadLocation(location)
+	case kindDropDatabase:
+		s.removeDatabaseLocked(s.ensureDatabaseLocked(e.name, e.group), r.addDeadLocation)
+		r.addDeadLocation(location)
 	case kindResetMerged:
 		s.clearMergedGenerations(r.addDeadLocation)
 		r.addDeadLocation(location)
@@ -72,7 +75,7 @@ func (r *replayer) applyChunkEntry(location wal.Location, data []byte) error {
 		return fmt.Errorf("entry kind %d does not belong in the chunk log", e.kind)
 	}
 	r.store.lastDatabaseID = max(r.store.lastDatabaseID, e.databaseID)
-	database := r.store.databases[e.name]
+	database := r.store.GetDatabase(e.name, e.group)
 	if database == nil || database.id != e.databaseID || e.chunkID.LSN <= database.checkpoint.LSN {
 		r.addDeadLocation(location)
 	} else {

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,7 +49,7 @@ type Store struct {
 
 	// mutex is locked before that of a Database.
 	mutex            sync.RWMutex
-	databases        map[string]*Database
+	databaseCount    int
 	groups           map[placement.GroupIndex]*groupState
 	lastDatabaseID   uint64
 	lastDropSequence wal.Sequence
@@ -85,7 +84,7 @@ func (s *Store) GetFlushLatency() time.Duration { return s.commitLog.GetStatisti
 // GetCounters returns the counters of the store and its logs.
 func (s *Store) GetCounters() []wire.Counter {
 	s.mutex.RLock()
-	databaseCount := len(s.databases)
+	databaseCount := s.databaseCount
 	s.mutex.RUnlock()
 	return slices.Concat(s.commitLog.GetCounters("commit_log"), s.chunkLog.GetCounters("chunk_log"), []wire.Counter{
 		{Name: "lock_objects", Value: uint64(databaseCount)},
@@ -93,14 +92,17 @@ func (s *Store) GetCounters() []wire.Counter {
 	})
 }
 
-// GetDatabase returns the database called name, or nil.
-func (s *Store) GetDatabase(name string) *Database {
+// GetDatabase returns the database called name in group, or nil.
+func (s *Store) GetDatabase(name string, group placement.GroupIndex) *Database {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.databases[name]
+	if state := s.groups[group]; state != nil {
+		return state.databases[name]
+	}
+	return nil
 }
 
-// CreateDatabase returns the database called name, and adds it to group if it
+// CreateDatabase returns the database called name in group, and adds it if it
 // does not exist. A new database is not stored before its first mutation.
 func (s *Store) CreateDatabase(name string, group placement.GroupIndex) *Database {
 	s.mutex.Lock()
@@ -113,13 +115,12 @@ func (s *Store) CreateDatabase(name string, group placement.GroupIndex) *Databas
 }
 
 func (s *Store) ensureDatabaseLocked(name string, group placement.GroupIndex) *Database {
-	database := s.databases[name]
-	if database == nil {
-		database = &Database{store: s, name: name, group: group}
-		s.databases[name] = database
-		s.ensureGroupLocked(group).databases[name] = database
+	databases := s.ensureGroupLocked(group).databases
+	if databases[name] == nil {
+		databases[name] = &Database{store: s, name: name, group: group}
+		s.databaseCount++
 	}
-	return database
+	return databases[name]
 }
 
 func (s *Store) assignDatabaseIDLocked(database *Database) {
@@ -146,10 +147,13 @@ func (s *Store) ListDatabases(group placement.GroupIndex) []*Database {
 	return nil
 }
 
-func (s *Store) listAllDatabases() []*Database {
+func (s *Store) listAllDatabases() (databases []*Database) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return sortDatabases(s.databases)
+	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
+		databases = append(databases, sortDatabases(s.groups[group].databases)...)
+	}
+	return databases
 }
 
 func sortDatabases(databases map[string]*Database) []*Database {
@@ -197,59 +201,4 @@ func replaceLocation(field *wal.Location, location wal.Location, free freeFunc) 
 		free(*field)
 	}
 	*field = location
-}
-
-// DropGroup durably removes the databases and the merged generation of group.
-// The mutators of a removed Database fail with wire.StatusNotFound.
-func (s *Store) DropGroup(group placement.GroupIndex) error {
-	sequence, databases, err := s.appendDropGroup(group)
-	if err == nil {
-		err = s.commitLog.WaitDurable(sequence)
-	}
-	if err != nil {
-		return fmt.Errorf("drop group %d: %w", group, err)
-	}
-	for _, database := range databases {
-		database.mutex.Lock()
-		chunks := database.trimChunksLocked(math.MaxUint64)
-		database.mutex.Unlock()
-		chunks.NotifyDurable(nil)
-	}
-	return nil
-}
-
-func (s *Store) appendDropGroup(group placement.GroupIndex) (wal.Sequence, []*Database, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	state := s.groups[group]
-	if state == nil {
-		return s.lastDropSequence, nil, nil
-	}
-	// No mutator or compaction may append an entry of these databases after the tombstone.
-	databases := sortDatabases(state.databases)
-	for _, database := range databases {
-		database.mutex.Lock()
-		defer database.mutex.Unlock()
-	}
-	location, sequence, err := s.appendEntry(entry{kind: kindDropGroup, group: group}, s.commitLog.AppendReserved)
-	if err != nil {
-		return 0, nil, err
-	}
-	s.commitLog.Free(location)
-	s.removeGroupLocked(group, s.commitLog.Free)
-	s.lastDropSequence = sequence
-	return sequence, databases, nil
-}
-
-// removeGroupLocked also requires the locks of the group's databases.
-func (s *Store) removeGroupLocked(group placement.GroupIndex, free freeFunc) {
-	state := s.ensureGroupLocked(group)
-	state.setMerged(0, wal.Location{}, free)
-	for name, database := range state.databases {
-		database.isDropped = true
-		database.trimRecordsLocked(math.MaxUint64, free)
-		replaceLocation(&database.stateLocation, wal.Location{}, free)
-		delete(s.databases, name)
-	}
-	delete(s.groups, group)
 }

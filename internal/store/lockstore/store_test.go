@@ -55,7 +55,7 @@ func TestReadLogReportsOnlyADurableCheckpoint(t *testing.T) {
 	_, err := database.SetCheckpoint(createCheckpoint(9))
 	require.NoError(t, err)
 	expected := readWholeLog(t, database, true).Checkpoint
-	if _, actual, last := openStore(t, fileSystem.CloneDurable()).GetDatabase("a").GetState(); !reflect.DeepEqual(actual, expected) || last.LSN != 9 {
+	if _, actual, last := openStore(t, fileSystem.CloneDurable()).GetDatabase("a", 0).GetState(); !reflect.DeepEqual(actual, expected) || last.LSN != 9 {
 		t.Errorf("durable checkpoint is %+v and last position %+v, expected %+v", actual, last, expected)
 	}
 }
@@ -199,7 +199,7 @@ func TestCorruptRecordIsNeitherServedNorDeniedAndCanBeRepaired(t *testing.T) {
 		waitUntilIdle()
 
 		store = openStore(t, fileSystem.Crash())
-		database := store.GetDatabase("idle")
+		database := store.GetDatabase("idle", 0)
 		if _, err := database.ReadLog(0, math.MaxUint64, false); !errors.Is(err, wire.StatusCorrupt) {
 			t.Errorf("ReadLog: %v, expected StatusCorrupt", err)
 		}
@@ -259,15 +259,15 @@ func TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	for kind := kindState; kind <= kindChunk; kind++ {
+	for kind := kindState; kind <= kindDropDatabase; kind++ {
 		f.Add(codec.AppendValue(nil, &entry{
 			kind: kind, name: "a", checkpoint: createCheckpoint(3), logEntry: wire.LogEntry{Record: *createRecord(4, 1, 5)}, chunk: []byte("b"),
 		}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := decodeEntry(data); err == nil {
-			if actual, err := decodeEntry(codec.AppendValue(nil, expected)); err != nil || !reflect.DeepEqual(actual, expected) || data[0]&0x7f != 1 {
-				t.Errorf("round trip of %x gave %+v and %v, expected %+v in format version 1", data, actual, err, expected)
+			if actual, err := decodeEntry(codec.AppendValue(nil, expected)); err != nil || !reflect.DeepEqual(actual, expected) || data[0]&0x7f != 1 && data[0]&0x7f != 2 {
+				t.Errorf("round trip of %x gave %+v and %v, expected %+v in format version 1 or 2", data, actual, err, expected)
 			}
 		}
 	})

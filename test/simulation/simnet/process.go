@@ -151,15 +151,14 @@ func (c *call) deliverRequest() {
 		time.AfterFunc(connectionErrorDelay, c.resetConnection)
 		return
 	}
-	request := decodeMessage[wire.Request](bytes.Clone(c.encoding)).Body
-	var transientPayload []byte
-	if appendRequest, isAppend := request.(*wire.Append); isAppend {
-		transientPayload = appendRequest.Record.Payload
-	}
+	encoding := bytes.Clone(c.encoding)
+	request := decodeMessage[wire.Request](encoding).Body
 	r := &responder{call: c, server: server, message: c.message}
 	r.message.HandledAt = time.Now()
 	server.handler.HandleRequest(&c.client.peer, request, r)
-	clear(transientPayload)
+	if wire.IsTransient(request.GetType()) {
+		clear(encoding)
+	}
 	isQueued := r.queued.Load() != nil
 	server.handler.FinishBatch(c.lane)
 	if isQueued {

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+// appendRecords stores each record of a frame that passes its own checks.
+func (n *Node) appendRecords(c *call, peer *transport.Peer, request *wire.Append) {
+	var lastSequence wal.Sequence
+	var refusals []wire.Refusal
+	var lastErr error
+	now := n.options.Clock()
+	for index := range request.Records {
+		sequence, err := n.appendRecord(peer, &request.Records[index], now)
+		if err != nil {
+			refusals, lastErr = append(refusals, wire.Refusal{Index: uint32(index), Status: wire.GetStatus(err), Detail: err.Error()}), err
+		}
+		lastSequence = max(lastSequence, sequence)
+	}
+	n.counters.appendedFrames.Add(1)
+	n.counters.appendedRecords.Add(uint64(len(request.Records) - len(refusals)))
+	hasOtherStatus := func(refusal wire.Refusal) bool { return refusal.Status != refusals[0].Status }
+	if len(refusals) > 0 && (len(refusals) < len(request.Records) || slices.ContainsFunc(refusals, hasOtherStatus)) {
+		c.body, lastErr = &wire.AppendResult{Refusals: refusals}, nil
+	}
+	c.replyWhenDurable(lastSequence, lastErr)
+}
+
+func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, now time.Duration) (wal.Sequence, error) {
+	record := &request.Record
+	if err := cmp.Or(authorizeName(peer, request.Name), checkPayloadSize(record.Payload)); err != nil {
+		return 0, err
+	}
+	if checksum := record.ComputeChecksum(); checksum != record.Checksum {
+		return 0, fmt.Errorf("%w: record at LSN %d has checksum %016x, expected %016x", wire.StatusInvalid, record.LSN, checksum, record.Checksum)
+	}
+	if record.Next != request.Group {
+		if _, err := n.resolveGroup(&wire.Route{Name: request.Name, Group: record.Next}); err != nil {
+			return 0, err
+		}
+	}
+	return n.applyGuarded(&request.Guard, now, func(l *lease) (wal.Sequence, error) {
+		if err := l.database.CheckConflict(request.Epoch, record.Position); err != nil {
+			return 0, err
+		}
+		return l.database.PutRecord(request.Epoch, record)
+	})
+}

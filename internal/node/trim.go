@@ -1,0 +1,123 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/fanout"
+	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/wire"
+)
+
+const (
+	// trimPollConcurrency is the number of databases whose home groups a node asks at a time.
+	trimPollConcurrency = 16
+	// lateProbeTimeout is the extra wait for the home members outside the first majority.
+	lateProbeTimeout = 50 * time.Millisecond
+)
+
+// trimLog needs no epoch, because a checkpoint that a majority holds is final.
+func (n *Node) trimLog(request *wire.TrimLog) error {
+	if err := checkHomeRoute(&request.Route, false); err != nil {
+		return err
+	}
+	v, err := n.lockVoter(&request.Route)
+	if err != nil {
+		return err
+	}
+	defer v.mutex.Unlock()
+	if l := v.findLease(); l != nil {
+		_, err = l.database.SetCheckpoint(wire.Checkpoint{Position: request.Position})
+	}
+	return err
+}
+
+// listMovedLogs returns the databases in a group that is not their home.
+func (n *Node) listMovedLogs(layout placement.Layout, index placement.GroupIndex) []*lockstore.Database {
+	return slices.DeleteFunc(n.locks.ListDatabases(index), func(database *lockstore.Database) bool {
+		return layout.GetLockGroup(database.GetName()) == index
+	})
+}
+
+// pollCheckpoints trims the moved logs in a group whose owners have died, or whose wire.TrimLog was lost.
+func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupIndex) error {
+	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
+	defer cancel()
+	var polls errgroup.Group
+	polls.SetLimit(trimPollConcurrency)
+	for _, database := range n.listMovedLogs(clusterMap.Layout, index) {
+		if database.HasData() && ctx.Err() == nil {
+			polls.Go(func() error {
+				_, err := database.SetCheckpoint(wire.Checkpoint{Position: n.fetchTrimPosition(ctx, clusterMap, database.GetName())})
+				return err
+			})
+		}
+	}
+	return polls.Wait()
+}
+
+// fetchTrimPosition returns the highest checkpoint that a majority of the home group of name has reached, or the zero position.
+func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map, name string) wire.Position {
+	home := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
+	probes := fanout.NewCollector(len(home.Members))
+	probes.Check = fanout.RequireBody[*wire.LockState]
+	for _, member := range home.Members {
+		request := &wire.Probe{Route: wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined}}
+		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.LaneControl, request, probes.AddRequest(member.Node))
+	}
+	if probes.AwaitSuccesses(ctx, home.CountMajority()) != nil {
+		return wire.Position{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lateProbeTimeout)
+	defer cancel()
+	probes.AwaitAll(ctx)
+	return selectTrimPosition(probes.Successes, home.CountMajority())
+}
+
+func selectTrimPosition(probes []fanout.Response, majority int) wire.Position {
+	positions := make([]wire.Position, len(probes))
+	for index, probe := range probes {
+		positions[index] = probe.Reply.Body.(*wire.LockState).Checkpoint.Position
+	}
+	slices.SortFunc(positions, func(left, right wire.Position) int { return cmp.Compare(right.LSN, left.LSN) })
+	return positions[majority-1]
+}
+
+// emptyLogState is the state of a moved log without data, and the node's clock when it was first observed.
+type emptyLogState struct {
+	epoch, trimLSN uint64
+	time           time.Duration
+}
+
+// forgetEmptyLogs drops the moved logs in a group that have no data, and whose epoch and trim LSN
+// have not changed for retention. checkReading then refuses every sender that they would have stopped.
+func (n *Node) forgetEmptyLogs(layout placement.Layout, index placement.GroupIndex, retention time.Duration) error {
+	databases, g := n.listMovedLogs(layout, index), &n.groups[index]
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.latestTime = n.options.Clock()
+	for _, database := range slices.DeleteFunc(databases, (*lockstore.Database).HasData) {
+		l := g.ensureLease(database)
+		lock, checkpoint, _ := database.GetState()
+		if l.emptyState == nil || l.emptyState.epoch != lock.Epoch || l.emptyState.trimLSN != checkpoint.LSN {
+			l.emptyState = &emptyLogState{lock.Epoch, checkpoint.LSN, g.latestTime}
+		}
+		if g.latestTime-l.emptyState.time < retention {
+			continue
+		}
+		isDropped, err := database.DropIfEmpty()
+		if err != nil {
+			return err
+		}
+		if isDropped {
+			delete(g.leases, database.GetName())
+		}
+	}
+	return nil
+}
