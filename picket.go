@@ -25,8 +25,8 @@ import (
 
 	"github.com/mattn/go-sqlite3"
 
-	"github.com/pumice-fleetworks/picket/internal/sqlitevfs"
-	"github.com/pumice-fleetworks/picket/internal/sqlitevfs/linked"
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs"
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
 func init() {

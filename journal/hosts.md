@@ -48,7 +48,7 @@ laptop, could be `healthy`. No placement protects such a cluster from the loss o
   only once all members have answered (`TestRegressionRestartedHostMergesFromOtherHosts`). It also counts while a member is down, or a power loss that kills one node would block the group.
 
 **Any move that lowers the penalty is as good as another.** The planner moved a replica away from a standby on its host, which copies shards, instead of moving the standby.
-A replica now moves only if that gains more. The table starts from the placement of 0.1.0 (`go test ./internal/placement -v -run ColocatedGroups`):
+A replica now moves only if that gains more. The table starts from the placement of 0.1.0 (`go test ./internal/protocol/placement -v -run ColocatedGroups`):
 
 | Hosts × nodes, racks | Groups | With too many copies on a host | Replicas copied at first | Replicas copied now |
 |---|---|---|---|---|

@@ -78,5 +78,5 @@ Three imports into one cluster gave 173, 164 and 142, and their exports 236, 209
 ## Testing the locks
 
 The end-to-end test with a live writer still passed with the locks and the state comparison removed: its file is
-read in one system call. The tests in `internal/sqlitefile` therefore hold a snapshot open while a writer acts.
+read in one system call. The tests in `internal/admin/sqlitefile` therefore hold a snapshot open while a writer acts.
 All four fail without those two mechanisms.

@@ -19,7 +19,7 @@ guarantees termination. Differences up to 1/16 of the mean are tolerated, so tha
 copied about once and not moved again for balance. Ties between equally loaded nodes are broken by a hash of
 node and load; round robin would repeat the same few groups, and a node would repair from a handful of peers.
 
-Measured with `go test ./internal/placement -v -run Large -bench .`, on a shared 32-core machine:
+Measured with `go test ./internal/protocol/placement -v -run Large -bench .`, on a shared 32-core machine:
 
 | Nodes, racks, groups | Lost rack: replicas lost | Replicas copied | Map versions | Largest deviation: replicas, members |
 |---|---|---|---|---|

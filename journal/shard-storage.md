@@ -14,7 +14,7 @@ A part is acknowledged from a log; a fold writes it in place later. A budget of 
 and stands for in-place checkpoints. It still pays for the log (about 1.3 KB per commit), which a true in-place
 design would need too, as protection against torn blocks.
 
-`go test ./internal/store/shardstore -run '^$' -bench Checkpoint -benchtime 400000x`: one replica, 1 GiB in 16 shards, in the page
+`go test ./internal/node/shardstore -run '^$' -bench Checkpoint -benchtime 400000x`: one replica, 1 GiB in 16 shards, in the page
 cache, 3 blocks of 400 changed bytes per commit. CPU includes generating the deltas. One run each, at load 60 to 80,
 before pacing and joined writes; an earlier run at load 17 gave the CPU time in brackets.
 

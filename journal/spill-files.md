@@ -13,7 +13,7 @@ A local database is safe from the first case, because SQLite syncs its journal.
 |---|---|
 | `fsync` before the first read | Not built. It forces short-lived data to the disk, and misses damage that the device does not report |
 | A checksum beside each block in the file | Not built. A lost overwrite leaves an older block with a valid checksum, and a lost first write looks like a hole |
-| A CRC-32C of each 4 KiB in memory | Kept, as `internal/spillfile`. It takes 1 MiB for each GiB of a dense file |
+| A CRC-32C of each 4 KiB in memory | Kept, as `internal/client/spillfile`. It takes 1 MiB for each GiB of a dense file |
 
 - A journal stays in C memory up to 2 MiB. Beyond that C keeps its latest run of writes, up to 128 KiB, because SQLite writes each page in three calls.
   A read never flushes that buffer, so a rollback needs no space on a full disk.

@@ -8,7 +8,7 @@ live forever. The budget is 30-65 µs of CPU and 20 KiB of disk writes per commi
 
 ## Decision
 
-Lock objects and a record index live in memory. One log per node (`internal/store/wal`) makes them durable, with group
+Lock objects and a record index live in memory. One log per node (`internal/node/wal`) makes them durable, with group
 commit over all databases. Chunks and shard deltas have a log each, so a commit never waits behind their bytes in a batch.
 [log-recovery.md](log-recovery.md) covers the format and [log-space.md](log-space.md) compaction and the full disk.
 

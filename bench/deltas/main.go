@@ -20,8 +20,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	_ "github.com/mattn/go-sqlite3"
 
-	"github.com/pumice-fleetworks/picket/internal/delta"
-	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const pageSize = placement.BlockSize

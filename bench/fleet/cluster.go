@@ -18,9 +18,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
-	"github.com/pumice-fleetworks/picket/internal/config"
-	"github.com/pumice-fleetworks/picket/internal/deployment"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 )
 
 // run is the records of all machines.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 )
 
 // openResult is the cost of one database in a new process, including its connections and the cluster map.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 )
 
 const (

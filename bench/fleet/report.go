@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
-	"github.com/pumice-fleetworks/picket/internal/status"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 )
 
 const (

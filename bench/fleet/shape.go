@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 )
 
 // largeFlags give 133 databases of 100 MB a block cache of 1%, which is five eighths of the budget.

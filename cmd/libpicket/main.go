@@ -3,7 +3,7 @@
 //	go build -buildmode=c-shared -o bin/libpicket.so ./cmd/libpicket
 package main
 
-// #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/sqlitevfs
+// #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/client/sqlitevfs
 // #cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create -Wl,--wrap=malloc -Wl,--wrap=free
 import "C"
 
@@ -11,8 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/pumice-fleetworks/picket/internal/heapgoal"
-	"github.com/pumice-fleetworks/picket/internal/sqlitevfs" // Also defines what extension.c calls.
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs" // Also defines what extension.c calls.
+	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
 )
 
 // The host does not use this Go runtime, so the extension may tune it.

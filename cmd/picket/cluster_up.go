@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pumice-fleetworks/picket/internal/localcluster"
+	"github.com/pumice-fleetworks/picket/internal/admin/localcluster"
 )
 
 func newClusterUpCommand(directory *string) *cobra.Command {

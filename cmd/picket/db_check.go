@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 )
 
 func newCheckCommand(flags *databaseFlags) *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // parseNodeID accepts an ID as `picket status` shows it, or node-I, the name in the file names, which is ID I+1.

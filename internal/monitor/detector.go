@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // detector turns missing heartbeats into failures. It counts only the time

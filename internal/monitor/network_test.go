@@ -1,8 +1,8 @@
 package monitor_test
 
 import (
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // emptyNodes is a network whose nodes store nothing.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // ErrVersionConflict reports that the stored map is not the one that SaveMap was to replace.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // appendRecords stores each record of a frame that passes its own checks.

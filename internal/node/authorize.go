@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // authorizeRequest checks the requests that concern one database or all. The handlers

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // pointReadBatch holds the point reads of the current batch of transport.LaneRead. A miss of the page cache

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/pumice-fleetworks/picket/internal/disk"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
 // readFile returns up to maxSize bytes of a file in the data directory.

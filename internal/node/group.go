@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/channels"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // group is this process's state for one placement group.
@@ -41,7 +41,7 @@ func (g *group) isVoterLocked(row *placement.Group, node placement.NodeID) bool 
 }
 
 // inheritLease makes the lease of database last at least until expiry. Its holder is unknown, so no contender can end it early.
-func (g *group) inheritLease(database *lockstore.Database, expiry time.Duration) {
+func (g *group) inheritLease(database *logstore.Database, expiry time.Duration) {
 	l := g.ensureLease(database)
 	l.expiry, l.holderToken = max(l.expiry, expiry), 0
 }

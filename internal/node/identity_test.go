@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
 func TestRestartMakesTheEntriesOfAnInterruptedStartDurable(t *testing.T) {

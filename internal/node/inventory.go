@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/codec"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // inventoryPageSize is the size in bytes after which a wire.Inventory gets no further group.
@@ -72,7 +72,7 @@ func (n *Node) isVoter(index placement.GroupIndex) bool {
 
 // readRequiredCheckpoint returns the stored checkpoint, or the one that the commit of a load implies.
 // That commit is the second record above the checkpoint of an empty database.
-func readRequiredCheckpoint(database *lockstore.Database, layout placement.Layout) wire.Checkpoint {
+func readRequiredCheckpoint(database *logstore.Database, layout placement.Layout) wire.Checkpoint {
 	_, checkpoint, last := database.GetState()
 	commitLSN := checkpoint.LSN + 2
 	if checkpoint.Size > 0 || last.LSN < commitLSN {

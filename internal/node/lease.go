@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // maxHostSize is the limit in bytes of wire.Owner.Host.
@@ -15,7 +15,7 @@ const maxHostSize = 255
 
 // lease is the volatile part of a lock object. Outside the home group, expiry only shows that the owner has written recently.
 type lease struct {
-	database *lockstore.Database
+	database *logstore.Database
 	expiry   time.Duration
 	// holderToken is the owner that may replace or end the lease before expiry, or 0. It is not the
 	// lock's: a merge can store the lock of a contender while an owner with a lower epoch is alive.
@@ -37,7 +37,7 @@ func (v *voter) findLease() *lease {
 	return v.ensureLease(database)
 }
 
-func (g *group) ensureLease(database *lockstore.Database) *lease {
+func (g *group) ensureLease(database *logstore.Database) *lease {
 	if g.leases == nil {
 		g.leases = map[string]*lease{}
 	}

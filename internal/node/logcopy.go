@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/commitlog"
-	"github.com/pumice-fleetworks/picket/internal/fanout"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // localIndex is the index of the node's own log among those of a merge. The logs of merge.sources follow it.
@@ -113,7 +113,7 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	return nil
 }
 
-func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote *wire.LockState) (wal.Sequence, error) {
+func (m *merge) mergeLockLocked(g *group, database *logstore.Database, remote *wire.LockState) (wal.Sequence, error) {
 	local := database.GetLock()
 	merged := commitlog.MergeLocks(local, remote.Lock)
 	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
@@ -125,7 +125,7 @@ func (m *merge) mergeLockLocked(g *group, database *lockstore.Database, remote *
 	return database.SetLock(merged)
 }
 
-func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union) error {
+func (m *merge) storeUnion(database *logstore.Database, union *commitlog.Union) error {
 	if err := m.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (m *merge) storeUnion(database *lockstore.Database, union *commitlog.Union)
 
 // copyCheckpoint stores a checkpoint that may have freed chunks before copyChunks
 // read them. Without it the node would hold a record whose chunks exist nowhere.
-func (m *merge) copyCheckpoint(ctx context.Context, database *lockstore.Database, sources []commitlog.Source) error {
+func (m *merge) copyCheckpoint(ctx context.Context, database *logstore.Database, sources []commitlog.Source) error {
 	latest, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err != nil {
 		return err
@@ -150,7 +150,7 @@ func (m *merge) copyCheckpoint(ctx context.Context, database *lockstore.Database
 	return m.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
 }
 
-func (m *merge) copyChunks(ctx context.Context, database *lockstore.Database, chunks []wire.ChunkID) error {
+func (m *merge) copyChunks(ctx context.Context, database *logstore.Database, chunks []wire.ChunkID) error {
 	for _, id := range chunks {
 		if err := m.copyChunk(ctx, database, id); err != nil {
 			return err
@@ -160,7 +160,7 @@ func (m *merge) copyChunks(ctx context.Context, database *lockstore.Database, ch
 }
 
 // copyChunk skips a chunk that enough intact sources lack. A checkpoint has freed it, or it was never committed.
-func (m *merge) copyChunk(ctx context.Context, database *lockstore.Database, id wire.ChunkID) error {
+func (m *merge) copyChunk(ctx context.Context, database *logstore.Database, id wire.ChunkID) error {
 	request := &wire.ReadChunk{Route: m.getRoute(database.GetName()), ID: id}
 	var corruptIndexes []int
 	var failure, corruption error

@@ -15,14 +15,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/disk"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/repair"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/store/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/repair"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // Options configure a Node.
@@ -59,7 +59,7 @@ type Node struct {
 	options    Options
 	bootID     uint64
 	startTime  time.Time
-	locks      *lockstore.Store
+	locks      *logstore.Store
 	counters   counters
 	recordRate rateMeter
 	diskCheck  diskCheck
@@ -109,7 +109,7 @@ func Start(options Options) (*Node, error) {
 	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
-	locks, err := lockstore.Open(options.FileSystem, "locks", lockstore.Options{
+	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
 		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize,
 	})
 	if err != nil {

@@ -3,9 +3,9 @@ package node
 import (
 	"fmt"
 
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
 )
 
 // lockPageSize is the number of lock objects in one wire.LockList.
@@ -14,7 +14,7 @@ const lockPageSize = 1000
 // readDatabase calls read with the database of route, or with nil if the node has none. An
 // owner gets an answer only from a voter that passes checkVoter, even if it is a node.
 // A merging node, which names no generation, gets one from any source.
-func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter func(voter) error, read func(*lockstore.Database) error) error {
+func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter func(voter) error, read func(*logstore.Database) error) error {
 	index, err := n.resolveGroup(route)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 		}
 		return v.checkReading(request.Reading, retentionLeaseCount*v.leaseDuration)
 	}
-	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *lockstore.Database) (err error) {
+	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *logstore.Database) (err error) {
 		if database != nil {
 			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
 		}
@@ -61,7 +61,7 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 func (n *Node) readChunk(peer *transport.Peer, request *wire.ReadChunk) (*wire.Chunk, error) {
 	chunk := &wire.Chunk{}
 	// A chunk's ID proves its content, so the request needs no clock reading.
-	err := n.readDatabase(peer, &request.Route, func(voter) error { return nil }, func(database *lockstore.Database) (err error) {
+	err := n.readDatabase(peer, &request.Route, func(voter) error { return nil }, func(database *logstore.Database) (err error) {
 		if database == nil {
 			return fmt.Errorf("%w: database %q", wire.StatusNotFound, request.Name)
 		}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/clock"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -39,7 +39,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 	g, now := &n.groups[index], n.options.Clock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return slices.ContainsFunc(n.locks.ListDatabases(index), func(database *lockstore.Database) bool {
+	return slices.ContainsFunc(n.locks.ListDatabases(index), func(database *logstore.Database) bool {
 		lock, checkpoint, last := database.GetState()
 		if lock.IsReleased {
 			return checkpoint.LSN < last.LSN

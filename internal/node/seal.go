@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // retentionLeaseCount is, in leases, both the maximum age of the clock reading in a seal or

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/fanout"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 const (
@@ -39,8 +39,8 @@ func (n *Node) trimLog(request *wire.TrimLog) error {
 }
 
 // listMovedLogs returns the databases in a group that is not their home.
-func (n *Node) listMovedLogs(layout placement.Layout, index placement.GroupIndex) []*lockstore.Database {
-	return slices.DeleteFunc(n.locks.ListDatabases(index), func(database *lockstore.Database) bool {
+func (n *Node) listMovedLogs(layout placement.Layout, index placement.GroupIndex) []*logstore.Database {
+	return slices.DeleteFunc(n.locks.ListDatabases(index), func(database *logstore.Database) bool {
 		return layout.GetLockGroup(database.GetName()) == index
 	})
 }
@@ -102,7 +102,7 @@ func (n *Node) forgetEmptyLogs(layout placement.Layout, index placement.GroupInd
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.latestTime = n.options.Clock()
-	for _, database := range slices.DeleteFunc(databases, (*lockstore.Database).HasData) {
+	for _, database := range slices.DeleteFunc(databases, (*logstore.Database).HasData) {
 		l := g.ensureLease(database)
 		lock, checkpoint, _ := database.GetState()
 		if l.emptyState == nil || l.emptyState.epoch != lock.Epoch || l.emptyState.trimLSN != checkpoint.LSN {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/store/wal"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // checkDeadline rejects a write from a lapsed lease, even if this node has missed the new owner's fence.
@@ -79,7 +79,7 @@ func (n *Node) writeChunk(request *wire.WriteChunk) error {
 	if checksum := wire.ComputeChunkChecksum(request.Payload); checksum != request.ID.Checksum {
 		return fmt.Errorf("%w: chunk has checksum %016x, expected %016x", wire.StatusInvalid, checksum, request.ID.Checksum)
 	}
-	var database *lockstore.Database
+	var database *logstore.Database
 	checkGuard := func() error {
 		_, err := n.applyGuarded(&request.Guard, n.options.Clock(), func(l *lease) (wal.Sequence, error) {
 			database = l.database

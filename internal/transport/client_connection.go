@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/panics"
-	"github.com/pumice-fleetworks/picket/internal/spin"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/platform/spin"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (

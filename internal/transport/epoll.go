@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pumice-fleetworks/picket/internal/blocking"
+	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"io"
 	"sync"
 
-	"github.com/pumice-fleetworks/picket/internal/channels"
-	"github.com/pumice-fleetworks/picket/internal/codec"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Frame layout, little-endian: payloadSize (4 bytes) | requestID (8 bytes) | payload.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // fragmentedReader returns errWouldBlock after every fragment.

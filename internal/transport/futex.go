@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/pumice-fleetworks/picket/internal/blocking"
+	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
 )
 
 const (

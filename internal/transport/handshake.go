@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const handshakeTimeout = 5 * time.Second

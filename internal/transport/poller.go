@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pumice-fleetworks/picket/internal/panics"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
 type pollerOptions struct {

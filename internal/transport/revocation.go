@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Both sides of a connection send their revocations when it opens, and again when they learn of

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pumice-fleetworks/picket/internal/spin"
+	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 const (

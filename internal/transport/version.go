@@ -6,8 +6,8 @@ import (
 	"io"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/codec"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // upgradeAdvice ends every error that a difference between two releases causes. There is no

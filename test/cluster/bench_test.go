@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -15,7 +15,7 @@ const fencedDatabase = "fenced"
 
 var rejectionCounters = []string{"rejected_stale_epoch", "rejected_lease_expired", "rejected_deadline_expired"}
 
-var leaseCheckPatch = harness.Patch{Path: "internal/quorum/lease.go", Function: "hasValidLease", Statement: "return true"}
+var leaseCheckPatch = harness.Patch{Path: "internal/client/quorum/lease.go", Function: "hasValidLease", Statement: "return true"}
 
 func isMessage[T wire.Message](message wire.Message) bool {
 	_, matches := message.(T)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket/internal/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 

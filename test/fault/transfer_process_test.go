@@ -18,7 +18,7 @@ import (
 	_ "github.com/mattn/go-sqlite3" // For source files and exports.
 	"github.com/zeebo/xxh3"
 
-	"github.com/pumice-fleetworks/picket/internal/catalog"
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )

@@ -15,17 +15,17 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"blocking", "channels", "clock", "codec", "durable", "heapgoal", "panics", "spillfile", "spin"},
-	{"disk", "placement", "sqlitefile"},
-	{"delta", "disk/memdisk", "volume/blockcache", "wire"},
-	{"store/wal", "transport"},
-	{"audit", "fanout", "security", "store/lockstore", "store/shardstore"},
-	{"commitlog", "config", "repair", "store/shardstore/shardtest"},
-	{"deployment", "node", "quorum", "status"},
-	{"localcluster", "metrics", "monitor", "volume"},
-	{"catalog", "monitor/etcdstore", "monitor/monitortest", "sqlitevfs"},
-	{"monitor/daemon", "sqlitevfs/linked"},
-	{"bench"},
+	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "client/spillfile", "platform/spin"},
+	{"platform/disk", "protocol/placement", "admin/sqlitefile"},
+	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "protocol/wire"},
+	{"node/wal", "transport"},
+	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
+	{"protocol/commitlog", "platform/config", "node/repair", "node/shardstore/shardtest"},
+	{"admin/deployment", "node", "client/quorum", "admin/status"},
+	{"admin/localcluster", "platform/metrics", "monitor", "client/volume"},
+	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/sqlitevfs"},
+	{"monitor/daemon", "client/sqlitevfs/linked"},
+	{"admin/bench"},
 }
 
 // listPackages returns the lines that `go list` prints.
@@ -58,11 +58,11 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 func TestProgramsOmitForbiddenPackages(t *testing.T) {
 	testPackages := []string{
 		"testing", modulePath + "/test",
-		internalPrefix + "disk/memdisk", internalPrefix + "monitor/monitortest", internalPrefix + "store/shardstore/shardtest",
+		internalPrefix + "platform/disk/memdisk", internalPrefix + "monitor/monitortest", internalPrefix + "node/shardstore/shardtest",
 	}
 	serverPackages := []string{
 		"go.etcd.io", "google.golang.org/grpc", "github.com/prometheus", "net/http",
-		internalPrefix + "disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "repair", internalPrefix + "store",
+		internalPrefix + "platform/disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "admin",
 	}
 	for program, forbiddenPaths := range map[string][]string{
 		modulePath: slices.Concat(testPackages, serverPackages),

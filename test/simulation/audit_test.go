@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/audit"
-	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/status"
-	"github.com/pumice-fleetworks/picket/internal/store/lockstore"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // lockStoreDirectory is where a node keeps its lock store.
@@ -56,7 +56,7 @@ func (c *cluster) checkCopies(key recordKey) error {
 func (c *cluster) checkDurableRecord(snapshot *memdisk.FileSystem, key recordKey) (err error) {
 	snapshot.SetLatency(0)
 	snapshot.SetCapacity(0)
-	store, err := lockstore.Open(snapshot, lockStoreDirectory, lockstore.Options{SegmentSize: c.SegmentSize})
+	store, err := logstore.Open(snapshot, lockStoreDirectory, logstore.Options{SegmentSize: c.SegmentSize})
 	if err != nil {
 		return err
 	}

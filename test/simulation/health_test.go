@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/status"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // observationTime exceeds the timeouts of the monitors in these tests, and several rounds of repair.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/quorum"
-	"github.com/pumice-fleetworks/picket/internal/volume"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )

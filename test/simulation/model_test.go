@@ -8,7 +8,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
 )
 

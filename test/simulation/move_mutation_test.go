@@ -9,30 +9,30 @@ func listMoveMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "getRoute", Statement: "return wire.Route{Name: name}",
 		}, "TestRuleMovedLogIsMerged", "not a chain"},
 		{"wait for a move", harness.Patch{
-			Path: "internal/quorum/own_record.go", Function: "finishOwnRecord",
+			Path: "internal/client/quorum/own_record.go", Function: "finishOwnRecord",
 			Statement: "if move := w.unfinished; move != nil { _ = w.replicateRecord(*move, 0); w.session.setCommitted(move.Position, true); w.unfinished = nil }",
 		}, "TestRuleNewGroupWaitsForMove", "number of records sent to the new group"},
 		{"reservation of the chunks' LSN", harness.Patch{
-			Path: "internal/quorum/own_record.go", Function: "isNextLSNReserved", Statement: "return false",
+			Path: "internal/client/quorum/own_record.go", Function: "isNextLSNReserved", Statement: "return false",
 		}, "TestRuleNoRecordSeparatesChunksFromIndex", "LSN of the index"},
 		{"seal", harness.Patch{
 			Path: "internal/node/seal.go", Function: "sealLog", Statement: "request.Epoch = 1",
 		}, "TestRuleTakeoverSealsEachGroup", "after it granted epoch"},
 		{"pursuit of a move on a minority", harness.Patch{
-			Path: "internal/quorum/log_reader.go", Function: "readGroup",
+			Path: "internal/client/quorum/log_reader.go", Function: "readGroup",
 			Statement: "if logGroup != placement.HomeGroup && slices.ContainsFunc(r.listHomeStates(), func(state *wire.LockState) bool { return state.Last.LSN == 0 }) " +
 				"{ return &commitlog.Union{}, nil }",
 		}, "TestRuleTakeoverFollowsMoveOnMinority", "does not see exactly the acknowledged commits"},
 		{"rewrite of a move", harness.Patch{
-			Path: "internal/quorum/log_writer.go", Function: "replicateRecord",
+			Path: "internal/client/quorum/log_writer.go", Function: "replicateRecord",
 			Statement: "if s := w.session; record.OriginEpoch != s.epoch.Load() && len(record.Payload) > 0 && record.Next != s.getCommitted().Next " +
 				"{ s.setCommitted(record.Position, false); return nil }",
 		}, "TestRuleTakeoverFollowsMoveOnMinority", "state after an open on CDE"},
 		{"seal of a reacquisition", harness.Patch{
-			Path: "internal/quorum/epoch.go", Function: "sealLogEnd", Statement: "return nil",
+			Path: "internal/client/quorum/epoch.go", Function: "sealLogEnd", Statement: "return nil",
 		}, "TestRuleReacquisitionSealsLog", "commit after another owner's open"},
 		{"barrier of a reacquisition", harness.Patch{
-			Path: "internal/quorum/own_record.go", Function: "appendLateBarrier", Statement: "return",
+			Path: "internal/client/quorum/own_record.go", Function: "appendLateBarrier", Statement: "return",
 		}, "TestRuleReacquisitionEndsWithBarrier", "a barrier was sent"},
 		{"majority for a trim", harness.Patch{
 			Path: "internal/node/trim.go", Function: "selectTrimPosition", Statement: "majority = 1",
@@ -41,16 +41,16 @@ func listMoveMutations() []mutation {
 			Path: "internal/node/trim.go", Function: "pollCheckpoints", Statement: "return nil",
 		}, "TestRuleTrimNeedsCheckpointOnMajority", "checkpoint on all members"},
 		{"check of the trim LSN", harness.Patch{
-			Path: "internal/commitlog/chain.go", Function: "CheckTrim", Statement: "return nil",
+			Path: "internal/protocol/commitlog/chain.go", Function: "CheckTrim", Statement: "return nil",
 		}, "TestRuleTrimAboveCheckpointRereadsHome", "number of records sent below the checkpoint"},
 		{"restart from the home group", harness.Patch{
-			Path: "internal/quorum/recovery.go", Function: "rereadHome", Statement: "reader.term = s.client.startLeaseTerm(); return reader, nil",
+			Path: "internal/client/quorum/recovery.go", Function: "rereadHome", Statement: "reader.term = s.client.startLeaseTerm(); return reader, nil",
 		}, "TestRuleNewReadingsRereadHome", "number of records sent below the checkpoint"},
 		{"check of the clock reading", harness.Patch{
 			Path: "internal/node/seal.go", Function: "checkReading", Statement: "return nil",
 		}, "TestRuleForgottenEpochAdmitsNoStaleOwner", "after it granted epoch"},
 		{"confirmation of the clock reading", harness.Patch{
-			Path: "internal/quorum/lease.go", Function: "buildGuard", Statement: "s.term.Load().readings = s.client.copyClockReadings()",
+			Path: "internal/client/quorum/lease.go", Function: "buildGuard", Statement: "s.term.Load().readings = s.client.copyClockReadings()",
 		}, "TestRuleForgottenEpochAdmitsNoStaleOwner", "after it granted epoch"},
 		{"age limit of an append's reading", harness.Patch{
 			Path: "internal/node/seal.go", Function: "checkReading", Statement: "maxAge = retentionLeaseCount * v.leaseDuration",
@@ -62,10 +62,10 @@ func listMoveMutations() []mutation {
 			Path: "internal/node/trim.go", Function: "forgetEmptyLogs", Statement: "retention = 0",
 		}, "TestRuleEmptyLogIsForgottenAfterRetention", "before the retention ends"},
 		{"move before a close", harness.Patch{
-			Path: "internal/quorum/own_record.go", Function: "MoveLogHome", Statement: "return head",
+			Path: "internal/client/quorum/own_record.go", Function: "MoveLogHome", Statement: "return head",
 		}, "TestRuleCloseMovesLogHome", "number of seals"},
 		{"refusals in a frame", harness.Patch{
-			Path: "internal/quorum/replicate.go", Function: "isPartDurableLocked", Statement: "return true",
+			Path: "internal/client/quorum/replicate.go", Function: "isPartDurableLocked", Statement: "return true",
 		}, "TestRefusedRecordDelaysNoOther", "acknowledgements, expected 3"},
 	}
 }

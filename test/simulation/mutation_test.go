@@ -25,7 +25,7 @@ func listMutations() []mutation {
 			Path: "internal/node/write.go", Function: "checkDeadline", Statement: "return nil",
 		}, "TestPromiseNodesRejectLapsedLease", "after the lease had lapsed"},
 		{"barrier", harness.Patch{
-			Path: "internal/quorum/recovery.go", Function: "appendBarrier",
+			Path: "internal/client/quorum/recovery.go", Function: "appendBarrier",
 			Statement: "if len(recovery.Records) > 0 { return s.rewriteLastRecord(recovery) }",
 		}, "TestRuleOpenEndsWithBarrier", "state after an open on ABC"},
 		{"flush", harness.Patch{
@@ -38,41 +38,41 @@ func listMutations() []mutation {
 			Path: "internal/node/group.go", Function: "checkGeneration", Statement: "return nil",
 		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
 		{"shard version check of reads", harness.Patch{
-			Path: "internal/store/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MinVersion = 0",
+			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MinVersion = 0",
 		}, "TestRuleStaleReplicaRefusesReads", "state after an open"},
 		{"shard version check of batches", harness.Patch{
-			Path: "internal/store/shardstore/write.go", Function: "WritePart", Statement: "part.Base = 0",
+			Path: "internal/node/shardstore/write.go", Function: "WritePart", Statement: "part.Base = 0",
 		}, "TestRuleStaleReplicaRefusesBatches", "wrong bytes"},
 		{"shard version check of repair", harness.Patch{
-			Path: "internal/store/shardstore/damage.go", Function: "applyPatch", Statement: "page.State.Version = shard.header.Version",
+			Path: "internal/node/shardstore/damage.go", Function: "applyPatch", Statement: "page.State.Version = shard.header.Version",
 		}, "TestRuleCopyIsNotOlderThanDestination", "wrong bytes"},
 		{"upper version bound of reads", harness.Patch{
-			Path: "internal/store/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
+			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
 		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
 		{"rewrite of the last record", harness.Patch{
-			Path: "internal/quorum/log_writer.go", Function: "replicateRecord",
+			Path: "internal/client/quorum/log_writer.go", Function: "replicateRecord",
 			Statement: "if record.OriginEpoch != w.session.epoch.Load() { w.session.setCommitted(record.Position, false); return nil }",
 		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
 		{"merge of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
 		{"exclusion of checkpoints during a load", harness.Patch{
-			Path: "internal/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
+			Path: "internal/client/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},
 		{"fence of a load's shards", harness.Patch{
-			Path: "internal/quorum/recovery.go", Function: "countUsedShards", Statement: "return s.layout.CountShards(recovery.Checkpoint.Size)",
+			Path: "internal/client/quorum/recovery.go", Function: "countUsedShards", Statement: "return s.layout.CountShards(recovery.Checkpoint.Size)",
 		}, "TestRuleTakeoverFencesLoad", "number of fences"},
 		{"shard versions of a load", harness.Patch{
-			Path: "internal/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
+			Path: "internal/protocol/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
 		}, "TestRuleLoadSetsShardVersions", "A claims the checkpoint"},
 		{"load check of a discard", harness.Patch{
-			Path: "internal/repair/discard.go", Function: "readCheckpoints", Statement: "return nil, false, nil",
+			Path: "internal/node/repair/discard.go", Function: "readCheckpoints", Statement: "return nil, false, nil",
 		}, "TestRuleCorruptReplicaKeepsLoadedVersion", "version of shard 0 on A"},
 		{"audit before the end of a move", harness.Patch{
 			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
 		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},
 		{"check of the prefetched log", harness.Patch{
-			Path: "internal/quorum/log_reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
+			Path: "internal/client/quorum/log_reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/sqlitevfs/linked"
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -146,7 +146,7 @@ func TestTwoDatabasesReportFailureOfDeferredCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, harness.Patch{
-		Path: "internal/volume/transaction.go", Function: "Commit", Statement: "if t.GetSize() > 1<<20 { return ErrTooLarge }",
+		Path: "internal/client/volume/transaction.go", Function: "Commit", Statement: "if t.GetSize() > 1<<20 { return ErrTooLarge }",
 	})
 	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
 		client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath})

@@ -44,7 +44,7 @@ func TestPanicFailsOnlyItsDatabase(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, harness.Patch{
-		Path: "internal/volume/transaction.go", Function: "Commit", Statement: `if t.GetSize() > 1<<20 { panic("injected") }`,
+		Path: "internal/client/volume/transaction.go", Function: "Commit", Statement: `if t.GetSize() > 1<<20 { panic("injected") }`,
 	})
 	for _, journalMode := range journalModes {
 		client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath})

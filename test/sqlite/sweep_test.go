@@ -15,9 +15,9 @@ var sweepStrideFlag = flag.Int("sweep-stride", 23, "TestFailureAtEveryCall fails
 // pass and fails the next M. The PRAGMA answers whether the previous setting has failed a call.
 func buildFailingExtension(t *testing.T) string {
 	t.Helper()
-	const transactionPath = "internal/volume/transaction.go"
+	const transactionPath = "internal/client/volume/transaction.go"
 	return harness.BuildPatchedExtension(t,
-		harness.Patch{Path: "internal/volume/spill.go", Function: "FindTemporaryDirectory", Declarations: `
+		harness.Patch{Path: "internal/client/volume/spill.go", Function: "FindTemporaryDirectory", Declarations: `
 			var failureKind, successesLeft, failuresLeft = "", 1 << 30, 0
 			func ArmFailures(pragma string) string {
 				hasFailed := successesLeft < 0
@@ -33,9 +33,9 @@ func buildFailingExtension(t *testing.T) string {
 		harness.Patch{Path: transactionPath, Function: "ReadAt", Statement: "if err := InjectFailure(true); err != nil { return 0, err }"},
 		harness.Patch{Path: transactionPath, Function: "Truncate", Statement: "if err := InjectFailure(false); err != nil { return err }"},
 		harness.Patch{Path: transactionPath, Function: "Commit", Statement: "if err := InjectFailure(true); err != nil { return err }"},
-		harness.Patch{Path: "internal/sqlitevfs/pagestore.go", Function: "write", Statement: "if err := volume.InjectFailure(true); err != nil { return err }"},
-		harness.Patch{Path: "internal/sqlitevfs/database.go", Function: "readPadded", Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
-		harness.Patch{Path: "internal/sqlitevfs/file.go", Function: "runPragma",
+		harness.Patch{Path: "internal/client/sqlitevfs/pagestore.go", Function: "write", Statement: "if err := volume.InjectFailure(true); err != nil { return err }"},
+		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "readPadded", Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
+		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
 			Statement: `if strings.HasPrefix(name, "picket_fail") { return volume.ArmFailures(name), nil }`},
 	)
 }

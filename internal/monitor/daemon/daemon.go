@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/channels"
-	"github.com/pumice-fleetworks/picket/internal/config"
-	"github.com/pumice-fleetworks/picket/internal/metrics"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
-	"github.com/pumice-fleetworks/picket/internal/security"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/security"
 )
 
 // storeTimeout bounds the etcd calls of one request.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 func TestDiskRecordsOnlyRiseAndSurviveRestart(t *testing.T) {

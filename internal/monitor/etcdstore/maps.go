@@ -8,7 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pumice-fleetworks/picket/internal/monitor"
-	"github.com/pumice-fleetworks/picket/internal/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // The map is stored as a log, so that a version costs the rows that changed:

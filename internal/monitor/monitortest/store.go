@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/monitor"
-	"github.com/pumice-fleetworks/picket/internal/placement"
-	"github.com/pumice-fleetworks/picket/internal/wire"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // MemoryStore is the monitor.MapStore of a single monitor. The zero value is empty.

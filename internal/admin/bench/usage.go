@@ -1,0 +1,146 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// RecordCounter is the name of a node's count of commit records.
+const RecordCounter = "appended_records"
+
+// Counters maps names to values.
+type Counters map[string]float64
+
+func (c Counters) subtractCounters(initial Counters) Counters {
+	increases := Counters{}
+	for name, value := range c {
+		increases[name] = value - initial[name]
+	}
+	return increases
+}
+
+// addScaled adds the nonzero values of other, multiplied by factor.
+func (c Counters) addScaled(other Counters, factor float64) {
+	for name, value := range other {
+		if value != 0 {
+			c[name] += factor * value
+		}
+	}
+}
+
+func (c Counters) sumBySuffix(suffix string) (sum float64) {
+	for name, value := range c {
+		if strings.HasSuffix(name, suffix) {
+			sum += value
+		}
+	}
+	return sum
+}
+
+// NodeSample has no counters if the node did not answer.
+type NodeSample struct {
+	Index    int
+	BootID   uint64
+	Counters Counters
+}
+
+// NodeUsage is the work of a node between two samples. It has no counters if the node was down or has restarted.
+type NodeUsage struct {
+	Index                  int
+	Increases, FinalValues Counters
+}
+
+// MachineUsage is the work of all processes and the kernel of one machine between two samples.
+type MachineUsage struct {
+	HasNodes, HasClients bool
+	Increases            Counters
+	LoadAverage          float64
+}
+
+// FetchNodeSamples asks each node of clusterMap for its counters.
+func FetchNodeSamples(ctx context.Context, network transport.Network, clusterMap *placement.Map) []NodeSample {
+	samples := make([]NodeSample, len(clusterMap.Nodes))
+	var group sync.WaitGroup
+	for index := range clusterMap.Nodes {
+		group.Go(func() {
+			samples[index].Index = index
+			endpoint := transport.GetNodeEndpoint(&clusterMap.Nodes[index])
+			if report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.LaneControl, &wire.GetNodeReport{}); err == nil {
+				samples[index].BootID, samples[index].Counters = report.BootID, Counters{}
+				for _, counter := range report.Counters {
+					samples[index].Counters[counter.Name] = float64(counter.Value)
+				}
+			}
+		})
+	}
+	group.Wait()
+	return samples
+}
+
+func subtractSamples(final, initial []NodeSample) []NodeUsage {
+	usages := make([]NodeUsage, len(final))
+	for index, sample := range final {
+		usages[index].Index = sample.Index
+		if sample.Counters != nil && initial[index].Counters != nil && sample.BootID == initial[index].BootID {
+			usages[index].Increases, usages[index].FinalValues = sample.Counters.subtractCounters(initial[index].Counters), sample.Counters
+		}
+	}
+	return usages
+}
+
+// sampleProcess returns the CPU time and the context switches of this process so far.
+func sampleProcess() ProcessResult {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return ProcessResult{CPUTime: clock.ReadCPUTime(), ContextSwitchCount: usage.Nvcsw + usage.Nivcsw}
+}
+
+// readLoadAverage returns 0 without /proc.
+func readLoadAverage() float64 {
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		if load, err := fileSystem.LoadAvg(); err == nil {
+			return load.Load1
+		}
+	}
+	return 0
+}
+
+// sampleMachine omits the counters that it cannot read.
+func sampleMachine() Counters {
+	counters := Counters{}
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		if statistics, err := fileSystem.Stat(); err == nil {
+			cpu := statistics.CPUTotal
+			counters["cpu_us"], counters["stolen_cpu_us"] = 1e6*(cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ), 1e6*cpu.Steal
+			counters["idle_cpu_us"], counters["context_switches"] = 1e6*(cpu.Idle+cpu.Iowait), float64(statistics.ContextSwitches)
+		}
+	}
+	if process, err := procfs.Self(); err == nil {
+		if statistics, err := process.Snmp(); err == nil && statistics.OutSegs != nil {
+			counters["sent_tcp_segments"] = *statistics.OutSegs
+		}
+	}
+	if fileSystem, err := blockdevice.NewDefaultFS(); err == nil {
+		devices, _ := fileSystem.ProcDiskstats()
+		for _, device := range devices {
+			// A partition or a virtual device would count the same I/O again.
+			if _, err := os.Stat(filepath.Join("/sys/block", device.DeviceName, "device")); err == nil {
+				counters["disk_reads"] += float64(device.ReadIOs)
+				counters["disk_writes"] += float64(device.WriteIOs)
+			}
+		}
+	}
+	return counters
+}

@@ -1,0 +1,59 @@
+// Package catalog lists, imports, exports and deletes whole databases.
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+)
+
+// ErrExists reports a destination that an import or export would overwrite.
+var ErrExists = errors.New("the destination exists")
+
+// Catalog is the set of databases that a client configuration gives access to. It is safe for concurrent use.
+type Catalog struct {
+	client  *quorum.Client
+	volumes *volume.Manager
+}
+
+// Connect returns the catalog of the configured cluster. It contacts no server yet.
+func Connect(configuration *config.Client) (*Catalog, error) {
+	client, err := quorum.Connect(configuration, nil)
+	if err != nil {
+		return nil, err
+	}
+	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20}
+	return &Catalog{client: client, volumes: volume.NewManager(client, options)}, nil
+}
+
+// Close closes the connections.
+func (c *Catalog) Close() {
+	c.volumes.Close()
+	c.client.Close()
+}
+
+// runWithVolume holds the lease of a database for the duration of action. It
+// waits out a dead owner, and wraps quorum.ErrLocked for a live one.
+func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum.OpenOptions, action func(*volume.Volume) error) error {
+	database, err := c.volumes.Open(ctx, name, options)
+	if err != nil {
+		return err
+	}
+	// An error of Close loses no commit, so it does not change the result of action.
+	defer func() { _ = database.Close(ctx) }()
+	return action(database)
+}
+
+// DeleteDatabase deletes a database and frees its space. It also frees the space
+// of an interrupted delete or import, although that database does not exist.
+func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
+	state, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return err
+	}
+	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state), DefersCreation: true, DeletesBrokenLog: true}
+	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
+}

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+const (
+	copyBufferSize = 1 << 20
+	// maxCopyBufferCount caps the buffers of one copy, which then span 8 stripes of the default size.
+	maxCopyBufferCount = 32
+)
+
+var (
+	copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+	// One stalled copy leaves half of copyBufferSlots to the others.
+	copyBufferSlots = semaphore.NewWeighted(2 * maxCopyBufferCount)
+)
+
+var errMismatch = errors.New("content mismatch")
+
+// Progress counts the work of imports and exports, in bytes times passes. Another goroutine may read it.
+type Progress struct {
+	completedCount, totalCount atomic.Int64
+}
+
+// GetFraction returns a value from 0 to 1.
+func (p *Progress) GetFraction() float64 {
+	return min(1, float64(p.completedCount.Load())/float64(max(1, p.totalCount.Load())))
+}
+
+// copyPass is one read of the first size bytes of source.
+type copyPass struct {
+	source io.ReaderAt
+	size   int64
+	// destination may be nil.
+	destination io.WriterAt
+	// isSequential forbids concurrent calls of source and destination.
+	isSequential bool
+}
+
+// copyContent returns the hash of the content, which is the sum of those of its buffers.
+func copyContent(ctx context.Context, pass copyPass, progress *Progress) (uint64, error) {
+	var hash atomic.Uint64
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxCopyBufferCount)
+	if pass.isSequential {
+		workers.SetLimit(1)
+	}
+	for offset := int64(0); offset < pass.size; offset += copyBufferSize {
+		workers.Go(func() error {
+			if err := copyBufferSlots.Acquire(ctx, 1); err != nil {
+				return context.Cause(ctx)
+			}
+			defer copyBufferSlots.Release(1)
+			buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+			defer copyBuffers.Put(buffer)
+			data := buffer[:min(pass.size-offset, copyBufferSize)]
+			if _, err := pass.source.ReadAt(data, offset); err != nil {
+				return fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
+			}
+			if pass.destination != nil {
+				if _, err := pass.destination.WriteAt(data, offset); err != nil {
+					return err
+				}
+			}
+			hash.Add(xxh3.HashSeed(data, uint64(offset)))
+			progress.completedCount.Add(int64(len(data)))
+			return nil
+		})
+		if ctx.Err() != nil {
+			_ = workers.Wait() // The cause of ctx is the first error.
+			return 0, context.Cause(ctx)
+		}
+	}
+	err := workers.Wait()
+	return hash.Load(), err
+}
+
+func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash uint64, progress *Progress) error {
+	actualHash, err := copyContent(ctx, copyPass{source: content, size: size}, progress)
+	if err == nil && actualHash != expectedHash {
+		return fmt.Errorf("%w: the copy has hash %016x, expected %016x", errMismatch, actualHash, expectedHash)
+	}
+	return err
+}
+
+// uncachedVolume reads a database from the cluster.
+type uncachedVolume struct{ *volume.Volume }
+
+func (v uncachedVolume) ReadAt(p []byte, offset int64) (int, error) { return v.ReadUncached(p, offset) }

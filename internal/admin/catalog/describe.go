@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"context"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Summary is the state of a database, read without its lease.
+type Summary struct {
+	Name          string `json:"name"`
+	Size          uint64 `json:"size_bytes"`
+	Epoch         uint64 `json:"epoch"`
+	LSN           uint64 `json:"lsn"`
+	CheckpointLSN uint64 `json:"checkpoint_lsn"`
+	Lease         Lease  `json:"lease"`
+}
+
+// LeaseState says whether a process owns a database.
+type LeaseState string
+
+// The states of a lease.
+const (
+	LeaseHeld     LeaseState = "held"
+	LeaseReleased LeaseState = "released"
+	// LeaseExpired means that the owner stopped renewing without closing the database.
+	LeaseExpired LeaseState = "expired"
+)
+
+// Lease describes the current owner, or the last one if State is not LeaseHeld.
+type Lease struct {
+	State            LeaseState `json:"state"`
+	Host             string     `json:"host"`
+	ProcessID        int        `json:"process_id"`
+	RemainingSeconds float64    `json:"remaining_seconds"`
+}
+
+// Details is a Summary with the placement.
+type Details struct {
+	Summary
+	// Lock holds the lease and the commit log.
+	Lock Placement `json:"lock"`
+	// Shards has one element for each shard that holds blocks.
+	Shards []Placement `json:"shards"`
+}
+
+// Placement is a group and the nodes that store a part of a database for it.
+type Placement struct {
+	Group    placement.GroupIndex `json:"group"`
+	Replicas []placement.NodeID   `json:"replica_ids"`
+	Standbys []placement.NodeID   `json:"standby_ids,omitempty"`
+}
+
+// ListDatabases returns the databases whose names start with prefix, in name order. interruptedNames
+// have no database, but keep the space of a killed import or delete until RunReclaimer or their next owner frees it.
+func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries []Summary, interruptedNames []string, err error) {
+	states, err := c.client.ListLockStates(ctx)
+	summaries = make([]Summary, 0, len(states))
+	for _, state := range states {
+		switch {
+		case !strings.HasPrefix(state.Name, prefix):
+		case state.Last.Exists:
+			summaries = append(summaries, summarizeState(state))
+		case isInterrupted(state):
+			interruptedNames = append(interruptedNames, state.Name)
+		}
+	}
+	return summaries, interruptedNames, err
+}
+
+// isIncomplete reports whether an import of a new database, or a delete, is running or was interrupted.
+func isIncomplete(state wire.LockState) bool {
+	return !state.Last.Exists && state.Last.LSN > state.Checkpoint.LSN
+}
+
+// DescribeDatabase wraps quorum.ErrNotFound if there is no database called name.
+func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, error) {
+	state, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := c.client.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	layout := clusterMap.Layout
+	details := &Details{Summary: summarizeState(state), Lock: getPlacement(clusterMap, layout.GetLockGroup(name)), Shards: []Placement{}}
+	for shard := range layout.CountShards(state.Last.Size) {
+		shardPlacement := getPlacement(clusterMap, layout.GetShardGroup(name, placement.ShardIndex(shard)))
+		shardPlacement.Standbys = nil // They store no shards.
+		details.Shards = append(details.Shards, shardPlacement)
+	}
+	return details, nil
+}
+
+func summarizeState(state wire.LockState) Summary {
+	owner := state.Lock.Owner
+	lease := Lease{State: LeaseExpired, Host: owner.Host, ProcessID: owner.ProcessID}
+	if state.Lock.IsReleased {
+		lease.State = LeaseReleased
+	} else if state.RemainingLease > 0 {
+		lease.State, lease.RemainingSeconds = LeaseHeld, state.RemainingLease.Seconds()
+	}
+	return Summary{
+		Name: state.Name, Size: state.Last.Size, Epoch: state.Lock.Epoch,
+		LSN: state.Last.LSN, CheckpointLSN: state.Checkpoint.LSN, Lease: lease,
+	}
+}
+
+func getPlacement(clusterMap *placement.Map, group placement.GroupIndex) Placement {
+	nodes := placement.ListNodes(clusterMap.Groups[group].Members)
+	return Placement{Group: group, Replicas: nodes[:placement.ReplicaCount], Standbys: nodes[placement.ReplicaCount:]}
+}

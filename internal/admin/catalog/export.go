@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/sqlitefile"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+)
+
+// exportPassCount covers downloading and reading back.
+const exportPassCount = 2
+
+// ExportDatabase writes a database to a SQLite file, which appears at path complete and durable or not at all.
+func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
+	transfer = Transfer{Path: path, Name: name}
+	if err := checkDestination(path, overwrites); err != nil {
+		return transfer, err
+	}
+	file, err := createPendingFile(path)
+	if err != nil {
+		return transfer, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	var hash uint64
+	streamed := streamedFile{file.File}
+	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
+		transfer.Size = database.GetSize()
+		progress.totalCount.Add(exportPassCount * transfer.Size)
+		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: streamed}
+		if hash, err = copyContent(ctx, pass, progress); err != nil {
+			return err
+		}
+		return database.CheckLease()
+	})
+	if err != nil {
+		return transfer, err
+	}
+	if err := file.Sync(); err != nil {
+		return transfer, err
+	}
+	streamed.dropPages(0, transfer.Size)
+	if err := errors.Join(verifyContent(ctx, streamed, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
+		return transfer, err
+	}
+	streamed.dropPages(0, transfer.Size)
+	if err := file.publishContent(overwrites); err != nil {
+		return transfer, err
+	}
+	return transfer, durable.SyncDirectory(filepath.Dir(path))
+}
+
+func checkDestination(path string, overwrites bool) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%q has mode %v, expected the path of a regular file", path, info.Mode())
+	case !overwrites:
+		return fmt.Errorf("%w: file %q", ErrExists, path)
+	}
+	if isLocked, err := sqlitefile.IsLocked(path); err != nil {
+		return err
+	} else if isLocked {
+		return fmt.Errorf("another process has a lock on %q; close the database there first", path)
+	}
+	// An idle connection in rollback mode holds no lock, and would keep reading the replaced file.
+	if processID, err := sqlitefile.FindOpeningProcess(path); err != nil {
+		return err
+	} else if processID != "" {
+		return fmt.Errorf("process %s has %q open; close the database there first", processID, path)
+	}
+	for _, auxiliaryPath := range sqlitefile.ListAuxiliaryPaths(path) {
+		if info, err := os.Stat(auxiliaryPath); err == nil && info.Size() > 0 {
+			return fmt.Errorf("%q exists, and SQLite would apply it to the export; close the database that uses it, or remove it", auxiliaryPath)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Health is the state of a group, or the worst state in a cluster.
+type Health string
+
+// The health values, from best to worst.
+const (
+	// Healthy means that every member votes and has free space, and that an audit has found three copies of all data.
+	Healthy Health = "healthy"
+	// Rebalancing means that data is moving and has all its copies.
+	Rebalancing Health = "rebalancing"
+	// Degraded means that every operation works, with less redundancy than configured.
+	Degraded Health = "degraded"
+	// Unavailable means that a group lacks a majority of its members or of its replicas, or every copy of some data.
+	Unavailable Health = "unavailable"
+)
+
+// NodeState is the state of a node as an operator sees it.
+type NodeState string
+
+// The node states.
+const (
+	NodeUp         NodeState = "up"
+	NodeSlow       NodeState = "slow"
+	NodeCatchingUp NodeState = "catching_up"
+	NodeDraining   NodeState = "draining"
+	NodeDrained    NodeState = "drained"
+	NodeDown       NodeState = "down"
+	NodeLost       NodeState = "lost"
+)
+
+// ListNodeStates returns every NodeState.
+func ListNodeStates() []NodeState {
+	return []NodeState{NodeUp, NodeSlow, NodeCatchingUp, NodeDraining, NodeDrained, NodeDown, NodeLost}
+}
+
+// Cluster is the output of `picket status --json`.
+type Cluster struct {
+	Health       Health       `json:"health"`
+	MapVersion   uint64       `json:"map_version"`
+	LeaseSeconds float64      `json:"lease_seconds"`
+	StripeSize   uint64       `json:"stripe_size"`
+	ShardCount   uint8        `json:"shard_count"`
+	Groups       GroupSummary `json:"groups"`
+	// StaleShardCount counts the shard copies that repair has yet to bring up to date.
+	StaleShardCount uint64 `json:"stale_shard_count"`
+	// IsAudited says that the leading monitor has counted the copies. The next three counts are from that audit.
+	IsAudited bool `json:"is_audited"`
+	// UnderReplicatedShardCount and UnderReplicatedLogCount count those with fewer than three current, intact copies.
+	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	UnderReplicatedLogCount   int `json:"under_replicated_log_count"`
+	// DamagedDatabaseCount counts the databases with data of which no reachable node has a copy.
+	DamagedDatabaseCount int `json:"damaged_database_count"`
+	// DiskCapacity and DiskAvailable are sums in bytes over the nodes that answer.
+	DiskCapacity  uint64    `json:"disk_capacity"`
+	DiskAvailable uint64    `json:"disk_available"`
+	Monitors      []Monitor `json:"monitors"`
+	Nodes         []Node    `json:"nodes"`
+	// HostCount counts the hosts that have an active node.
+	HostCount int `json:"host_count"`
+	// Map is the map that the status describes.
+	Map   *placement.Map `json:"-"`
+	hosts placement.HostTable
+}
+
+// GroupSummary counts the groups by Health, and those with a particular problem.
+type GroupSummary struct {
+	Total       int `json:"total"`
+	Healthy     int `json:"healthy"`
+	Rebalancing int `json:"rebalancing"`
+	Degraded    int `json:"degraded"`
+	Unavailable int `json:"unavailable"`
+	// Changing counts the groups with an unfinished member change.
+	Changing int `json:"changing"`
+	// Waiting counts the groups with a member that cannot catch up; see Node.AwaitedByCount.
+	Waiting int `json:"waiting"`
+	// TwoCopy counts the three-member groups that commit on two copies.
+	TwoCopy int `json:"two_copy"`
+	// Colocated counts the groups that have too many copies on one host.
+	Colocated int `json:"colocated"`
+	// Unverified counts the groups whose copies no audit could count.
+	Unverified int `json:"unverified"`
+}
+
+// Monitor is the status of one monitor.
+type Monitor struct {
+	Address     string `json:"address"`
+	IsReachable bool   `json:"is_reachable"`
+	IsLeader    bool   `json:"is_leader"`
+	// HasMap is false for a monitor that has yet to join.
+	HasMap bool `json:"has_map"`
+	// MapVersion is known for the leader only.
+	MapVersion uint64 `json:"map_version,omitempty"`
+	// IsMapObsolete says that the nodes hold a newer map than the leader.
+	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
+}
+
+// Node is the status of one storage node.
+type Node struct {
+	ID           placement.NodeID `json:"id"`
+	Address      string           `json:"address"`
+	Rack         string           `json:"rack"`
+	Host         string           `json:"host"`
+	State        NodeState        `json:"state"`
+	IsReachable  bool             `json:"is_reachable"`
+	MemberCount  int              `json:"member_count"`
+	ReplicaCount int              `json:"replica_count"`
+	// LeavingCount counts the groups whose data the node keeps until a successor has copied it.
+	LeavingCount int `json:"leaving_count"`
+	// StoredCount counts the groups of which the node has shards. It drops a shard once three replicas have it.
+	StoredCount int `json:"stored_count"`
+	// UnmergedCount counts the groups in which the node is a member and does not vote.
+	UnmergedCount int `json:"unmerged_count"`
+	// HasOldDisk says that the disk has gone back in time, and that the node has not caught up since.
+	HasOldDisk bool `json:"has_old_disk"`
+	// AwaitedByCount counts the groups that wait for this node's disk.
+	AwaitedByCount  int               `json:"awaited_by_count"`
+	StaleShardCount uint64            `json:"stale_shard_count"`
+	Uptime          time.Duration     `json:"uptime_nanoseconds"`
+	FlushLatency    time.Duration     `json:"flush_latency_nanoseconds"`
+	DiskCapacity    uint64            `json:"disk_capacity"`
+	DiskAvailable   uint64            `json:"disk_available"`
+	IsDiskFull      bool              `json:"is_disk_full"`
+	Counters        map[string]uint64 `json:"counters,omitempty"`
+	// IsUnreachableByPeer says that another node could not compare its shards with this one.
+	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
+	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
+	HasMissedAudit bool `json:"has_missed_audit"`
+}
+
+// AreMonitorsHealthy reports whether every monitor has joined and one of them leads.
+func (c *Cluster) AreMonitorsHealthy() bool {
+	return slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return monitor.IsLeader && !monitor.IsMapObsolete }) &&
+		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap })
+}
+
+// GetNode returns the status of node id, or nil if the cluster has no such node.
+func (c *Cluster) GetNode(id placement.NodeID) *Node {
+	for index := range c.Nodes {
+		if c.Nodes[index].ID == id {
+			return &c.Nodes[index]
+		}
+	}
+	return nil
+}
+
+// CountNodesByState returns the number of nodes in each state.
+func (c *Cluster) CountNodesByState() map[NodeState]int {
+	counts := map[NodeState]int{}
+	for _, state := range ListNodeStates() {
+		counts[state] = 0
+	}
+	for _, node := range c.Nodes {
+		counts[node.State]++
+	}
+	return counts
+}

@@ -1,0 +1,185 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	// requestTimeout is the time after which a silent server counts as unreachable.
+	requestTimeout = 3 * time.Second
+	// auditTimeout covers a running audit and the requested one, each of which may wait for a silent node.
+	auditTimeout = 10 * time.Second
+)
+
+// Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map,
+// but without the audit of a leader the cluster is not healthy.
+func Collect(ctx context.Context, network transport.Network, client *config.Client) (*Cluster, error) {
+	collector := &collector{network: network, reports: Reports{}}
+	monitorEndpoints := client.ListMonitorEndpoints()
+	monitors := make([]Monitor, len(monitorEndpoints))
+	var requests sync.WaitGroup
+	for index, endpoint := range monitorEndpoints {
+		requests.Go(func() {
+			if monitors[index] = collector.queryMonitor(ctx, endpoint); monitors[index].IsLeader {
+				collector.requestAudit(ctx, endpoint)
+			}
+		})
+	}
+	m, err := fetchMap(ctx, network, append(client.ListNodeEndpoints(), monitorEndpoints...))
+	if err == nil {
+		collector.queryNodes(ctx, m.Nodes)
+	}
+	requests.Wait()
+	if err != nil {
+		return nil, err
+	}
+	if collector.newestVersion > m.Version {
+		if newest, err := fetchMap(ctx, network, []transport.Endpoint{collector.newestEndpoint}); err == nil {
+			// Silent nodes may have delayed this by requestTimeout. In reports of that age, several new members of a group would not vote.
+			collector.queryNodes(ctx, collector.listOutdatedNodes(m, newest))
+			m = newest
+		}
+	}
+	for index, monitor := range monitors {
+		// The leader may have answered before it published m.
+		if monitor.IsLeader && monitor.MapVersion < m.Version {
+			monitor = collector.queryMonitor(ctx, monitorEndpoints[index])
+			monitor.IsMapObsolete = monitor.IsLeader && monitor.MapVersion < m.Version
+			monitors[index] = monitor
+		}
+	}
+	cluster := Evaluate(m, collector.reports, collector.audit)
+	cluster.Monitors = monitors
+	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
+		cluster.Health = Degraded
+	}
+	return cluster, ctx.Err()
+}
+
+// fetchMap returns the first map that one of endpoints sends.
+func fetchMap(ctx context.Context, network transport.Network, endpoints []transport.Endpoint) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, fmt.Errorf("no reply within %v", requestTimeout))
+	defer cancel()
+	type result struct {
+		m   *placement.Map
+		err error
+	}
+	results := make(chan result, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			var m *placement.Map
+			reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.LaneControl, &wire.GetMap{})
+			if err == nil {
+				m, err = m.ApplyUpdate(&reply.Update)
+			}
+			if err == nil && m == nil {
+				err = wire.StatusNotReady
+			}
+			if err != nil {
+				err = fmt.Errorf("%s: %w", endpoint.Address, err)
+			}
+			results <- result{m, err}
+		}()
+	}
+	var errs []error
+	for range endpoints {
+		result := <-results
+		if result.err == nil {
+			return result.m, nil
+		}
+		errs = append(errs, result.err)
+	}
+	return nil, fmt.Errorf("no node or monitor sent the cluster map:\n%w", errors.Join(errs...))
+}
+
+type collector struct {
+	network transport.Network
+
+	mutex          sync.Mutex
+	reports        Reports
+	audit          *wire.AuditReport
+	newestVersion  uint64
+	newestEndpoint transport.Endpoint
+}
+
+// listOutdatedNodes returns the nodes of next that have answered, or that previous lacks or has at another address.
+func (c *collector) listOutdatedNodes(previous, next *placement.Map) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(next.Nodes), func(node placement.Node) bool {
+		_, hasReport := c.reports[node.ID]
+		row := previous.GetNode(node.ID)
+		return !hasReport && row != nil && row.Address == node.Address
+	})
+}
+
+// queryServer returns the body of the reply, or nil.
+func (c *collector) queryServer(ctx context.Context, endpoint transport.Endpoint, request wire.Message) wire.Message {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := transport.Call(ctx, c.network, endpoint, transport.LaneControl, request)
+	if err != nil {
+		return nil
+	}
+	return reply.Body
+}
+
+func (c *collector) recordMapVersion(endpoint transport.Endpoint, version uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if version > c.newestVersion {
+		c.newestVersion, c.newestEndpoint = version, endpoint
+	}
+}
+
+func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoint) Monitor {
+	report, isReachable := c.queryServer(ctx, endpoint, &wire.GetMonitorReport{}).(*wire.MonitorReport)
+	if !isReachable {
+		return Monitor{Address: endpoint.Address}
+	}
+	c.recordMapVersion(endpoint, report.MapVersion)
+	return Monitor{
+		Address: endpoint.Address, IsReachable: true,
+		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion,
+	}
+}
+
+// requestAudit keeps the audit with the newest map, in case a deposed leader answers too.
+func (c *collector) requestAudit(ctx context.Context, leader transport.Endpoint) {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	audit, err := transport.Fetch[*wire.AuditReport](ctx, c.network, leader, transport.LaneControl, &wire.AuditCopies{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && (c.audit == nil || audit.MapVersion > c.audit.MapVersion) {
+		c.audit = audit
+	}
+}
+
+func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
+	var requests sync.WaitGroup
+	for _, node := range nodes {
+		if node.Address == "" {
+			continue
+		}
+		requests.Go(func() {
+			endpoint := transport.GetNodeEndpoint(&node)
+			body := c.queryServer(ctx, endpoint, &wire.GetNodeReport{IncludesGroups: true})
+			if report, isReachable := body.(*wire.NodeReport); isReachable && report.Node == node.ID {
+				c.recordMapVersion(endpoint, report.MapVersion)
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.reports.AddReport(report)
+			}
+		})
+	}
+	requests.Wait()
+}

@@ -1,0 +1,211 @@
+// Package blockcache is a bounded, scan-resistant cache of blocks that all
+// volumes of a process share.
+//
+// Replacement is S3-FIFO without the ghost queue: a block enters a probation
+// queue, and moves to the protected queue only if it is used again before it
+// reaches the head. Block contents live outside the Go heap, where the garbage
+// collector's growth factor would double their cost.
+package blockcache
+
+import (
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+const (
+	blockSize         = placement.BlockSize
+	maxPartitionCount = 64
+	minPartitionSize  = 64
+	// probationDivisor is the ratio of the capacity to the probation queue's guaranteed share.
+	probationDivisor = 4
+)
+
+// Key identifies a block. Namespace separates volumes.
+type Key struct {
+	Namespace uint64
+	Block     uint64
+}
+
+// Priority is the number of times a block is spared from eviction. Each visit raises it.
+type Priority int8
+
+// The priorities at which blocks are stored.
+const (
+	// Prefetched is for a block whose first read is still to come.
+	Prefetched Priority = iota - 1
+	// UsedOnce is for a block that is evicted soon unless it is read again.
+	UsedOnce
+	// Written is for a block that a later commit is likely to be compared with.
+	Written
+	maxPriority Priority = 3
+)
+
+// Cache is safe for concurrent use. Its methods retain no argument.
+type Cache struct {
+	memory     *mapping
+	partitions []partition
+	// blockCount is the current capacity.
+	blockCount atomic.Int64
+}
+
+// New returns a cache of at most size bytes, and at least one block, that can grow to
+// maxSize bytes. Memory is committed on first use.
+func New(size, maxSize int64) (*Cache, error) {
+	size = max(size, blockSize)
+	blockCount := int(max(size, maxSize) / blockSize)
+	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
+	partitionCount := 1 << partitionBits
+	memory, err := createMapping(blockCount * blockSize)
+	if err != nil && maxSize > size {
+		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.
+	} else if err != nil {
+		return nil, fmt.Errorf("map a block cache of %d bytes: %w", blockCount*blockSize, err)
+	}
+	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}
+	for index := range cache.partitions {
+		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
+		cache.partitions[index] = partition{
+			memory:    memory.bytes[index*blockSize:],
+			stride:    partitionCount * blockSize,
+			hashShift: partitionBits,
+			buckets:   make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
+			entries:   make([]entry, 1, 1+blockCount/partitionCount),
+		}
+	}
+	cache.Grow(size)
+	return cache, nil
+}
+
+// Grow raises the capacity toward size bytes. Calls must not overlap with each other, or follow Close.
+func (c *Cache) Grow(size int64) {
+	blockCount := min(size, int64(len(c.memory.bytes))) / blockSize
+	if blockCount <= c.blockCount.Load() {
+		return
+	}
+	c.blockCount.Store(blockCount)
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		p.capacity = int(blockCount) / len(c.partitions)
+		p.mutex.Unlock()
+	}
+}
+
+// GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
+func (c *Cache) GetProbationBlockCount() int {
+	return int(c.blockCount.Load()) / probationDivisor
+}
+
+// CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.
+func (c *Cache) CountUnprotectedBlocks() int {
+	count := 0
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		count += p.capacity - p.protected.length
+		p.mutex.Unlock()
+	}
+	return count
+}
+
+// Close frees the memory. From then on the cache is empty and stores nothing.
+func (c *Cache) Close() error {
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
+		p.mutex.Unlock()
+	}
+	return c.memory.unmapMemory()
+}
+
+// computeHash is consecutive within each run of 1,024 blocks. Its low bits select the partition and the
+// next ones the bucket, so the buckets of a run share one or two of the processor's cache lines in each partition.
+func (k Key) computeHash() uint64 {
+	const runLength, oddMultiplier = 1024, 0x9e3779b97f4a7c15
+	return (k.Block/runLength+k.Namespace<<20)*oddMultiplier>>32 + k.Block%runLength
+}
+
+func (c *Cache) lockPartition(key Key) *partition {
+	p := &c.partitions[key.computeHash()&uint64(len(c.partitions)-1)]
+	p.mutex.Lock()
+	return p
+}
+
+// Visit passes a cached block to visit, counts a use, and returns the priority that the block had before.
+// visit runs under a lock. It must not retain content or call the cache.
+func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
+	isFound = c.accessBlock(key, visit, func(used *entry) {
+		priority = used.priority
+		used.countUse()
+	})
+	return priority, isFound
+}
+
+// Inspect is Visit that counts no use.
+func (c *Cache) Inspect(key Key, visit func(content []byte)) (isFound bool) {
+	return c.accessBlock(key, visit, func(*entry) {})
+}
+
+// Update is Visit for a function that modifies content. The first update of a block is no use of its
+// own: it follows the read that cached the block, and would protect every block that is written once.
+func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
+	return c.accessBlock(key, modify, func(used *entry) {
+		if used.isUpdated {
+			used.countUse()
+		}
+		used.isUpdated = true
+	})
+}
+
+func (c *Cache) accessBlock(key Key, visit func(content []byte), recordAccess func(*entry)) (isFound bool) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	slot := *p.findLink(key)
+	if slot == noSlot {
+		return false
+	}
+	visit(p.getContent(slot))
+	recordAccess(&p.entries[slot])
+	return true
+}
+
+// Contains reports whether the block is cached. It does not count as a use.
+func (c *Cache) Contains(key Key) bool {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	return *p.findLink(key) != noSlot
+}
+
+// Put stores or replaces a block. It never lowers the priority of a cached block.
+func (c *Cache) Put(key Key, content []byte, priority Priority) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	if p.capacity == 0 {
+		return
+	}
+	slot := *p.findLink(key)
+	if slot != noSlot {
+		p.entries[slot].priority = max(p.entries[slot].priority, priority)
+	} else {
+		slot = p.allocateSlot()
+		c.memory.prefaultAfter(int(slot) * p.stride)
+		*p.findLink(key) = slot
+		p.entries[slot] = entry{key: key, priority: priority}
+		p.probation.pushSlot(p.entries, slot)
+	}
+	copy(p.getContent(slot), content)
+}
+
+// Remove drops the block if it is cached.
+func (c *Cache) Remove(key Key) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	if slot := *p.findLink(key); slot != noSlot {
+		p.unlinkSlot(slot)
+		p.entries[slot].isRemoved = true
+	}
+}

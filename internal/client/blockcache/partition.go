@@ -1,0 +1,102 @@
+package blockcache
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/spin"
+)
+
+// partition is an independent cache for a part of the key space.
+type partition struct {
+	mutex            spin.Mutex
+	memory           []byte
+	stride, capacity int
+	// hashShift is the number of bits of a hash that select the partition.
+	hashShift int
+	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
+	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-commit-path.md.
+	buckets []int32
+	// entries is indexed by slot.
+	entries              []entry
+	probation, protected queue
+	_                    cpu.CacheLinePad
+}
+
+// noSlot ends a bucket's chain. Slots start at 1.
+const noSlot = 0
+
+type entry struct {
+	key                Key
+	next, nextInBucket int32
+	priority           Priority
+	// isRemoved marks a slot that is reused when it reaches the head of its queue.
+	isRemoved bool
+	isUpdated bool
+}
+
+func (e *entry) countUse() { e.priority = min(e.priority+1, maxPriority) }
+
+func (p *partition) getContent(slot int32) []byte {
+	return p.memory[int(slot-1)*p.stride:][:blockSize]
+}
+
+// findLink returns the link that holds the slot of key, or else the noSlot that ends its chain.
+func (p *partition) findLink(key Key) *int32 {
+	link := &p.buckets[key.computeHash()>>p.hashShift&uint64(len(p.buckets)-1)]
+	for *link != noSlot && p.entries[*link].key != key {
+		link = &p.entries[*link].nextInBucket
+	}
+	return link
+}
+
+func (p *partition) unlinkSlot(slot int32) {
+	*p.findLink(p.entries[slot].key) = p.entries[slot].nextInBucket
+}
+
+// allocateSlot returns a slot that is in neither queue, evicting a block if necessary.
+func (p *partition) allocateSlot() int32 {
+	if len(p.entries) <= p.capacity {
+		p.entries = append(p.entries, entry{})
+		return int32(len(p.entries) - 1)
+	}
+	for {
+		source := &p.protected
+		if p.probation.length > p.capacity/probationDivisor {
+			source = &p.probation
+		}
+		slot := source.popSlot(p.entries)
+		candidate := &p.entries[slot]
+		if candidate.isRemoved {
+			return slot
+		}
+		if candidate.priority <= UsedOnce {
+			p.unlinkSlot(slot)
+			return slot
+		}
+		candidate.priority--
+		p.protected.pushSlot(p.entries, slot)
+	}
+}
+
+// queue is a FIFO of slots, linked through entry.next.
+type queue struct {
+	head, tail int32
+	length     int
+}
+
+func (q *queue) pushSlot(entries []entry, slot int32) {
+	if q.length == 0 {
+		q.head = slot
+	} else {
+		entries[q.tail].next = slot
+	}
+	q.tail = slot
+	q.length++
+}
+
+func (q *queue) popSlot(entries []entry) int32 {
+	slot := q.head
+	q.head = entries[slot].next
+	q.length--
+	return slot
+}

@@ -1,0 +1,139 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// listConcurrency is the number of groups that readGroups reads at a time.
+const listConcurrency = 64
+
+// DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
+func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockState, error) {
+	var merged wire.LockState
+	if err := errors.Join(wire.ValidateName(name), c.ensureMap(ctx)); err != nil {
+		return merged, err
+	}
+	err := c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		for groups := []placement.LogGroup{placement.HomeGroup}; ; groups = append(groups, merged.Last.Next) {
+			address := logAddress{name, groups[len(groups)-1]}
+			collector := c.probeMembers(view, address)
+			err := collector.AwaitSuccesses(ctx, view.getLogGroup(address).CountMajority())
+			merged = mergeGroupState(merged, mergeStates(listStates(collector.Successes)), address.group)
+			if err != nil || slices.Contains(groups, merged.Last.Next) {
+				return err
+			}
+		}
+	})
+	if err == nil && !merged.Last.Exists {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return merged, fmt.Errorf("describe %q: %w", name, err)
+	}
+	return merged, nil
+}
+
+// mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position.
+func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wire.LockState {
+	if group != placement.HomeGroup {
+		state = wire.LockState{Name: state.Name, Last: state.Last}
+	}
+	return commitlog.MergeStates(merged, state)
+}
+
+// ListLockStates returns the state of every name that the client's certificate may open, in name order.
+// That includes the names that have been opened, but whose database does not exist.
+func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
+	states, err := readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) ([]wire.LockState, error) {
+		request := wire.ListLocks{Group: group.Index}
+		collector := c.sendToNodes(view, placement.ListNodes(group.Members), &request)
+		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+			return nil, err
+		}
+		states, err := commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+		for index, state := range states {
+			states[index] = mergeGroupState(wire.LockState{}, state, view.Layout.GetLogGroup(state.Name, group.Index))
+		}
+		return states, err
+	})
+	return commitlog.MergeStatesByName(states), err
+}
+
+// VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
+// loadCheckpoint is the checkpoint that a load in the log implies, or nil.
+func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wire.Checkpoint, err error) {
+	s := c.newSession(name)
+	var log *Recovery
+	err = c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+		term := c.startLeaseTerm()
+		probes := s.probeLock(view)
+		err := probes.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
+		if err == nil {
+			log, err = s.newUnsealedReader(term, probes.Successes).readLog(ctx, chooseEpoch(probes)-1)
+		}
+		if errors.Is(err, commitlog.ErrBrokenChain) {
+			return permanentError{err}
+		} else if probes.HasFailure(wire.StatusLeaseHeld) {
+			return nil
+		}
+		return err
+	})
+	if log != nil {
+		if index := slices.IndexFunc(log.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }); index >= 0 {
+			loadCheckpoint = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, s.layout))
+		}
+	}
+	return loadCheckpoint, err
+}
+
+// ListShardStates returns the state of each shard on each of its holders. They must all answer,
+// except for a leaving node that is down. It needs an admin certificate.
+func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
+	return readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) (states []wire.ShardState, err error) {
+		holders := group.ListShardHolders()
+		if group.Leaving != 0 && !view.GetNode(group.Leaving).IsUp {
+			holders = holders[:placement.ReplicaCount]
+		}
+		collector := c.sendToNodes(view, holders, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
+		collector.Check = fanout.RequireBody[*wire.ShardList]
+		err = collector.AwaitSuccesses(ctx, collector.CountPending())
+		for _, success := range collector.Successes {
+			states = append(states, success.Reply.Body.(*wire.ShardList).Shards...)
+		}
+		return states, err
+	})
+}
+
+// readGroups returns the concatenated results of read for all groups. It repeats a call that fails.
+func readGroups[T any](ctx context.Context, c *Client, read func(context.Context, *clusterView, *placement.Group) ([]T, error)) ([]T, error) {
+	if err := c.ensureMap(ctx); err != nil {
+		return nil, err
+	}
+	results := make([][]T, c.view.Load().Layout.GroupCount)
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(listConcurrency)
+	for index := range results {
+		readers.Go(func() error {
+			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
+				if results[index], err = read(ctx, view, view.Groups[index]); err != nil {
+					return fmt.Errorf("list group %d: %w", index, err)
+				}
+				return nil
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(results...), nil
+}

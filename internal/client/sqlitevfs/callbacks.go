@@ -1,0 +1,227 @@
+package sqlitevfs
+
+// #cgo CFLAGS: -Wall
+// #include "glue.h"
+import "C"
+
+import (
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	lockNone      lockLevel = C.ABI_LOCK_NONE
+	lockShared    lockLevel = C.ABI_LOCK_SHARED
+	lockReserved  lockLevel = C.ABI_LOCK_RESERVED
+	lockPending   lockLevel = C.ABI_LOCK_PENDING
+	lockExclusive lockLevel = C.ABI_LOCK_EXCLUSIVE
+
+	indexSlotCount = C.ABI_SHM_NLOCK
+
+	commitNow      commitMode = C.COMMIT_NOW
+	commitDeferred commitMode = C.COMMIT_DEFERRED
+	commitRefused  commitMode = C.COMMIT_REFUSED
+
+	walHeaderSize   = C.WAL_HEADER_SIZE
+	frameHeaderSize = C.WAL_FRAME_HEADER_SIZE
+)
+
+// GetOpenResultCode returns the SQLite result code for an error of Acquire.
+func GetOpenResultCode(err error) int {
+	switch {
+	case errors.Is(err, quorum.ErrLocked):
+		return C.ABI_BUSY
+	case errors.Is(err, transport.ErrUntrusted): // A configuration error, which a retry does not cure.
+		return C.ABI_CANTOPEN
+	case errors.Is(err, quorum.ErrUnavailable), errors.Is(err, quorum.ErrFailed):
+		return int(getResultCode(err, C.ABI_IOERR))
+	default:
+		return C.ABI_CANTOPEN
+	}
+}
+
+// getResultCode never returns SQLITE_BUSY, after which SQLite would continue a
+// transaction that the VFS has discarded.
+func getResultCode(err error, defaultCode C.int) C.int {
+	switch {
+	case errors.Is(err, quorum.ErrFailed):
+		return defaultCode
+	case wire.IsDiskFullError(err), errors.Is(err, volume.ErrTooLarge):
+		return C.ABI_FULL
+	case errors.Is(err, volume.ErrCorrupt), errors.Is(err, spillfile.ErrCorrupt):
+		return C.ABI_IOERR_DATA
+	default:
+		return defaultCode
+	}
+}
+
+// openFiles holds the value of each picket_file's handle.
+var openFiles handleTable[file]
+
+// handler serves one picket_operation.
+type handler struct {
+	errorCode C.int // For an error that has no code of its own.
+	serve     func(*request) error
+	// serveFile replaces serve if the handle is that of a main database file.
+	serveFile func(*file, *request) error
+}
+
+func handleFile(errorCode C.int, serve func(*file, *request) error) handler {
+	return handler{errorCode: errorCode, serveFile: serve}
+}
+
+var handlers = [C.OPERATION_COUNT]handler{
+	C.OP_OPEN: {errorCode: C.ABI_IOERR, serve: openFile},
+	C.OP_COPY_LAST_ERROR: {errorCode: C.ABI_IOERR, serve: func(r *request) error {
+		r.setText(describeError(GetLastError()))
+		return nil
+	}},
+	C.OP_CLOSE_DATABASES: {errorCode: C.ABI_IOERR, serve: func(*request) error {
+		processRegistry.closeDatabases()
+		return nil
+	}},
+	C.OP_REFUSE_LOCAL_COMMIT: {errorCode: C.ABI_IOERR_FSYNC, serve: func(*request) error { return errTwoDatabases }},
+
+	C.OP_OPEN_SPILL:     {errorCode: C.ABI_IOERR_WRITE, serve: openSpill},
+	C.OP_CLOSE_SPILL:    {errorCode: C.ABI_IOERR, serve: closeSpill},
+	C.OP_READ_SPILL:     {errorCode: C.ABI_IOERR_READ, serve: readSpill},
+	C.OP_WRITE_SPILL:    {errorCode: C.ABI_IOERR_WRITE, serve: writeSpill},
+	C.OP_TRUNCATE_SPILL: {errorCode: C.ABI_IOERR_TRUNCATE, serve: truncateSpill},
+
+	C.OP_CLOSE: handleFile(C.ABI_IOERR, func(f *file, r *request) error {
+		defer openFiles.removeValue(uintptr(r.call.handle))
+		return f.close()
+	}),
+	C.OP_READ: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
+		return f.countReadFailure(f.read(r.getOutput(), r.getOffset()))
+	}),
+	C.OP_WRITE: handleFile(C.ABI_IOERR_WRITE, func(f *file, r *request) error {
+		if isUnjournaled := r.getFlag(); isUnjournaled {
+			return f.discardOnError(errJournalOff)
+		}
+		return f.write(r.getData(), r.getOffset())
+	}),
+	C.OP_TRUNCATE: handleFile(C.ABI_IOERR_TRUNCATE, func(f *file, r *request) error { return f.truncate(r.getOffset()) }),
+	C.OP_GET_SIZE: handleFile(C.ABI_IOERR_FSTAT, func(f *file, r *request) error {
+		setOutput(r, f.getSize())
+		return f.database.GetFailure()
+	}),
+	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.commit(commitMode(r.call.argument)) }),
+	C.OP_CONFIRM_COMMIT:     handleFile(C.ABI_IOERR_FSYNC, confirmRollbackCommit),
+	C.OP_CONFIRM_WAL_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.wal.confirmCommit(r.getFlag()) }),
+	C.OP_CHECK_SYNCED:       handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error { return f.checkSynced() }),
+	C.OP_REVOKE_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error {
+		f.wal.endDeferredCommit(errTwoDatabases)
+		return errTwoDatabases
+	}),
+	C.OP_REFUSE_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(*file, *request) error { return errTwoDatabases }),
+	C.OP_DISCARD_WRITES: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+		f.discardTransaction()
+		return nil
+	}),
+	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
+	C.OP_LOCK:          handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.lock(lockLevel(r.call.argument)) }),
+	C.OP_UNLOCK:        handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.unlock(lockLevel(r.call.argument)) }),
+	C.OP_GET_LOCK_LEVEL: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error {
+		setOutput(r, C.int(f.level))
+		return nil
+	}),
+	C.OP_CHECK_RESERVED_LOCK: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error {
+		setOutput(r, C.int(0))
+		if f.database.locks.isReserved() {
+			setOutput(r, C.int(1))
+		}
+		return nil
+	}),
+	C.OP_RUN_PRAGMA: handleFile(C.ABI_ERROR, func(f *file, r *request) error {
+		text, err := f.runPragma(r.getText())
+		if err != nil {
+			text = err.Error()
+		}
+		r.setText(text)
+		return err
+	}),
+	C.OP_REPORT_JOURNAL_OFF: handleFile(C.ABI_ERROR, func(f *file, r *request) error {
+		r.reportError(f, C.ABI_WARNING, errJournalOff)
+		return nil
+	}),
+
+	C.OP_OPEN_WAL: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+		f.wal = f.database.wal.openHandle()
+		return nil
+	}),
+	C.OP_CLOSE_WAL: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+		wal := f.wal
+		f.wal = nil
+		wal.close()
+		return nil
+	}),
+	C.OP_READ_WAL: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
+		return f.countReadFailure(f.readWAL(r.getOutput(), r.getOffset()))
+	}),
+	C.OP_WRITE_WAL: handleFile(C.ABI_IOERR_WRITE, writeWAL),
+	C.OP_REFUSE_WAL_WRITE: handleFile(C.ABI_IOERR_WRITE, func(_ *file, r *request) error {
+		return fmt.Errorf("%w: a write of %d bytes at WAL offset %d", errCallOrder, r.call.size, r.getOffset())
+	}),
+	C.OP_SET_BACKFILLING: handleFile(C.ABI_IOERR, func(f *file, r *request) error {
+		f.wal.isBackfilling = r.getFlag()
+		return nil
+	}),
+	C.OP_MAP_INDEX: handleFile(C.ABI_IOERR_SHMMAP, func(f *file, r *request) error {
+		setOutput(r, uintptr(unsafe.Pointer(f.wal.mapIndex(int(r.call.offset), int(r.call.size)))))
+		return nil
+	}),
+	C.OP_LOCK_INDEX: handleFile(C.ABI_IOERR_SHMLOCK, func(f *file, r *request) error {
+		slots := slotSet(1<<r.call.size-1) << r.call.offset
+		if r.call.argument&C.ABI_SHM_UNLOCK != 0 {
+			return f.wal.unlockIndex(slots)
+		}
+		return f.wal.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)
+	}),
+}
+
+// openFile sets the result code itself, because an open has codes of its own.
+func openFile(r *request) error {
+	switch database, err := acquireForFile((*C.picket_open_request)(r.call.data)); {
+	case errors.Is(err, errRoleUnknown):
+		r.code = C.ABI_NOTFOUND
+	case err != nil:
+		r.code = C.int(GetOpenResultCode(err))
+		r.logError(r.code, err)
+	default:
+		setOutput(r, openFiles.addValue(&file{database: database}))
+	}
+	return nil
+}
+
+// confirmRollbackCommit stores a deferred commit, or else the truncation that follows
+// a shrinking commit. That commit is durable already, so a failure is only reported.
+func confirmRollbackCommit(f *file, r *request) error {
+	if err := f.checkSynced(); err != nil {
+		return err
+	}
+	err := f.commit(commitNow)
+	if isDeferred := r.getFlag(); err != nil && !isDeferred {
+		r.reportError(f, C.ABI_IOERR_TRUNCATE, err)
+		return nil
+	}
+	return err
+}
+
+func writeWAL(f *file, r *request) error {
+	switch {
+	case r.getOffset() == 0:
+		return f.wal.restartLog(r.getData())
+	case r.call.frame_header == nil:
+		return f.wal.rewriteFrame(r.getData(), r.getOffset())
+	default:
+		return f.wal.appendFrame(getBytes(r.call.frame_header, frameHeaderSize), r.getData(), r.getOffset(), commitMode(r.call.argument))
+	}
+}

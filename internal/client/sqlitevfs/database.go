@@ -1,0 +1,169 @@
+package sqlitevfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
+
+var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
+
+// Database is one ownership of a database, shared by the connections of the
+// process. Once it has failed, every operation on it fails.
+type Database struct {
+	key            databaseKey
+	referenceCount int // Guarded by the registry's mutex.
+	// hasLockTimeout is false if the first connection's open has the default policy.
+	hasLockTimeout bool
+
+	opened    chan struct{} // Closed once volume or openError is set.
+	volume    *volume.Volume
+	openError error
+	// isOpenCanceled means that the opener's context has ended, which says nothing about the cluster.
+	isOpenCanceled bool
+
+	failure   atomic.Pointer[error]
+	lastError atomic.Pointer[error]
+	closeOnce sync.Once
+	// commitMutex orders commits, and closing after them.
+	commitMutex sync.Mutex
+
+	locks fileLocks
+	wal   sharedWAL
+}
+
+func newDatabase(key databaseKey) *Database {
+	database := &Database{key: key, opened: make(chan struct{})}
+	database.wal.database = database
+	database.wal.published.L = &database.wal.mutex
+	return database
+}
+
+func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, options quorum.OpenOptions) {
+	defer func() {
+		if d.openError != nil {
+			processRegistry.removeDatabase(d)
+		}
+		close(d.opened)
+	}()
+	defer panics.Capture(&d.openError)
+	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
+	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
+		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
+	}
+}
+
+// waitForOpen waits for another connection's open. If d is unusable and the error is
+// nil, d has left the registry and the caller may open the database itself.
+func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
+	select {
+	case <-d.opened:
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	if !d.isOpenCanceled && (errors.Is(d.openError, quorum.ErrUnavailable) || errors.Is(d.openError, quorum.ErrLocked)) {
+		return false, d.openError // Retrying in turn would multiply the timeout.
+	}
+	if d.openError != nil {
+		return false, nil
+	}
+	err = d.CheckLease()
+	if d.GetFailure() != nil {
+		_ = d.closeVolume() // The next open waits for a lease that was not released.
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Release drops a reference from Acquire. The last one drains the volume and releases the lease.
+func (d *Database) Release() error {
+	if !processRegistry.removeReference(d) {
+		return nil
+	}
+	<-d.opened
+	return d.closeVolume()
+}
+
+// closeVolume returns an error only to its first caller, and only if d had not failed before.
+func (d *Database) closeVolume() (err error) {
+	d.closeOnce.Do(func() {
+		defer processRegistry.removeDatabase(d)
+		defer panics.Capture(&err)
+		if d.openError != nil {
+			return
+		}
+		d.commitMutex.Lock()
+		defer d.commitMutex.Unlock()
+		if closeError := d.volume.Close(context.Background()); errors.Is(d.GetFailure(), errClosed) {
+			err = closeError
+		}
+	})
+	return err
+}
+
+// GetFailure returns the error that made d fail, or nil. It does not block.
+func (d *Database) GetFailure() error {
+	return loadError(&d.failure)
+}
+
+func (d *Database) setFailure(err error) {
+	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
+		processRegistry.failureCount.Add(1)
+	}
+}
+
+// recordError makes d fail if err is permanent, and returns err with the database's name.
+func (d *Database) recordError(err error) error {
+	if errors.Is(err, quorum.ErrFailed) {
+		d.setFailure(err)
+	}
+	namedError := fmt.Errorf("database %q: %w", d.key.name, err)
+	d.lastError.Store(&namedError)
+	return setLastError(namedError)
+}
+
+// GetLastError returns the most recent error of any connection to d, or nil.
+func (d *Database) GetLastError() error {
+	return loadError(&d.lastError)
+}
+
+// CheckLease returns nil if d is usable now. After a lapse it waits a bounded time for the lease.
+func (d *Database) CheckLease() error {
+	if err := d.GetFailure(); err != nil {
+		return err
+	}
+	err := d.volume.CheckLease()
+	if errors.Is(err, quorum.ErrFailed) {
+		d.setFailure(err)
+	}
+	return err
+}
+
+// commitLocked ends transaction. The caller holds commitMutex.
+func (d *Database) commitLocked(transaction *volume.Transaction) error {
+	defer transaction.Rollback()
+	if err := d.GetFailure(); err != nil {
+		return err
+	}
+	return transaction.Commit()
+}
+
+// readPadded reads as xRead does: after a short read it zeroes the rest of data and returns io.EOF.
+func readPadded(source io.ReaderAt, data []byte, offset int64) error {
+	size, err := source.ReadAt(data, offset)
+	if isShortRead(err) {
+		clear(data[size:])
+	}
+	return err
+}
+
+func isShortRead(err error) bool {
+	return err == io.EOF //nolint:errorlint // A wrapped io.EOF is a network failure.
+}

@@ -1,0 +1,263 @@
+package sqlitevfs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
+const rollbackInterval = 50 * time.Millisecond
+
+// leaseCheckInterval is how long a check of the lease, which costs a system call, covers the reads
+// and writes that follow it. The start of a transaction and its commit always check.
+const leaseCheckInterval = time.Millisecond
+
+var (
+	// errRecentOutage is not reported, so that the cause remains the last error.
+	errRecentOutage = errors.New("the cluster was unavailable a moment ago")
+	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
+	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
+	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
+
+	errCallOrder      = fmt.Errorf("%w: SQLite or a VFS that wraps picket used an unknown call order", quorum.ErrFailed)
+	errUnstoredCommit = fmt.Errorf("%w: it completed a commit that is not stored", errCallOrder)
+)
+
+// commitMode is a picket_commit_mode.
+type commitMode int
+
+// file is one connection's view of a main database file. SQLite serializes its calls.
+//
+// In the rollback modes, writes accumulate in a volume transaction and every
+// SQLITE_FCNTL_SYNC commits it, including the one that ends a rollback.
+type file struct {
+	database    *Database
+	level       lockLevel
+	transaction *volume.Transaction // Nil unless there are uncommitted writes.
+	wal         *walHandle          // Nil in the rollback modes.
+	// hasUnsyncedPages lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an
+	// error or discarded its page cache.
+	hasUnsyncedPages bool
+
+	lastError      error
+	lastErrorTime  time.Time
+	leaseCheckTime time.Time
+
+	readFailureCount uint64
+}
+
+// checkLease fails at once for the rollback that follows an ErrUnavailable,
+// which would otherwise wait for the cluster a second time. A cluster that is only full still serves reads.
+func (f *file) checkLease() error {
+	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
+		return errRecentOutage
+	}
+	if err := f.checkFailure(); err != nil || time.Since(f.leaseCheckTime) < leaseCheckInterval {
+		return err
+	}
+	return f.checkLeaseNow()
+}
+
+func (f *file) checkLeaseNow() error {
+	now := time.Now()
+	err := f.database.CheckLease()
+	if err == nil {
+		f.leaseCheckTime = now
+	}
+	return err
+}
+
+// checkFailure does not block.
+func (f *file) checkFailure() error {
+	if f.wal != nil {
+		if err := f.wal.checkConfirmed(); err != nil {
+			return err
+		}
+	}
+	return f.database.GetFailure()
+}
+
+func (f *file) close() error {
+	return errors.Join(f.unlock(lockNone), f.database.Release())
+}
+
+func (f *file) read(data []byte, offset int64) (err error) {
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	switch {
+	case f.transaction != nil:
+		err = readPadded(f.transaction, data, offset)
+	case f.wal != nil:
+		err = f.wal.readBase(data, offset)
+	default:
+		f.hasUnsyncedPages = false // In exclusive mode, this read is the only sign of a discarded cache.
+		err = readPadded(f.database.volume, data, offset)
+	}
+	f.announceChildren(data)
+	return err
+}
+
+// readWAL lets a checkpoint proceed without the lease, because that only moves local data.
+// Nor does it check the lease when SQLite recomputes checksums, which follows the
+// commit point: after an error there, SQLite would roll back what the volume has.
+func (f *file) readWAL(data []byte, offset int64) error {
+	if f.wal.isBackfilling || !f.wal.isPageOffset(offset) {
+		return f.wal.read(data, offset)
+	}
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	err := f.wal.read(data, offset)
+	f.announceChildren(data)
+	return err
+}
+
+// countReadFailure returns err. The count reveals the errors that sqlite3_serialize ignores.
+func (f *file) countReadFailure(err error) error {
+	if err != nil && !isShortRead(err) {
+		f.readFailureCount++
+	}
+	return err
+}
+
+func (f *file) getSize() int64 {
+	if f.transaction != nil {
+		return f.transaction.GetSize()
+	}
+	return f.database.volume.GetSize()
+}
+
+func (f *file) write(data []byte, offset int64) error {
+	if f.wal != nil {
+		return f.wal.backfillPage(data, offset)
+	}
+	err := f.beginTransaction()
+	if err == nil {
+		f.hasUnsyncedPages = true
+		_, err = f.transaction.WriteAt(data, offset)
+	}
+	return f.discardOnError(err)
+}
+
+// truncate is also called after the commit point of a shrinking transaction.
+// That truncation must be a commit of its own: SQLite does not journal the
+// removed pages, and it can still undo the transaction until then.
+func (f *file) truncate(size int64) error {
+	if f.wal != nil {
+		return f.wal.finishBackfill()
+	}
+	err := f.beginTransaction()
+	if err == nil {
+		err = f.transaction.Truncate(size)
+	}
+	return f.discardOnError(err)
+}
+
+func (f *file) beginTransaction() error {
+	if f.transaction != nil {
+		return nil
+	}
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	if f.level != lockExclusive {
+		return errUnlocked
+	}
+	f.transaction = f.database.volume.Begin()
+	return nil
+}
+
+func (f *file) checkSynced() error {
+	if f.hasUnsyncedPages {
+		return f.discardOnError(errUnstoredCommit)
+	}
+	return nil
+}
+
+func (f *file) commit(mode commitMode) error {
+	if f.transaction == nil {
+		return f.checkSynced() // The close of the journal may have discarded the pages.
+	}
+	f.hasUnsyncedPages = false
+	if mode == commitRefused {
+		return f.discardOnError(errTwoDatabases)
+	}
+	if mode == commitDeferred {
+		return nil
+	}
+	transaction := f.transaction
+	f.transaction = nil
+	f.database.commitMutex.Lock()
+	defer f.database.commitMutex.Unlock()
+	return f.database.commitLocked(transaction)
+}
+
+// discardOnError returns err. SQLite abandons its transaction after a failed
+// write, but may be unable to play back the journal.
+func (f *file) discardOnError(err error) error {
+	if err != nil {
+		f.hasUnsyncedPages = false
+		f.discardTransaction()
+	}
+	return err
+}
+
+func (f *file) discardTransaction() {
+	if f.transaction != nil {
+		f.transaction.Rollback()
+		f.transaction = nil
+	}
+}
+
+func (f *file) lock(level lockLevel) (err error) {
+	if level == lockShared {
+		if err := f.checkLeaseNow(); err != nil {
+			return err
+		}
+	}
+	f.level, err = f.database.locks.raiseLevel(f.level, level)
+	return err
+}
+
+// unlock goes to lockShared after a complete commit or rollback, and straight to lockNone after an error.
+func (f *file) unlock(level lockLevel) (err error) {
+	if level == lockShared {
+		err = f.checkSynced()
+	}
+	f.hasUnsyncedPages = false
+	f.discardTransaction()
+	f.level = f.database.locks.lowerLevel(f.level, level)
+	return err
+}
+
+func (f *file) runPragma(name string) (string, error) {
+	switch strings.ToLower(name) {
+	case "picket_last_error":
+		return describeError(f.lastError), nil
+	case "picket_read_failure_count":
+		return fmt.Sprint(f.readFailureCount), nil
+	case "picket_drop_cache":
+		f.database.volume.DropCache()
+		return "ok", nil
+	case "picket_status":
+		text, err := json.Marshal(f.database.volume.GetStatus())
+		return string(text), err
+	default:
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
+	}
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

@@ -1,0 +1,219 @@
+// Package sqlitevfs implements the SQLite VFS "picket" on top of volumes.
+//
+// Only the main database file is stored in the cluster. Rollback journals, the
+// WAL and the WAL index are local, disappear with their last handle, and are
+// never needed for recovery. The connections of one process share a Database,
+// which holds the lease, and use SQLite's usual locks among themselves.
+package sqlitevfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+)
+
+var errExiting = fmt.Errorf("%w: the process is exiting", quorum.ErrFailed)
+
+type databaseKey struct {
+	manager *volume.Manager
+	name    string
+}
+
+// registry holds the clusters and open databases of the process. Only opening
+// and closing lock it.
+type registry struct {
+	mutex sync.Mutex
+	// The managers last as long as the process. The paths of equal configurations share
+	// one, so that the process does not compete with itself for a lease.
+	managersByPath        map[string]*volume.Manager
+	managersByFingerprint map[string]*volume.Manager
+	databases             map[databaseKey]*Database
+
+	failureCount atomic.Uint64
+	// memoryBudget is the sum of the managers' budgets, in bytes.
+	memoryBudget atomic.Int64
+}
+
+var processRegistry = registry{
+	managersByPath:        map[string]*volume.Manager{},
+	managersByFingerprint: map[string]*volume.Manager{},
+	databases:             map[databaseKey]*Database{},
+}
+
+// Acquire returns the process's Database for request, taking the lease if
+// necessary. It replaces a Database that has failed. The caller calls Release.
+func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
+	database, err := processRegistry.acquireDatabase(ctx, request)
+	if err != nil {
+		return nil, request.recordError(err)
+	}
+	return database, nil
+}
+
+// GetFailureCount returns the number of databases that have failed in the process.
+func GetFailureCount() uint64 {
+	return processRegistry.failureCount.Load()
+}
+
+func loadError(pointer *atomic.Pointer[error]) error {
+	if err := pointer.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
+	options, err := request.parseOptions()
+	if err != nil {
+		return nil, err
+	}
+	configPath, err := request.findConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	manager, err := r.getManager(configPath)
+	if err != nil {
+		return nil, err
+	}
+	key := databaseKey{manager, request.Name}
+	startTime, lockTimeout := time.Now(), options.LockTimeout
+	for {
+		database, isNew := r.addReference(key, options.LockTimeout != nil)
+		if isNew {
+			database.openVolume(ctx, manager, options)
+			if database.openError != nil {
+				return nil, database.openError
+			}
+			return database, nil
+		}
+		isUsable, err := database.waitForOpen(ctx)
+		if isUsable {
+			return database, nil
+		}
+		// The other connection may have given up on the owner sooner than this one would.
+		isLocked := errors.Is(err, quorum.ErrLocked)
+		waitsLonger := isLocked && database.hasLockTimeout && time.Since(startTime) < manager.GetDefaultLockTimeout()
+		if lockTimeout != nil {
+			options.LockTimeout = new(max(*lockTimeout-time.Since(startTime), 0))
+			waitsLonger = isLocked && *options.LockTimeout > 0
+		}
+		if waitsLonger {
+			err = nil
+		}
+		if err = errors.Join(err, database.Release()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *registry) getManager(configPath string) (*volume.Manager, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if manager := r.managersByPath[configPath]; manager != nil {
+		return manager, nil
+	}
+	clientConfig, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	fingerprint, err := clientConfig.LoadFingerprint()
+	if err != nil {
+		return nil, err
+	}
+	manager := r.managersByFingerprint[fingerprint]
+	if manager == nil {
+		if manager, err = r.createManager(clientConfig); err != nil {
+			return nil, err
+		}
+	}
+	r.managersByPath[configPath], r.managersByFingerprint[fingerprint] = manager, manager
+	return manager, nil
+}
+
+func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {
+	budget, err := fitBudget(int64(clientConfig.MemoryBudgetMiB) << 20)
+	if err != nil {
+		return nil, err
+	}
+	logger := createLogger()
+	client, err := quorum.Connect(clientConfig, logger)
+	if err != nil {
+		return nil, err
+	}
+	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
+	return volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
+}
+
+// createLogger logs to stderr only if $PICKET_LOG names a level, because the streams belong to the host.
+func createLogger() *slog.Logger {
+	var level slog.Level
+	if level.UnmarshalText([]byte(getHostVariable("PICKET_LOG"))) != nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+}
+
+func (r *registry) addReference(key databaseKey, hasLockTimeout bool) (database *Database, isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	database = r.databases[key]
+	if isNew = database == nil; isNew {
+		database = newDatabase(key)
+		database.hasLockTimeout = hasLockTimeout
+		r.databases[key] = database
+	}
+	database.referenceCount++
+	return database, isNew
+}
+
+// removeReference reports whether it removed the last one. It then fails
+// database, so that a concurrent open waits for the release and starts again.
+func (r *registry) removeReference(database *Database) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	database.referenceCount--
+	if database.referenceCount == 0 {
+		database.setFailure(errClosed)
+	}
+	return database.referenceCount == 0
+}
+
+func (r *registry) removeDatabase(database *Database) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.databases[database.key] == database {
+		delete(r.databases, database.key)
+	}
+}
+
+func (r *registry) listDatabases() []*Database {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.databases))
+}
+
+// closeDatabases releases every lease at process exit. Other threads may still be using the databases.
+func (r *registry) closeDatabases() {
+	var group sync.WaitGroup
+	for _, database := range r.listDatabases() {
+		select {
+		case <-database.opened:
+			database.setFailure(errExiting)
+			group.Go(func() { _ = database.closeVolume() }) // After a failure the lease expires by itself.
+		default:
+		}
+	}
+	group.Wait()
+}

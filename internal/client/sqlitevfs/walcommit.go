@@ -1,0 +1,167 @@
+package sqlitevfs
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+var errAbandonedCommit = fmt.Errorf("%w: SQLite reported an error, such as SQLITE_NOMEM, for a commit that is stored", quorum.ErrFailed)
+
+// commit makes the uncommitted frames durable, before SQLite publishes them in the index.
+func (h *walHandle) commit(size int64) error {
+	h.database.commitMutex.Lock()
+	defer h.database.commitMutex.Unlock()
+	if err := h.database.GetFailure(); err != nil {
+		return err
+	}
+	isShared, volumeSize := h.beginPublishing(size)
+	transaction, err := h.collectFrames(size, isShared)
+	if err != nil {
+		return err
+	}
+	if transaction.GetSize() != volumeSize {
+		if err := transaction.Truncate(volumeSize); err != nil {
+			transaction.Rollback()
+			return err
+		}
+	}
+	if err := h.database.commitLocked(transaction); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.committedCount = len(h.framePages)
+	h.latestSize, h.retainedSize = size, volumeSize
+	h.isUnconfirmed = h.heldSlots&writeSlot == 0
+	if h.stream != nil { // These frames have no contents but the volume's.
+		h.stream = nil
+		h.foldLocked()
+	}
+	return nil
+}
+
+// confirmCommit returns nil only if the commit that SQLite is about to report is stored.
+func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
+	if hasPartialFrame {
+		return errUnstoredCommit
+	}
+	h.storeDeferredCommit()
+	err := h.commitError
+	h.isUnconfirmed, h.commitError = false, nil
+	return err
+}
+
+// checkConfirmed replaces checkPublishedLocked in exclusive mode, where SQLite
+// releases no lock and may keep the index to itself. It reads no page, takes no
+// lock and restarts no WAL between a commit frame and the confirmation, unless
+// it has abandoned the transaction.
+func (h *walHandle) checkConfirmed() error {
+	if !h.isUnconfirmed {
+		return nil
+	}
+	h.database.setFailure(errAbandonedCommit)
+	return errAbandonedCommit
+}
+
+// beginPublishing reports whether other connections can read during the commit.
+// The volume then keeps the pages beyond size that their snapshots contain.
+// Otherwise the commit needs no pre-images, and new connections wait for it.
+func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.publisher = h
+	if h.handleCount > 1 {
+		return true, max(size, h.retainedSize)
+	}
+	h.blocksOpens = true
+	return false, size
+}
+
+// collectFrames returns a transaction with the pages of the uncommitted frames.
+func (h *walHandle) collectFrames(size int64, isShared bool) (*volume.Transaction, error) {
+	if h.stream != nil && h.firstPage == nil && !isShared {
+		return h.stream, nil
+	}
+	if err := h.endStream(); err != nil {
+		return nil, err
+	}
+	transaction := h.database.volume.Begin()
+	if err := h.copyFrames(transaction, size, isShared); err != nil {
+		transaction.Rollback()
+		return nil, err
+	}
+	return transaction, nil
+}
+
+func (h *walHandle) getScratchPage() []byte {
+	h.page = slices.Grow(h.page[:0], int(h.pageSize))[:h.pageSize]
+	return h.page
+}
+
+func (h *walHandle) copyFrames(transaction *volume.Transaction, size int64, isShared bool) error {
+	for frameIndex := h.committedCount; frameIndex < len(h.framePages); frameIndex++ {
+		pageIndex := h.framePages[frameIndex]
+		offset := int64(pageIndex) * h.pageSize
+		if offset >= size {
+			continue
+		}
+		if isShared && offset < h.retainedSize {
+			if err := h.savePreImage(pageIndex); err != nil {
+				return err
+			}
+		}
+		page, err := h.frames.viewBytes(h.getScratchPage(), h.getFrameOffset(frameIndex))
+		if err != nil {
+			return err
+		}
+		if _, err := transaction.WriteAt(page, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *walHandle) savePreImage(pageIndex uint32) error {
+	if _, exists := h.preImageSlots[pageIndex]; exists {
+		return nil
+	}
+	page := h.getScratchPage()
+	if err := readPadded(h.database.volume, page, int64(pageIndex)*h.pageSize); err != nil && !isShortRead(err) {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	slot := uint32(len(h.preImageSlots))
+	if err := h.preImages.write(page, int64(slot)*h.pageSize); err != nil {
+		return err
+	}
+	if h.preImageSlots == nil {
+		h.preImageSlots = map[uint32]uint32{}
+	}
+	h.preImageSlots[pageIndex] = slot
+	return nil
+}
+
+// finishBackfill handles the truncation that ends a complete checkpoint. It
+// frees the pages that a shrinking commit retained for older snapshots.
+func (h *walHandle) finishBackfill() error {
+	if !h.database.commitMutex.TryLock() {
+		return nil // A later commit frees them.
+	}
+	defer h.database.commitMutex.Unlock()
+	h.mutex.Lock()
+	isFolded, size := h.tryFoldLocked(), h.latestSize
+	h.mutex.Unlock()
+	if !isFolded || h.database.GetFailure() != nil || h.database.volume.GetSize() <= size {
+		return nil
+	}
+	transaction := h.database.volume.Begin()
+	if err := transaction.Truncate(size); err != nil {
+		transaction.Rollback()
+		return err
+	}
+	return h.database.commitLocked(transaction)
+}

@@ -1,0 +1,63 @@
+package sqlitevfs
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+)
+
+// deferredCommit is a commit frame that is not stored until the connection's later databases have
+// shown that they are unchanged. SQLite publishes it in the index meanwhile, so the other
+// connections wait for the outcome before they take any lock. See journal/sqlite-call-order.md.
+type deferredCommit struct {
+	size int64
+	// indexHeader precedes the commit. It is nil if SQLite keeps the index to itself.
+	indexHeader []byte
+}
+
+func (h *walHandle) deferCommit(size int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.deferred = &deferredCommit{size: size}
+	if len(h.index.regions) > 0 {
+		h.deferred.indexHeader = slices.Clone(h.index.regions[0][:indexHeadersSize])
+	}
+	h.hasDeferred, h.isUnconfirmed = true, h.heldSlots&writeSlot == 0
+}
+
+func (h *walHandle) waitForDeferredCommitLocked() {
+	for h.deferred != nil && !h.hasDeferred {
+		h.published.Wait()
+	}
+}
+
+// storeDeferredCommit leaves an error for confirmCommit, because SQLite ignores that of an unlock.
+func (h *walHandle) storeDeferredCommit() {
+	if !h.hasDeferred {
+		return
+	}
+	h.commitError = errUnstoredCommit // It remains after a panic.
+	defer func() { h.endDeferredCommit(h.commitError) }()
+	h.commitError = h.commit(h.deferred.size)
+}
+
+// endDeferredCommit revokes the commit unless cause is nil. SQLite reads the end of the log from
+// the index header, so it then treats the frames as those of any other rolled-back transaction.
+func (h *walHandle) endDeferredCommit(cause error) {
+	if !h.hasDeferred {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case cause == nil:
+	case h.deferred.indexHeader == nil:
+		h.database.setFailure(fmt.Errorf("%w: SQLite cannot roll back a failed commit in locking_mode=EXCLUSIVE: %w", quorum.ErrFailed, cause))
+	default:
+		copy(h.index.regions[0], h.deferred.indexHeader)
+		h.isUnconfirmed, h.isCheckpointStale = false, h.index.isExclusive(checkpointSlot)
+	}
+	h.deferred, h.hasDeferred = nil, false
+	h.published.Broadcast()
+}

@@ -1,0 +1,228 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxUnlimitedBatchSize is the size in bytes above which a batch needs a slot. A part in flight has a copy for each replica.
+const maxUnlimitedBatchSize = 512 << 10
+
+// batchPlan is the work that takes one shard from any version in [base, target] to target.
+type batchPlan struct {
+	shard  placement.ShardIndex
+	base   uint64
+	target wire.Position
+	// cursors has one element for each layer that changes the shard, newest first.
+	cursors []cursor
+	// hasProgressed is set once a part has been written.
+	hasProgressed bool
+}
+
+// cursor iterates over the blocks that one layer changes in one shard, in ascending order.
+type cursor struct {
+	changes []*change
+	// size is the number of bytes in the initial changes.
+	size int
+	// chunks supplies further changes.
+	chunks []chunkReference
+	// spill is that of the layer. source is set instead for a load, whose chunks exist only there and have no id.
+	spill  *spillfile.File
+	source io.ReaderAt
+	// buffer holds the chunk last built from spill or source.
+	buffer *[]byte
+}
+
+// planBatches returns a plan for each shard that the layers above its version change or shrink.
+func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint64, target wire.Position) []*batchPlan {
+	blockCount := placement.CountBlocks(target.Size)
+	plans := make([]*batchPlan, layout.ShardCount)
+	for _, source := range slices.Backward(layers) {
+		for index, shardCursor := range createCursors(layout, source, blockCount) {
+			shard := placement.ShardIndex(index)
+			hasChanges := len(shardCursor.changes) > 0 || len(shardCursor.chunks) > 0
+			isShrunk := hasShardBlocks(layout, shard, blockRange{blockCount, placement.CountBlocks(source.maxSize)})
+			if source.position.LSN <= shardVersions[shard] || !hasChanges && !isShrunk {
+				continue
+			}
+			if plans[shard] == nil {
+				plans[shard] = &batchPlan{shard: shard, base: shardVersions[shard], target: target}
+			}
+			// A shard that is or was empty depends on no earlier content, so replicas that have lost it can take the batch.
+			if !hasShardBlocks(layout, shard, blockRange{0, min(blockCount, placement.CountBlocks(source.initialSize))}) {
+				plans[shard].base = 0
+			}
+			plans[shard].cursors = append(plans[shard].cursors, shardCursor)
+		}
+	}
+	return slices.DeleteFunc(plans, func(plan *batchPlan) bool { return plan == nil })
+}
+
+// createCursors returns, by shard, the changes of source to the blocks below blockCount. The changes are not sorted yet.
+func createCursors(layout placement.Layout, source *layer, blockCount uint64) []cursor {
+	cursors := make([]cursor, layout.ShardCount)
+	for block, latest := range source.getLatestChanges() {
+		if shard := layout.GetShard(block); block < blockCount {
+			cursors[shard].changes = append(cursors[shard].changes, latest)
+			cursors[shard].size += len(latest.Ranges)
+		}
+	}
+	if source.chunks != nil {
+		for shard, chunks := range source.chunks.chunksByShard {
+			for len(chunks) > 0 && chunks[len(chunks)-1].firstBlock >= blockCount {
+				chunks = chunks[:len(chunks)-1]
+			}
+			cursors[shard].chunks, cursors[shard].spill = chunks, source.spill
+		}
+	}
+	return cursors
+}
+
+func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks blockRange) bool {
+	if blocks.end <= blocks.first {
+		return false
+	}
+	shardCount := uint64(layout.ShardCount)
+	stripeDistance := (uint64(shard) + shardCount - uint64(layout.GetShard(blocks.first))) % shardCount
+	return layout.GetStripe(blocks.first)+stripeDistance <= layout.GetStripe(blocks.end-1)
+}
+
+// writeBatches runs the plans in parallel, and calls markWritten, concurrently, for each that succeeds.
+func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritten func(placement.ShardIndex)) error {
+	errs := make([]error, len(plans))
+	var group sync.WaitGroup
+	for index, plan := range plans {
+		write := func() {
+			if err := v.writeBatch(ctx, plan); err != nil {
+				errs[index] = fmt.Errorf("write shard %d: %w", plan.shard, err)
+			} else {
+				markWritten(plan.shard)
+			}
+		}
+		if index < len(plans)-1 {
+			group.Go(write)
+		} else {
+			write()
+		}
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// writeBatch sends the union of the ranges that the plan's layers touch, with their final values.
+func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
+	defer panics.Capture(&err)
+	manager := v.manager
+	var buffer *[]byte
+	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
+		if err := v.acquireBatchSlot(ctx); err != nil {
+			return err
+		}
+		defer manager.batchSlots.Release(1)
+		buffer = manager.acquireBuffer()
+		defer manager.transferBuffers.PutBuffer(buffer)
+	} else {
+		buffer = manager.partBuffers.GetBuffer(0)
+		defer manager.partBuffers.PutBuffer(buffer)
+	}
+	part := *buffer
+	defer func() { *buffer = part }()
+	defer plan.releaseCursors(manager)
+	for _, unsorted := range plan.cursors {
+		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
+	}
+	writer := v.session.StartBatch(plan.shard, plan.base, plan.target)
+	var union delta.Union
+	var changes history
+	for {
+		if changes, err = v.takeNextBlock(ctx, plan, changes[:0]); err != nil {
+			return err
+		}
+		isLast := len(changes) == 0
+		if isLast || len(part) >= manager.limits.TransferBlockCount*blockSize {
+			v.counters.checkpointBytes.Add(uint64(len(part)))
+			if err := writer.WritePart(ctx, part, isLast); err != nil {
+				return err
+			}
+			manager.progress.recordPart()
+			plan.hasProgressed = true
+			if isLast {
+				return nil
+			}
+			part = part[:0]
+		}
+		part = growForBlock(part)
+		if len(changes) == 1 {
+			part = delta.AppendBlock(part, changes[0].Block)
+			continue
+		}
+		for _, added := range slices.Backward(changes) {
+			union.AddBlock(added.Block)
+		}
+		part = union.Flush(part)
+	}
+}
+
+// acquireBatchSlot lets the batches of a closing volume pass the queue, in which each failing batch takes 10 s or more.
+func (v *Volume) acquireBatchSlot(ctx context.Context) error {
+	queueCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(v.checkpointer.stopCtx, cancel)()
+	if v.manager.batchQueue.Acquire(queueCtx, 1) == nil {
+		defer v.manager.batchQueue.Release(1)
+	}
+	return acquireSlot(ctx, v.manager.batchSlots)
+}
+
+// releaseCursors frees the chunks that the cursors hold. A failed batch is planned again.
+func (p *batchPlan) releaseCursors(manager *Manager) {
+	for _, released := range p.cursors {
+		if released.buffer != nil {
+			manager.transferBuffers.PutBuffer(released.buffer)
+		}
+	}
+	p.cursors = nil
+}
+
+// takeNextBlock appends to changes the history of the plan's lowest remaining block, if there is one.
+func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes history) (history, error) {
+	lowestBlock := uint64(math.MaxUint64)
+	for index := range plan.cursors {
+		current := &plan.cursors[index]
+		for len(current.changes) == 0 && len(current.chunks) > 0 {
+			loaded, err := v.readNextChunk(ctx, current)
+			if err != nil {
+				return nil, err
+			}
+			current.chunks, current.changes = current.chunks[1:], make([]*change, len(loaded))
+			for offset := range loaded {
+				current.changes[offset] = &loaded[offset]
+			}
+		}
+		if len(current.changes) > 0 {
+			lowestBlock = min(lowestBlock, current.changes[0].Index)
+		}
+	}
+	if lowestBlock >= placement.CountBlocks(plan.target.Size) {
+		return changes, nil
+	}
+	for index := range plan.cursors {
+		if current := &plan.cursors[index]; len(current.changes) > 0 && current.changes[0].Index == lowestBlock {
+			changes = changes.addOlderChanges(current.changes[0])
+			current.changes = current.changes[1:]
+		}
+	}
+	return changes, nil
+}

@@ -1,0 +1,137 @@
+package volume
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+)
+
+const (
+	// payloadCopyCount is the number of copies of a payload in memory while it is sent: its own, and one per replica.
+	payloadCopyCount = 4
+	// largeRecordDivisor leaves room for the garbage of large records, which the collector lets grow as large as the live heap.
+	largeRecordDivisor = 2
+	// maxRetainedBufferSize caps the buffer that a volume keeps between commits.
+	maxRetainedBufferSize = 32 << 10
+)
+
+// inlineEncoder turns a transaction's blocks into a payload in formatDeltas.
+type inlineEncoder struct {
+	volume *Volume
+	buffer []byte
+	// reservedSize is the part of the manager's backlogSize that the current payload holds.
+	reservedSize int64
+}
+
+func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], formatDeltas) }
+
+// getPayload returns the deltas since startPayload. They are valid until the next call of it.
+func (e *inlineEncoder) getPayload() []byte {
+	if len(e.buffer) == 1 {
+		return nil
+	}
+	return e.buffer
+}
+
+// getUnreservedSize returns the size of the largest payload that needs no reservation.
+func (e *inlineEncoder) getUnreservedSize() int {
+	limits := &e.volume.manager.limits
+	return min(1+limits.ReservationBlockCount*delta.MaxWholeBlockSize, limits.InlinePayloadSize)
+}
+
+// tryAppendBlock adds the change to a block, unless the payload would then need a reservation.
+func (e *inlineEncoder) tryAppendBlock(index uint64, content []byte) bool {
+	extended := e.volume.appendDelta(e.buffer, index, content)
+	if len(extended) > e.getUnreservedSize() {
+		return false
+	}
+	e.buffer = extended
+	return true
+}
+
+// encodeDirtyBlocks returns the payload, unless it is too large for a record or for
+// the memory that is free. The caller calls releaseReservation once it is sent.
+func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err error) {
+	dirty, limits := &e.volume.dirtyBlocks, &e.volume.manager.limits
+	if dirty.getCount() > limits.BufferedBlockCount {
+		return nil, false, nil
+	}
+	e.startPayload()
+	unreservedSize := e.getUnreservedSize()
+	isInline = true
+	indexes := slices.AppendSeq(make([]uint64, 0, 16), dirty.listBlocks())
+	err = dirty.visitBlocks(indexes, func(index uint64, content []byte) {
+		if isInline {
+			e.buffer = e.volume.appendDelta(e.buffer, index, content)
+			isInline = len(e.buffer) <= limits.InlinePayloadSize && (len(e.buffer) <= unreservedSize || e.reserveMemory())
+		}
+	})
+	if err != nil || !isInline {
+		e.releaseMemory()
+		return nil, false, err
+	}
+	return e.getPayload(), true, nil
+}
+
+// reserveMemory reserves room for the largest payload that the dirty blocks can
+// give. It never waits: chunks are the alternative, and they leave no backlog in memory.
+func (e *inlineEncoder) reserveMemory() bool {
+	if e.reservedSize > 0 {
+		return true
+	}
+	manager := e.volume.manager
+	maxSize := min(1+e.volume.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
+	e.reservedSize = int64(payloadCopyCount * maxSize)
+	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize/largeRecordDivisor {
+		e.releaseReservation()
+		return false
+	}
+	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0)+delta.MaxWholeBlockSize)
+	return true
+}
+
+func (e *inlineEncoder) releaseReservation() {
+	if e.reservedSize > 0 {
+		e.volume.manager.backlogSize.Add(-e.reservedSize)
+		e.reservedSize = 0
+	}
+}
+
+func (e *inlineEncoder) releaseMemory() {
+	e.releaseReservation()
+	if cap(e.buffer) > maxRetainedBufferSize {
+		e.buffer = nil
+	}
+}
+
+// growForBlock returns buffer with room for a block's delta. Doubling leaves less garbage than the growth of append.
+func growForBlock(buffer []byte) []byte {
+	if cap(buffer)-len(buffer) >= delta.MaxWholeBlockSize {
+		return buffer
+	}
+	return append(make([]byte, 0, 2*max(len(buffer), delta.MaxWholeBlockSize)), buffer...)
+}
+
+// appendDelta appends the change to a block, if any. It never waits for a read:
+// a block that is not cached is logged whole.
+func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+	dst = growForBlock(dst)
+	start, isCached := len(dst), false
+	// The cache can hold stale blocks past the committed size.
+	if index < v.countBlocks() {
+		isCached = v.cache.Inspect(v.getKey(index), func(previous []byte) {
+			if !bytes.Equal(previous, content) {
+				dst = delta.AppendDifference(dst, index, 0, previous, content)
+			}
+		})
+	}
+	if !isCached {
+		dst = delta.AppendWholeBlock(dst, index, 0, content)
+	}
+	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
+	if len(dst) > start {
+		delta.SetChecksum(dst[start:], delta.ComputeChecksum(v.checksumSeed, index, content))
+	}
+	return dst
+}

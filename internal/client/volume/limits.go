@@ -1,0 +1,74 @@
+package volume
+
+import "github.com/pumice-fleetworks/picket/internal/protocol/placement"
+
+const (
+	// DefaultMemoryBudget is the memory budget in bytes if Options sets none.
+	DefaultMemoryBudget = 256 << 20
+	// MaxSize is the limit in bytes of a volume.
+	MaxSize = 1 << 40
+	// MaxTransactionSize is the limit in bytes of the blocks that one transaction
+	// changes. The index of its chunks then fits in one record.
+	MaxTransactionSize = 96 << 30
+
+	blockSize       = placement.BlockSize
+	minMemoryBudget = 256 << 10
+	// Without a configured budget the cache grows to cacheSizePerVolume for each open volume, twice SQLite's default
+	// page cache. A page that only SQLite has cached is logged whole; see journal/client-cache.md.
+	cacheSizePerVolume  = 4 << 20
+	maxDefaultCacheSize = 1 << 30
+)
+
+// Limits divides a memory budget. Sizes are in bytes, and every field but
+// MaxCacheSize is positive. The measurements behind the defaults are in journal/client-cache.md
+// and journal/checkpoint-interval.md.
+type Limits struct {
+	// The cache starts at CacheSize. If MaxCacheSize is larger, it grows to that with the number of open volumes.
+	CacheSize, MaxCacheSize int64
+
+	// TotalBacklogSize caps the inline deltas of all volumes, large records in flight included, and BacklogSize those of one.
+	TotalBacklogSize, BacklogSize int64
+	// CheckpointSize is the mean backlog at which a volume starts a checkpoint,
+	// unless its share of TotalBacklogSize is smaller.
+	CheckpointSize int64
+	// IdleCheckpointSize is the backlog from which a pause starts a checkpoint. A checkpoint costs
+	// as many messages as three commits, so a smaller backlog waits for its maximum age.
+	IdleCheckpointSize int64
+	// ChunkedBacklogBlockCount is the backlog of chunked commits above which the next one waits.
+	ChunkedBacklogBlockCount uint64
+
+	// ReservationBlockCount is the unit in which a transaction reserves memory. Its first unit is free.
+	ReservationBlockCount int
+	// TotalBufferedBlockCount caps the reservations of all transactions.
+	TotalBufferedBlockCount int64
+	// BufferedBlockCount caps the blocks that one transaction holds in memory, and that a commit compares.
+	BufferedBlockCount int
+
+	// InlinePayloadSize caps a record that holds deltas. A larger commit goes in chunks.
+	InlinePayloadSize int
+	// TransferBlockCount is the usual size of a chunk, a shard part and a read-ahead request.
+	TransferBlockCount int
+	// TransferCount caps the chunk uploads, and the large batches. Read-ahead gets twice as many requests.
+	TransferCount int64
+}
+
+// ComputeLimits returns the limits for a memory budget in bytes.
+func ComputeLimits(budget int64) Limits {
+	budget = max(budget, minMemoryBudget)
+	totalBacklogSize := budget * 5 / 16
+	totalBufferedBlockCount := budget / 16 / blockSize
+	return Limits{
+		CacheSize:                budget * 10 / 16,
+		TotalBacklogSize:         totalBacklogSize,
+		BacklogSize:              min(8<<20, totalBacklogSize),
+		CheckpointSize:           min(2<<20, totalBacklogSize/4),
+		IdleCheckpointSize:       min(64<<10, budget>>12),
+		ChunkedBacklogBlockCount: 64 << 20 / blockSize,
+		ReservationBlockCount:    int(min(32, totalBufferedBlockCount)),
+		TotalBufferedBlockCount:  totalBufferedBlockCount,
+		BufferedBlockCount:       int(min(4096, 4*totalBufferedBlockCount)),
+		InlinePayloadSize:        int(min(3<<20, totalBacklogSize/8)),
+		TransferBlockCount:       256,
+		TransferCount:            min(max(budget>>25, 2), 32),
+	}
+}

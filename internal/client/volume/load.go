@@ -1,0 +1,135 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a replica restarts
+// after another has been left behind, so one rolling restart can take three.
+const maxLoadAttemptCount = 8
+
+// Load fills an empty volume by writing to its shards directly, which stores each byte three
+// times instead of six. Until Commit the blocks lie beyond the volume's size, where nothing reads them.
+//
+// An intent record precedes the batches, and its LSN is their version. The next record decides: a
+// commit adopts the blocks, and any other, such as a barrier, lets a checkpoint remove them.
+// No checkpoint runs in between. See journal/load.md.
+type Load struct {
+	volume *Volume
+	// target has the LSN of the intent and the size of the content.
+	target wire.Position
+}
+
+// StageLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
+// many replicas as after a checkpoint. A load that is not committed keeps its space until a checkpoint after the next record.
+func (v *Volume) StageLoad(ctx context.Context, source io.ReaderAt, size int64) (*Load, error) {
+	if size > MaxSize {
+		return nil, fmt.Errorf("%w: %d bytes for database %q, expected at most %d", ErrTooLarge, size, v.name, int64(MaxSize))
+	}
+	if size <= 0 || v.GetSize() > 0 {
+		return nil, fmt.Errorf("load of %d bytes into database %q of %d bytes, expected content for an empty one", size, v.name, v.GetSize())
+	}
+	if err := v.checkOpen(); err != nil {
+		return nil, err
+	}
+	v.AbortTransaction()
+	load := &Load{volume: v, target: wire.Position{Size: uint64(size)}}
+	err := load.appendIntent(ctx)
+	if err == nil {
+		err = load.writeShards(ctx, paddedReader{io.NewSectionReader(source, 0, size)})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load database %q: %w", v.name, err)
+	}
+	return load, nil
+}
+
+func (l *Load) appendIntent(ctx context.Context) error {
+	v := l.volume
+	head, isIntent := v.getHead()
+	if isIntent {
+		if err := v.appendRecord(quorum.Commit{Exists: head.Exists}); err != nil {
+			return err
+		}
+	}
+	// The commit drops the backlog, which may still have to shrink shards that the load does not write.
+	if err := v.checkpointer.runCheckpoint(ctx); err != nil {
+		return err
+	}
+	err := v.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeLoadIntent(l.target.Size)})
+	l.target.LSN = v.session.GetStatus().LSN
+	return err
+}
+
+func (v *Volume) getHead() (head wire.Position, isIntent bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.overlay.head, v.overlay.endsWithLoadIntent
+}
+
+func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
+	v := l.volume
+	chunksByShard := make([][]chunkReference, v.layout.CountShards(l.target.Size))
+	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = v.findTransfer(block).end {
+		shard := v.layout.GetShard(block)
+		chunksByShard[shard] = append(chunksByShard[shard], chunkReference{firstBlock: block, lastBlock: min(v.findTransfer(block).end, end) - 1})
+	}
+	writers, ctx := errgroup.WithContext(ctx)
+	for shard, chunks := range chunksByShard {
+		writers.Go(func() error {
+			for attemptCount := 1; ; attemptCount++ {
+				plan := &batchPlan{shard: placement.ShardIndex(shard), target: l.target, cursors: []cursor{{chunks: chunks, source: source}}}
+				err := v.writeBatch(ctx, plan)
+				if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxLoadAttemptCount {
+					return err
+				}
+			}
+		})
+	}
+	return writers.Wait()
+}
+
+// Commit makes the content visible, atomically. It fails if another record has followed the intent.
+func (l *Load) Commit() error {
+	v, checkpointer := l.volume, l.volume.checkpointer
+	v.AbortTransaction()
+	if err := checkpointer.running.Acquire(v.ctx, 1); err != nil {
+		return fmt.Errorf("database %q: %w", v.name, ErrClosed)
+	}
+	defer checkpointer.running.Release(1)
+	if err := v.checkOpen(); err != nil {
+		return err
+	}
+	if head, _ := v.getHead(); head.LSN != l.target.LSN {
+		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, v.name, l.target.LSN)
+	}
+	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeLoadCommit()}); err != nil {
+		return fmt.Errorf("commit to database %q: %w", v.name, err)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	copy(checkpointer.shardVersions, v.overlay.checkpoint.ShardVersions)
+	checkpointer.requestCheckpointLocked()
+	return nil
+}
+
+// paddedReader extends a section with zeros.
+type paddedReader struct{ section *io.SectionReader }
+
+func (r paddedReader) ReadAt(p []byte, offset int64) (int, error) {
+	size := int(min(int64(len(p)), r.section.Size()-offset))
+	clear(p[size:])
+	if count, err := r.section.ReadAt(p[:size], offset); count < size {
+		return count, err
+	}
+	return len(p), nil
+}

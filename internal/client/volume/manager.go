@@ -1,0 +1,199 @@
+package volume
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxClosedVolumeCount caps the closed volumes whose cached blocks a reopen can reuse.
+const maxClosedVolumeCount = 4096
+
+// Options configures a Manager.
+type Options struct {
+	// MemoryBudget is the number of bytes for the block cache, backlogs and
+	// transaction buffers of all volumes. 0 means DefaultMemoryBudget, with a cache that grows for many volumes.
+	MemoryBudget int64
+	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
+	Limits Limits
+	// TemporaryDirectory receives the unlinked spill files of large transactions.
+	// The default is $TMPDIR, else /var/tmp, else /tmp.
+	TemporaryDirectory string
+	Logger             *slog.Logger
+}
+
+// Manager opens volumes and holds the resources that they share.
+type Manager struct {
+	client             *quorum.Client
+	logger             *slog.Logger
+	temporaryDirectory string
+	limits             Limits
+
+	getCache        func() (*blockcache.Cache, error)
+	recentChunks    chunkCache
+	blockPool       sync.Pool
+	runPool         sync.Pool
+	transferBuffers channels.FreeList
+	// partBuffers holds the buffers of the checkpoint batches that need no slot, which grow as needed.
+	partBuffers channels.FreeList
+	slabPools   slabPools
+
+	bufferedBlocks                          *semaphore.Weighted
+	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
+	pageReadSlots                           *semaphore.Weighted
+	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
+	batchQueue *semaphore.Weighted
+	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
+	backlogSize, backlogCount atomic.Int64
+	progress                  checkpointProgress
+
+	lastNamespace atomic.Uint64
+	// openCount changes only under mutex.
+	openCount atomic.Int64
+
+	mutex sync.Mutex
+	// closedVolumes holds closedVolume values, oldest first.
+	closedVolumes       list.List
+	closedVolumesByName map[string]*list.Element
+	isClosed            bool
+}
+
+// closedVolume says that the cached blocks in namespace are those of name at position.
+type closedVolume struct {
+	name      string
+	namespace uint64
+	position  wire.Position
+}
+
+// NewManager returns a manager that opens volumes through client.
+func NewManager(client *quorum.Client, options Options) *Manager {
+	limits := ComputeLimits(cmp.Or(options.MemoryBudget, DefaultMemoryBudget))
+	if options.MemoryBudget == 0 {
+		limits.MaxCacheSize = maxDefaultCacheSize
+	}
+	limits = cmp.Or(options.Limits, limits)
+	return &Manager{
+		client:              client,
+		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		temporaryDirectory:  options.TemporaryDirectory,
+		limits:              limits,
+		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize, limits.MaxCacheSize) }),
+		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
+		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
+		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),
+		transferBuffers:     make(channels.FreeList, limits.TransferCount),
+		bufferedBlocks:      semaphore.NewWeighted(limits.TotalBufferedBlockCount),
+		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
+		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
+		batchQueue:          semaphore.NewWeighted(1),
+		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
+		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
+		closedVolumesByName: map[string]*list.Element{},
+	}
+}
+
+// Open takes the lease of the database called name.
+func (m *Manager) Open(ctx context.Context, name string, options quorum.OpenOptions) (*Volume, error) {
+	opened, recovery, err := m.client.Open(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	return m.openSession(ctx, quorumSession{opened}, recovery)
+}
+
+// GetDefaultLockTimeout is that of the manager's client.
+func (m *Manager) GetDefaultLockTimeout() time.Duration { return m.client.GetDefaultLockTimeout() }
+
+// Close frees the block cache. The caller closes the volumes before, and the client after.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		return
+	}
+	m.isClosed = true
+	if cache, err := m.getCache(); err == nil {
+		if err := cache.Close(); err != nil {
+			m.logger.Warn("cannot free the block cache", "error", err)
+		}
+	}
+}
+
+// adjustOpenCount adds difference to the number of open volumes, and grows cache to match.
+func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if openCount := m.openCount.Add(difference); !m.isClosed {
+		cache.Grow(openCount * cacheSizePerVolume)
+	}
+}
+
+// acquireNamespace returns the cache namespace for a new volume: that of its
+// previous open if recovery proves that no block has changed since, else an empty one.
+func (m *Manager) acquireNamespace(name string, recovery *quorum.Recovery) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if closed, isFound := m.removeClosedVolumeLocked(name); isFound && hasNoWritesAfter(recovery, closed.position) {
+		return closed.namespace
+	}
+	return m.lastNamespace.Add(1)
+}
+
+// hasNoWritesAfter reports whether position is in the recovered checksum chain and no later record has a payload.
+func hasNoWritesAfter(recovery *quorum.Recovery, position wire.Position) bool {
+	for _, record := range slices.Backward(recovery.Records) {
+		if record.Position == position {
+			return true
+		}
+		if len(record.Payload) > 0 {
+			return false
+		}
+	}
+	return recovery.Checkpoint.Position == position
+}
+
+func (m *Manager) addClosedVolume(closed closedVolume) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeClosedVolumeLocked(closed.name)
+	m.closedVolumesByName[closed.name] = m.closedVolumes.PushBack(closed)
+	if m.closedVolumes.Len() > maxClosedVolumeCount {
+		m.removeClosedVolumeLocked(m.closedVolumes.Front().Value.(closedVolume).name)
+	}
+}
+
+func (m *Manager) removeClosedVolumeLocked(name string) (closed closedVolume, isFound bool) {
+	element, isFound := m.closedVolumesByName[name]
+	if !isFound {
+		return closedVolume{}, false
+	}
+	delete(m.closedVolumesByName, name)
+	return m.closedVolumes.Remove(element).(closedVolume), true
+}
+
+// acquireBuffer returns an empty buffer with room for a usual chunk or part. The
+// caller holds a slot, and puts the buffer back in transferBuffers.
+func (m *Manager) acquireBuffer() *[]byte {
+	return m.transferBuffers.GetBuffer((m.limits.TransferBlockCount + 2) * delta.MaxWholeBlockSize)
+}
+
+func acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for other large transfers: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package volume
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Estimates in bytes of the memory that the overlay uses beside the payloads.
+const (
+	recordOverhead = 64
+	changeOverhead = 96
+)
+
+// layer holds consecutive records: either any number with inline deltas, or one with chunks.
+type layer struct {
+	// position is that of the last record.
+	position wire.Position
+	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, a load's intent included.
+	initialSize, maxSize uint64
+	chunks               *chunkIndex
+	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
+	spill      *spillfile.File
+	memorySize int64
+
+	changes arena[change]
+	ranges  arena[byte]
+
+	// linkMutex guards latestChanges, linkedEnd and the links between the changes.
+	linkMutex sync.Mutex
+	// latestChanges has the last change before linkedEnd for each block index.
+	latestChanges map[uint64]*change
+	linkedEnd     arenaPosition
+}
+
+// getLatestChanges returns the latest change to each block. The result is immutable once the layer is
+// sealed. Commits leave the map to this function: in one pass it stays in the processor's cache.
+func (l *layer) getLatestChanges() map[uint64]*change {
+	l.linkMutex.Lock()
+	defer l.linkMutex.Unlock()
+	for added := range l.changes.consumeElements(&l.linkedEnd) {
+		if !added.isWhole {
+			added.previous = l.latestChanges[added.Index]
+		}
+		l.latestChanges[added.Index] = added
+	}
+	return l.latestChanges
+}
+
+// overlay holds the committed records above the checkpoint, also called the backlog.
+type overlay struct {
+	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
+	checkpoint wire.Checkpoint
+	head       wire.Position
+	// endsWithLoadIntent says that the record at head is the intent of a load.
+	endsWithLoadIntent bool
+	// sealedLayers, oldest first, are immutable and may be used without a lock.
+	sealedLayers []*layer
+	// activeLayer, if not nil, follows sealedLayers and receives new records.
+	activeLayer *layer
+
+	memorySize        int64
+	chunkedBlockCount uint64
+
+	layout placement.Layout
+	pools  *slabPools
+	// snapshotCount is the number of snapshots in use. While it is 0, dropped layers are recycled.
+	snapshotCount int
+}
+
+func (o *overlay) isEmpty() bool { return o.head.LSN == o.checkpoint.LSN }
+
+// addRecord adds the record at position, and copies its changes.
+func (o *overlay) addRecord(position wire.Position, content commit) {
+	if content.chunks != nil {
+		o.sealLayers()
+	}
+	if o.activeLayer == nil {
+		o.activeLayer = &layer{initialSize: o.head.Size, maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
+	}
+	active := o.activeLayer
+	for index := range content.changes {
+		added := &active.changes.copyElements(&o.pools.changes, changeSlabCapacity, content.changes[index])[0]
+		added.Ranges = active.ranges.copyElements(&o.pools.ranges, rangeSlabCapacity, added.Ranges...)
+		added.lsn = position.LSN
+	}
+	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
+	active.memorySize += memorySize
+	o.memorySize += memorySize
+	active.maxSize = max(active.maxSize, position.Size, content.loadSize)
+	active.position, o.head = position, position
+	if content.chunks != nil {
+		o.chunkedBlockCount += content.chunks.blockCount
+		o.sealLayers()
+	}
+	o.endsWithLoadIntent = content.loadSize > 0
+	if content.commitsLoad {
+		o.sealLayers()
+		o.advanceCheckpoint(o.checkpoint.ApplyLoad(position, o.layout))
+	}
+}
+
+// sealLayers seals the active layer and returns all layers.
+func (o *overlay) sealLayers() []*layer {
+	if o.activeLayer != nil {
+		o.sealedLayers = append(o.sealedLayers, o.activeLayer)
+		o.activeLayer = nil
+	}
+	return o.sealedLayers
+}
+
+// advanceCheckpoint drops the layers up to checkpoint, which must be the position of a sealed layer.
+func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
+	o.checkpoint = checkpoint
+	o.closeSpillFiles(checkpoint.LSN)
+	remaining := o.sealedLayers
+	for ; len(remaining) > 0 && remaining[0].position.LSN <= checkpoint.LSN; remaining = remaining[1:] {
+		dropped := remaining[0]
+		o.memorySize -= dropped.memorySize
+		if dropped.chunks != nil {
+			o.chunkedBlockCount -= dropped.chunks.blockCount
+		}
+		if o.snapshotCount == 0 {
+			dropped.changes.releaseSlabs(&o.pools.changes)
+			dropped.ranges.releaseSlabs(&o.pools.ranges)
+		}
+	}
+	o.sealedLayers = append([]*layer(nil), remaining...)
+}
+
+// closeSpillFiles closes those of the layers up to lastLSN. Freeing a large file takes long, so it does not wait.
+func (o *overlay) closeSpillFiles(lastLSN uint64) {
+	for _, sealed := range o.sealedLayers {
+		if sealed.spill != nil && sealed.position.LSN <= lastLSN {
+			go sealed.spill.Close()
+		}
+	}
+}
+
+// isUnchangedSince reports whether block certainly has the content it had at lsn.
+func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
+	if lsn == o.head.LSN {
+		return true
+	}
+	isChangedBy := func(l *layer) bool {
+		if l == nil || l.position.LSN <= lsn {
+			return false
+		}
+		latest := l.getLatestChanges()[block]
+		return l.chunks != nil || latest != nil && latest.lsn > lsn
+	}
+	return lsn >= o.checkpoint.LSN && !isChangedBy(o.activeLayer) && !slices.ContainsFunc(o.sealedLayers, isChangedBy)
+}
+
+// snapshot is the immutable state of the overlay for some consecutive blocks.
+type snapshot struct {
+	checkpoint   wire.Checkpoint
+	head         wire.Position
+	sealedLayers []*layer
+	// activeChanges has the latest change in the active layer, or nil, for each block.
+	activeChanges []*change
+}
+
+// takeSnapshot pins the overlay until releaseSnapshot. The blocks from the end of the volume on are left out.
+func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
+	o.snapshotCount++
+	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
+	activeChanges := make([]*change, blocks.getCount())
+	if o.activeLayer != nil {
+		latestChanges := o.activeLayer.getLatestChanges()
+		for offset := range activeChanges {
+			activeChanges[offset] = latestChanges[blocks.first+uint64(offset)]
+		}
+	}
+	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}
+}
+
+func (o *overlay) releaseSnapshot() { o.snapshotCount-- }
+
+// history lists the changes that determine a block's content, newest first.
+// Only the last can be whole.
+type history []*change
+
+// isComplete reports whether the content is independent of earlier layers and of the stripes.
+func (h history) isComplete() bool { return len(h) > 0 && h[len(h)-1].isWhole }
+
+// addOlderChanges extends h with latest, which may be nil, and its predecessors.
+func (h history) addOlderChanges(latest *change) history {
+	for older := latest; older != nil && !h.isComplete(); older = older.previous {
+		h = append(h, older)
+	}
+	return h
+}
+
+func (h history) applyChanges(content []byte) {
+	for _, applied := range slices.Backward(h) {
+		applied.Apply(content)
+	}
+}
+
+// blockRange is the blocks in [first, end).
+type blockRange struct{ first, end uint64 }
+
+func (r blockRange) getCount() int { return int(r.end - r.first) }

@@ -1,0 +1,181 @@
+package volume
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
+
+const (
+	// scanCount is the number of interleaved scans that a volume tracks in each direction.
+	scanCount = 4
+	// maxScanGap is the number of blocks that a scan may skip, such as pages of another table.
+	maxScanGap = 16
+	// minScanReadCount is the number of consecutive reads that start read-ahead.
+	minScanReadCount = 4
+	// windowGrowth is the ratio of the read-ahead window to the blocks that a scan has read.
+	windowGrowth = 4
+	// maxWindowTransferCount caps the window, in full-size requests.
+	maxWindowTransferCount = 8
+)
+
+// readAhead detects scans among the reads that miss the cache or hit a
+// prefetched block. Other cache hits do not reach it.
+type readAhead struct {
+	mutex sync.Mutex
+	// descendingScans holds mirrored positions. PRAGMA integrity_check, for one, reads leaves in descending order.
+	ascendingScans, descendingScans scanList
+	// pageLists is ordered by last use, newest first.
+	pageLists [pageListCount]pageList
+	requests  []*readAheadRequest
+}
+
+// scanList is ordered by last use, newest first.
+type scanList [scanCount]scan
+
+// mirrorBlocks reverses the order of block indexes. It is its own inverse.
+func mirrorBlocks(blocks blockRange) blockRange {
+	const maxBlockCount = MaxSize / blockSize
+	return blockRange{maxBlockCount - blocks.end, maxBlockCount - blocks.first}
+}
+
+func keepBlocks(blocks blockRange) blockRange { return blocks }
+
+type scan struct {
+	// The scan has read blocks in [first, readEnd), and requested those up to requestedEnd.
+	first, readEnd, requestedEnd uint64
+	// window is the number of blocks to keep requested beyond readEnd.
+	window                uint64
+	readCount, blockCount int
+}
+
+type readAheadRequest struct {
+	blocks blockRange
+	done   chan struct{}
+}
+
+// includesBlock reports whether a read of block continues the scan. A B-tree scan
+// reads each interior page before leaves that precede it in the file, so a read
+// may fall anywhere in the window.
+func (s *scan) includesBlock(block uint64) bool {
+	isInWindow := s.first <= block && block < s.requestedEnd && block+s.window >= s.readEnd
+	return s.readCount > 0 && (isInWindow || s.readEnd <= block && block <= s.readEnd+maxScanGap)
+}
+
+// recordRead adds blocks to the scan that they continue, or to a new one.
+func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
+	index := slices.IndexFunc(l[:], func(s scan) bool { return s.includesBlock(blocks.first) })
+	current := scan{first: blocks.first}
+	if index < 0 {
+		index = scanCount - 1
+	} else if matched := l[index]; isMiss && blocks.first < matched.requestedEnd {
+		// The cache evicted a prefetched block before its use, so the window restarts small.
+		current.readCount = matched.readCount
+	} else {
+		current = matched
+	}
+	current.readEnd = max(current.readEnd, blocks.end)
+	current.requestedEnd = max(current.requestedEnd, blocks.end)
+	current.readCount++
+	current.blockCount += blocks.getCount()
+	copy(l[1:], l[:index])
+	l[0] = current
+	return &l[0]
+}
+
+// advanceReadAhead records a read and, if it is part of a scan, requests the blocks that follow.
+func (v *Volume) advanceReadAhead(blocks blockRange, isMiss bool) {
+	r := &v.readAhead
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	v.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
+	v.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
+	v.advanceListScanLocked(blocks.first, isMiss)
+}
+
+// fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
+func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockRange) {
+	if current.readCount < minScanReadCount || v.isClosed.Load() {
+		return
+	}
+	maxWindow := min(maxWindowTransferCount*v.manager.limits.TransferBlockCount, v.cache.GetProbationBlockCount()/4)
+	current.window = uint64(min(windowGrowth*current.blockCount, maxWindow))
+	volumeEnd := convert(blockRange{0, v.countBlocks()}).end
+	for current.requestedEnd < volumeEnd {
+		first := current.requestedEnd
+		transfer := convert(v.findTransfer(convert(blockRange{first, first + 1}).first))
+		end := min(first+current.window/2, transfer.end, volumeEnd)
+		if end <= first || end > current.readEnd+current.window || !v.startReadAheadLocked(convert(blockRange{first, end}), v.manager.readAheadSlots) {
+			return
+		}
+		current.requestedEnd = end
+	}
+}
+
+// startReadAheadLocked requests blocks of one stripe, unless slots has none free.
+func (v *Volume) startReadAheadLocked(blocks blockRange, slots *semaphore.Weighted) (isStarted bool) {
+	if !slots.TryAcquire(1) {
+		return false
+	}
+	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
+	v.readAhead.requests = append(v.readAhead.requests, request)
+	go v.runReadAhead(request, slots)
+	return true
+}
+
+func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
+	defer panics.Capture(&err)
+	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.first)) {
+		blocks.first++
+	}
+	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.end-1)) {
+		blocks.end--
+	}
+	return v.fetchBlocks(blocks, fetchAhead, func(uint64, []byte) {})
+}
+
+func (v *Volume) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
+	// A read that needs one of these blocks fetches it again and reports the error.
+	if err := v.prefetchBlocks(request.blocks); err != nil {
+		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", request.blocks.first, "error", err)
+	}
+	slots.Release(1)
+	r := &v.readAhead
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.requests = slices.DeleteFunc(r.requests, func(other *readAheadRequest) bool { return other == request })
+	close(request.done)
+}
+
+// waitForBlock waits for the request in flight that includes block, and reports whether there was one.
+func (r *readAhead) waitForBlock(block uint64) bool {
+	r.mutex.Lock()
+	request := r.findRequestLocked(block)
+	r.mutex.Unlock()
+	if request != nil {
+		<-request.done
+	}
+	return request != nil
+}
+
+func (r *readAhead) findRequestLocked(block uint64) *readAheadRequest {
+	for _, request := range r.requests {
+		if request.blocks.first <= block && block < request.blocks.end {
+			return request
+		}
+	}
+	return nil
+}
+
+// waitForRequests waits for all requests. The volume must be closed, so that no more start.
+func (r *readAhead) waitForRequests() {
+	r.mutex.Lock()
+	requests := slices.Clone(r.requests)
+	r.mutex.Unlock()
+	for _, request := range requests {
+		<-request.done
+	}
+}

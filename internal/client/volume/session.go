@@ -1,0 +1,38 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// session is what a volume needs from the owner's side of the protocol. The
+// methods are those of quorum.Session.
+type session interface {
+	GetName() string
+	GetLayout() placement.Layout
+	GetStatus() quorum.SessionStatus
+	CheckLease() error
+	Append(quorum.Commit) (wire.Position, error)
+	WriteChunk(payload []byte) (wire.ChunkID, error)
+	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
+	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
+	StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) batch
+	SetCheckpoint(context.Context, wire.Checkpoint) error
+	GetCheckpointRequests() <-chan struct{}
+	MoveLogHome(head wire.Position) wire.Position
+	Close(ctx context.Context, final *wire.Checkpoint) error
+}
+
+type batch interface {
+	WritePart(ctx context.Context, deltas []byte, isLast bool) error
+}
+
+// quorumSession adapts the result type of StartBatch.
+type quorumSession struct{ *quorum.Session }
+
+func (s quorumSession) StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) batch {
+	return s.Session.StartBatch(shard, base, target)
+}

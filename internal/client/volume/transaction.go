@@ -1,0 +1,238 @@
+package volume
+
+import (
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Transaction buffers writes to a volume until Commit. One goroutine uses it at a time.
+//
+// Bytes that the volume gains without a write are zeros. The bytes of the last
+// block that lie past the size are always zeros, so growth need not touch it.
+type Transaction struct {
+	volume *Volume
+	size   int64
+	// inheritedBlockCount is the number of committed blocks that no truncation
+	// has removed. A later block is zeros unless it is dirty.
+	inheritedBlockCount uint64
+	stream              blockStream
+}
+
+// Begin starts a transaction. It rolls back the previous one if that is still open.
+func (v *Volume) Begin() *Transaction {
+	v.AbortTransaction()
+	v.encoder.startPayload()
+	v.transaction = &Transaction{volume: v, size: v.GetSize(), inheritedBlockCount: v.countBlocks()}
+	return v.transaction
+}
+
+// AbortTransaction rolls back the open transaction, if there is one.
+func (v *Volume) AbortTransaction() {
+	if v.transaction != nil {
+		v.transaction.Rollback()
+	}
+}
+
+// Rollback discards the writes. It does nothing if the transaction has finished.
+func (t *Transaction) Rollback() {
+	if v := t.volume; v.transaction == t {
+		if t.stream.isEnded {
+			v.dirtyBlocks.reset()
+		}
+		v.encoder.releaseMemory()
+		v.transaction = nil
+	}
+}
+
+func (t *Transaction) checkOpen() error {
+	if t.volume.transaction != t {
+		return fmt.Errorf("finished transaction on database %q: %w", t.volume.name, ErrClosed)
+	}
+	return t.volume.checkOpen()
+}
+
+// GetSize returns the size in bytes that a commit would give the volume.
+func (t *Transaction) GetSize() int64 { return t.size }
+
+// ReadAt is Volume.ReadAt with the transaction's writes applied.
+func (t *Transaction) ReadAt(p []byte, offset int64) (int, error) {
+	return readBelowSize(p, offset, t.size, t.readBytes)
+}
+
+func (t *Transaction) readBytes(p []byte, offset int64) error {
+	if err := t.checkOpen(); err != nil {
+		return err
+	}
+	if err := t.endStream(); err != nil {
+		return err
+	}
+	// p[start:end] is a run of committed blocks, which one request can fetch.
+	start, end := 0, 0
+	for part := range splitSegments(p, offset) {
+		isDirty, err := t.volume.dirtyBlocks.readSegment(part)
+		if err != nil {
+			return err
+		}
+		if !isDirty && part.block < t.inheritedBlockCount {
+			end += len(part.data)
+			continue
+		}
+		if !isDirty {
+			clear(part.data)
+		}
+		if err := t.volume.readCommitted(p[start:end], offset+int64(start)); err != nil {
+			return err
+		}
+		end += len(part.data)
+		start = end
+	}
+	return t.volume.readCommitted(p[start:end], offset+int64(start))
+}
+
+// WriteAt buffers a write, and extends the size if necessary. It may have to read blocks.
+func (t *Transaction) WriteAt(p []byte, offset int64) (int, error) {
+	if err := t.checkExtent(offset, int64(len(p))); err != nil {
+		return 0, err
+	}
+	count := 0
+	for part := range splitSegments(p, offset) {
+		if err := t.writeSegment(part); err != nil {
+			return count, err
+		}
+		count += len(part.data)
+		t.size = max(t.size, offset+int64(count))
+	}
+	return count, nil
+}
+
+func (t *Transaction) checkExtent(offset, length int64) error {
+	if offset < 0 {
+		return fmt.Errorf("write to database %q at negative offset %d", t.volume.name, offset)
+	}
+	if offset > MaxSize-length {
+		return fmt.Errorf("%w: offset %d plus %d bytes in database %q is above %d", ErrTooLarge, offset, length, t.volume.name, int64(MaxSize))
+	}
+	return t.checkOpen()
+}
+
+func (t *Transaction) writeSegment(part segment) error {
+	if t.streamSegment(part) {
+		return nil
+	}
+	if err := t.endStream(); err != nil {
+		return err
+	}
+	dirty := &t.volume.dirtyBlocks
+	if len(part.data) == blockSize {
+		return dirty.putBlock(part.block, part.data)
+	}
+	if content := dirty.contents[part.block]; content != nil {
+		copy(content[part.offset:], part.data)
+		return nil
+	}
+	content := t.volume.manager.blockPool.Get().(*[blockSize]byte)
+	defer t.volume.manager.blockPool.Put(content)
+	if err := t.readBytes(content[:], int64(part.block*blockSize)); err != nil {
+		return err
+	}
+	copy(content[part.offset:], part.data)
+	return dirty.putBlock(part.block, content[:])
+}
+
+// Truncate sets the size in bytes.
+func (t *Transaction) Truncate(size int64) error {
+	if err := t.checkExtent(size, 0); err != nil {
+		return err
+	}
+	if err := t.endStream(); err != nil {
+		return err
+	}
+	if size < t.size {
+		if tailOffset := int(size % blockSize); tailOffset > 0 {
+			tail := segment{block: uint64(size / blockSize), offset: tailOffset, data: make([]byte, blockSize-tailOffset)}
+			if err := t.writeSegment(tail); err != nil {
+				return err
+			}
+		}
+		blockCount := placement.CountBlocks(uint64(size))
+		t.volume.dirtyBlocks.truncateBlocks(blockCount)
+		t.inheritedBlockCount = min(t.inheritedBlockCount, blockCount)
+	}
+	t.size = size
+	return nil
+}
+
+// Commit makes the writes durable and visible, atomically. It sends nothing if
+// they change nothing. After an error the transaction is still open, for
+// another Commit or for Rollback.
+func (t *Transaction) Commit() error {
+	if err := t.checkOpen(); err != nil {
+		return err
+	}
+	if err := t.commitBlocks(); err != nil {
+		return fmt.Errorf("commit to database %q: %w", t.volume.name, err)
+	}
+	t.Rollback()
+	return nil
+}
+
+func (t *Transaction) commitBlocks() error {
+	v := t.volume
+	payload, isInline, err := t.encodeDeltas()
+	defer v.encoder.releaseReservation()
+	if err != nil {
+		return err
+	}
+	if isInline && len(payload) == 0 && t.size == v.GetSize() {
+		return nil
+	}
+	if err := v.checkpointer.waitForCapacity(isInline); err != nil {
+		return err
+	}
+	if !isInline {
+		if payload, err = v.uploadChunks(); err != nil {
+			return err
+		}
+	}
+	return v.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
+}
+
+// encodeDeltas returns the payload, unless the commit needs chunks.
+func (t *Transaction) encodeDeltas() (payload []byte, isInline bool, err error) {
+	v := t.volume
+	if !t.stream.isEnded {
+		return v.encoder.getPayload(), true, nil
+	}
+	if err := t.fillHoles(); err != nil {
+		return nil, false, err
+	}
+	v.dirtyBlocks.sortBuffered()
+	return v.encoder.encodeDirtyBlocks()
+}
+
+// fillHoles writes zeros to the new blocks that the transaction skipped, so
+// that a block that a replica lacks is always an error.
+func (t *Transaction) fillHoles() error {
+	dirty := &t.volume.dirtyBlocks
+	blockCount := placement.CountBlocks(uint64(t.size))
+	checkLimit := func(changedCount uint64) error {
+		if changedCount*blockSize > MaxTransactionSize {
+			return fmt.Errorf("%w: the transaction changes %d bytes, above %d", ErrTooLarge, changedCount*blockSize, int64(MaxTransactionSize))
+		}
+		return nil
+	}
+	if err := checkLimit(blockCount - t.inheritedBlockCount); err != nil {
+		return err
+	}
+	for index := t.inheritedBlockCount; index < blockCount; index++ {
+		if !dirty.hasBlock(index) {
+			var zeros [blockSize]byte
+			if err := dirty.putBlock(index, zeros[:]); err != nil {
+				return err
+			}
+		}
+	}
+	return checkLimit(uint64(dirty.getCount()))
+}

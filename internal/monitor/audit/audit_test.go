@@ -1,0 +1,177 @@
+package audit_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	checkpointLSN  = 10
+	pageGroupCount = 16
+)
+
+// storedGroup is a node's answers about one group.
+type storedGroup struct{ requirements, copies wire.GroupInventory }
+
+// testCluster is a transport.Network whose nodes answer from fixed inventories.
+type testCluster struct {
+	clusterMap *placement.Map
+	// groupsByAddress holds each node's groups in ascending order.
+	groupsByAddress map[string][]*storedGroup
+	// members is indexed by group, and then like placement.Group.Members.
+	members [][]*storedGroup
+}
+
+func newCluster(t testing.TB, nodeCount int, layout placement.Layout) *testCluster {
+	nodes := make([]placement.Node, nodeCount)
+	for index := range nodes {
+		nodes[index].Address = fmt.Sprintf("host-%d:1", index)
+	}
+	clusterMap, err := placement.CreateMap(layout, time.Second, nodes)
+	require.NoError(t, err)
+	c := &testCluster{clusterMap: clusterMap, groupsByAddress: map[string][]*storedGroup{}, members: make([][]*storedGroup, layout.GroupCount)}
+	for _, group := range clusterMap.Groups {
+		for _, member := range group.Members {
+			node, list := clusterMap.GetNode(member.Node), wire.GroupInventory{Group: group.Index, IsVoter: true}
+			stored := &storedGroup{list, list}
+			node.IsUp, c.groupsByAddress[node.Address] = true, append(c.groupsByAddress[node.Address], stored)
+			c.members[group.Index] = append(c.members[group.Index], stored)
+		}
+	}
+	return c
+}
+
+// addDatabase stores a checkpoint that fills every shard, and five further records on the first three members.
+func (c *testCluster) addDatabase(name string) {
+	layout := c.clusterMap.Layout
+	checkpoint := wire.Checkpoint{Position: wire.Position{LSN: checkpointLSN, Size: 1 << 30}}
+	for shard := range placement.ShardIndex(layout.ShardCount) {
+		checkpoint.ShardVersions = append(checkpoint.ShardVersions, checkpointLSN)
+		for _, replica := range c.members[layout.GetShardGroup(name, shard)][:placement.ReplicaCount] {
+			replica.copies.Shards = append(replica.copies.Shards, wire.ShardSummary{Database: wire.HashName(name), Shard: shard, Version: checkpointLSN})
+		}
+	}
+	for index, member := range c.members[layout.GetLockGroup(name)] {
+		member.requirements.Checkpoints = append(member.requirements.Checkpoints, wire.CheckpointSummary{Name: name, Checkpoint: checkpoint})
+		log := wire.LogSummary{Database: wire.HashName(name), TrimLSN: checkpointLSN, LastLSN: checkpointLSN}
+		member.requirements.Logs, member.copies.Logs = append(member.requirements.Logs, log), append(member.copies.Logs, log)
+		if index < placement.ReplicaCount {
+			member.addRecords(checkpointLSN+1, 5, 1)
+		}
+	}
+}
+
+// addRecords extends the log of the database that was added last.
+func (s *storedGroup) addRecords(firstLSN, count, originEpoch uint64) {
+	index := len(s.copies.Logs) - 1
+	s.requirements.Logs[index].LastLSN = firstLSN + count - 1
+	s.copies.Logs[index].Ranges = append(s.copies.Logs[index].Ranges, wire.RecordRange{FirstLSN: firstLSN, Count: count, OriginEpoch: originEpoch})
+}
+
+// Send implements transport.Network.
+func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.Lane, message wire.Message, completion transport.Completion) {
+	groups, isReachable := c.groupsByAddress[endpoint.Address]
+	if !isReachable {
+		completion.Complete(nil, errors.New("node is unreachable"))
+		return
+	}
+	request, page := message.(*wire.GetInventory), &wire.Inventory{IsLastPage: true}
+	for _, stored := range groups {
+		switch {
+		case stored.copies.Group < request.FirstGroup:
+		case len(page.Groups) == pageGroupCount:
+			page.IsLastPage = false
+		case request.ListsCopies:
+			page.Groups = append(page.Groups, stored.copies)
+		default:
+			page.Groups = append(page.Groups, stored.requirements)
+		}
+	}
+	var reply wire.Reply
+	err := codec.DecodeValue(codec.AppendValue(nil, new(wire.NewReply(page, nil))), &reply)
+	completion.Complete(&reply, err)
+}
+
+func (c *testCluster) getMap() *placement.Map { return c.clusterMap }
+
+func (c *testCluster) disconnectMembers(indexes ...int) {
+	for _, index := range indexes {
+		delete(c.groupsByAddress, c.clusterMap.GetNode(c.clusterMap.Groups[0].Members[index].Node).Address)
+	}
+}
+
+func TestFindings(t *testing.T) {
+	lowerVersion := func(s *storedGroup) { s.copies.Shards[0].Version-- }
+	removeFirstRecord := func(s *storedGroup) {
+		s.copies.Logs[0].Ranges[0] = wire.RecordRange{FirstLSN: checkpointLSN + 2, Count: 4, OriginEpoch: 1}
+	}
+	chunks := []wire.ChunkID{{LSN: checkpointLSN + 1}}
+	for name, test := range map[string]struct {
+		// change is applied to the first changedCount members.
+		changedCount        int
+		change              func(*storedGroup)
+		silentMembers       []int
+		expected            wire.Finding
+		expectedRepairCount int
+	}{
+		"complete":                {},
+		"batch in flight":         {changedCount: 1, change: func(s *storedGroup) { s.copies.Shards[0].Version++ }},
+		"record in flight":        {changedCount: 2, change: func(s *storedGroup) { s.addRecords(checkpointLSN+6, 1, 1) }},
+		"abandoned chunk":         {changedCount: 2, change: func(s *storedGroup) { s.copies.Logs[0].IntactChunks = chunks }},
+		"trim in flight":          {changedCount: 1, change: func(s *storedGroup) { s.copies.Logs[0].TrimLSN, s.copies.Logs[0].Ranges = checkpointLSN+5, nil }},
+		"one stale replica":       {1, lowerVersion, nil, wire.Finding{ShardCount: 1}, 1},
+		"equally stale replicas":  {3, lowerVersion, nil, wire.Finding{ShardCount: 1, HasLostData: true}, 3},
+		"patchable replicas":      {3, func(s *storedGroup) { s.copies.Shards[0].Condition = wire.ShardDamaged }, nil, wire.Finding{ShardCount: 1}, 3},
+		"record on two members":   {1, removeFirstRecord, nil, wire.Finding{LogCount: 1}, 3},
+		"another owner's records": {1, func(s *storedGroup) { s.copies.Logs[0].Ranges[0].OriginEpoch++ }, nil, wire.Finding{LogCount: 1}, 3},
+		"gap":                     {3, removeFirstRecord, nil, wire.Finding{LogCount: 1, HasLostData: true}, 5},
+		"corrupt chunks":          {3, func(s *storedGroup) { s.copies.Logs[0].CorruptChunks = chunks }, nil, wire.Finding{LogCount: 1, HasLostData: true}, 5},
+		"silent current replica":  {2, lowerVersion, []int{2}, wire.Finding{ShardCount: 1, LogCount: 1, IsUnverified: true}, 0},
+		"silent majority":         {silentMembers: []int{2, 3, 4}, expected: wire.Finding{ShardCount: 1, LogCount: 1, IsUnverified: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 5, placement.Layout{GroupCount: 1, StripeBlockCount: 1, ShardCount: 1})
+				c.addDatabase("orders")
+				for _, member := range c.members[0][:test.changedCount] {
+					test.change(member)
+				}
+				c.disconnectMembers(test.silentMembers...)
+				result := audit.Run(t.Context(), c, c.getMap)
+				finding, _ := result.Report.GetFinding(0)
+				require.Equal(t, test.expected, finding)
+				require.Equal(t, test.expected.HasLostData, result.Report.DamagedDatabaseCount == 1)
+				require.Len(t, result.Repairs, test.expectedRepairCount)
+				require.Len(t, result.Report.SilentNodes, len(test.silentMembers))
+			})
+		})
+	}
+}
+
+// BenchmarkAudit includes the encoding and decoding of the inventories.
+func BenchmarkAudit(b *testing.B) {
+	for _, nodeCount := range []int{120, 1000} {
+		b.Run(fmt.Sprint(nodeCount, " nodes"), func(b *testing.B) {
+			c := newCluster(b, nodeCount, placement.Layout{GroupCount: uint32(32 * nodeCount), StripeBlockCount: 1024, ShardCount: 8})
+			for index := range 40_000 {
+				c.addDatabase(fmt.Sprint("tenants/", index))
+			}
+			for b.Loop() {
+				result := audit.Run(b.Context(), c, c.getMap)
+				require.Empty(b, result.Report.Findings)
+				b.ReportMetric(float64(result.EntryCount), "entries")
+			}
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// groupAudit compares the copies in one group with what is required of it.
+type groupAudit struct {
+	shards []shardRequirement
+	logs   []logRequirement
+	// hasMajority says that a majority of voters has listed the group's checkpoints and logs.
+	hasMajority bool
+	// hasAllMajorities says the same of all groups, any of which can hold a part of a log.
+	hasAllMajorities bool
+
+	// The other fields are the result of the latest countCopies.
+	finding          wire.Finding
+	damagedDatabases []wire.NameHash
+	// laggingNodes has the nodes that lack a copy, each with the databases of whose logs it lacks a part.
+	laggingNodes map[placement.NodeID][]wire.NameHash
+}
+
+// countCopies reports whether the group has no finding.
+func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, moved map[wire.NameHash]logCopies) bool {
+	group := clusterMap.Groups[a.finding.Group]
+	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
+	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored, moved)
+	a.finding.IsUnverified = !a.hasMajority
+	for _, member := range group.Members {
+		if stored.isVoter(member.Node, group.Index) {
+			continue
+		}
+		if clusterMap.GetNode(member.Node).IsUp && len(a.damagedDatabases) > 0 {
+			a.damagedDatabases, a.finding.IsUnverified = nil, true // It may have the data, or be about to copy it.
+		}
+		if stored[member.Node] == nil || member.Joined != group.ChangeGeneration {
+			a.laggingNodes = nil // The member's return or replacement restores the copies.
+		}
+	}
+	a.finding.HasLostData = len(a.damagedDatabases) > 0
+	return a.finding == wire.Finding{Group: group.Index}
+}
+
+func (a *groupAudit) countDeficientShards(group *placement.Group, stored inventories) (count uint32) {
+	holders := group.ListShardHolders()
+	replicas := make([]map[shardKey]wire.ShardSummary, len(holders))
+	for index, holder := range holders {
+		if list := stored[holder][group.Index]; list != nil {
+			replicas[index] = make(map[shardKey]wire.ShardSummary, len(list.Shards))
+			for _, summary := range list.Shards {
+				replicas[index][shardKey{summary.Database, summary.Shard}] = summary
+			}
+		}
+	}
+	for _, required := range a.shards {
+		var laggingNodes []placement.NodeID
+		isLost := true
+		for index, holder := range holders {
+			replica := replicas[index][required.shardKey]
+			if replica.Version < required.version || replica.Condition != wire.ShardIntact {
+				laggingNodes = append(laggingNodes, holder)
+			}
+			isLost = isLost && (replica.Version < required.version || replica.Condition == wire.ShardUnpatchable)
+		}
+		if len(holders)-len(laggingNodes) < placement.ReplicaCount {
+			count++
+			a.addLaggingNodes(laggingNodes)
+		}
+		if isLost {
+			a.damagedDatabases = append(a.damagedDatabases, required.database)
+		}
+	}
+	return count
+}
+
+func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {
+	members := placement.ListNodes(group.Members)
+	holders := members
+	if group.ChangeGeneration != 0 {
+		// A former member keeps its logs until the change is finished.
+		holders = slices.Sorted(maps.Keys(stored))
+	}
+	copiesByDatabase := make(map[wire.NameHash]logCopies, len(a.logs))
+	for _, holder := range holders {
+		if list := stored[holder][group.Index]; list != nil {
+			for index := range list.Logs {
+				log := &list.Logs[index]
+				copiesByDatabase[log.Database] = append(copiesByDatabase[log.Database], logCopy{holder, log})
+			}
+		}
+	}
+	for _, required := range a.logs {
+		copies := copiesByDatabase[required.database]
+		copyCount, completeNodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group))
+		if copyCount < placement.ReplicaCount {
+			count++
+			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }
+			a.addLaggingNodes(slices.DeleteFunc(slices.Clone(members), isComplete), required.database)
+		}
+		if copyCount == 0 && a.hasAllMajorities {
+			a.damagedDatabases = append(a.damagedDatabases, required.database)
+		}
+	}
+	return count
+}
+
+func (a *groupAudit) addLaggingNodes(nodes []placement.NodeID, databases ...wire.NameHash) {
+	for _, node := range nodes {
+		a.laggingNodes[node] = append(a.laggingNodes[node], databases...)
+	}
+}

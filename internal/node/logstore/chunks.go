@@ -1,0 +1,171 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+type indexedChunk struct {
+	location wal.Location
+	// sequence is that of the chunk log.
+	sequence wal.Sequence
+}
+
+// PutChunk stores a chunk and blocks until it is durable. It ignores a chunk that the checkpoint has passed.
+func (d *Database) PutChunk(id wire.ChunkID, payload []byte) error {
+	if err := d.putChunk(id, payload); err != nil {
+		return fmt.Errorf("store chunk %+v of database %q: %w", id, d.name, err)
+	}
+	return nil
+}
+
+func (d *Database) putChunk(id wire.ChunkID, payload []byte) error {
+	s := d.store
+	// The append waits for space, so it cannot hold the lock. Chunks are immutable and need no order.
+	e := entry{kind: kindChunk, group: d.group, name: d.name, databaseID: d.id, chunkID: id, chunk: payload}
+	stateSequence, chunkSequence, isNeeded, err := d.admitChunk(id, nil)
+	if err == nil && isNeeded {
+		var chunk indexedChunk
+		if chunk.location, chunk.sequence, err = s.appendEntry(e, s.chunkLog.AppendBlocking); err != nil {
+			return err
+		}
+		stateSequence, chunkSequence, isNeeded, err = d.admitChunk(id, &chunk)
+		if !isNeeded {
+			s.chunkLog.Free(chunk.location)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// Replay keeps a chunk only if it finds the database's lock object.
+	return errors.Join(s.chunkLog.WaitDurable(chunkSequence), s.commitLog.WaitDurable(stateSequence))
+}
+
+// admitChunk reports whether the database needs the chunk, and if so indexes
+// chunk unless it is nil. The sequences are those that the answer depends on.
+func (d *Database) admitChunk(id wire.ChunkID, chunk *indexedChunk) (stateSequence, chunkSequence wal.Sequence, isNeeded bool, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.ensureStoredLocked(); err != nil {
+		return 0, 0, false, err
+	}
+	_, isStored := d.chunks[id]
+	isNeeded = !isStored && id.LSN > d.checkpoint.LSN
+	if isNeeded && chunk != nil {
+		d.setChunkLocked(id, *chunk, d.store.chunkLog.Free)
+	}
+	return d.sequence, d.chunks[id].sequence, isNeeded, nil
+}
+
+func (d *Database) setChunkLocked(id wire.ChunkID, chunk indexedChunk, free freeFunc) {
+	if previous, isStored := d.chunks[id]; isStored {
+		free(previous.location)
+	} else if d.chunks == nil {
+		d.chunks = make(map[wire.ChunkID]indexedChunk)
+	}
+	d.chunks[id] = chunk
+	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(corrupt wire.ChunkID) bool { return corrupt == id })
+}
+
+// ReadChunk returns a chunk. The error wraps wire.StatusNotFound, or
+// wire.StatusCorrupt until PutChunk replaces the chunk.
+func (d *Database) ReadChunk(id wire.ChunkID) ([]byte, error) {
+	data, _, err := d.readChunkEntry(id)
+	var e *entry
+	if err == nil {
+		e, err = decodeEntry(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read chunk %+v of database %q: %w", id, d.name, err)
+	}
+	return e.chunk, nil
+}
+
+func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error) {
+	for {
+		d.mutex.Lock()
+		chunk, isStored := d.chunks[id]
+		isCorrupt := slices.Contains(d.corruptChunks, id)
+		d.mutex.Unlock()
+		if isCorrupt {
+			return nil, wal.Location{}, wire.StatusCorrupt
+		} else if !isStored {
+			return nil, wal.Location{}, wire.StatusNotFound
+		}
+		data, err := d.store.chunkLog.Read(chunk.location)
+		if errors.Is(err, wire.StatusCorrupt) {
+			d.removeCorruptChunk(id, chunk.location, err)
+		}
+		if !errors.Is(err, wal.ErrReleased) {
+			return data, chunk.location, err
+		}
+	}
+}
+
+func (d *Database) removeCorruptChunk(id wire.ChunkID, location wal.Location, cause error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.chunks[id].location == location {
+		delete(d.chunks, id)
+		d.corruptChunks = append(d.corruptChunks, id)
+		d.store.chunkLog.Free(location)
+		d.store.corruptEntryCount.Add(1)
+		d.store.logger.Error("chunk is corrupt", "database", d.name, "lsn", id.LSN, "error", cause)
+	}
+}
+
+// ListCorruptChunks returns the chunks that ReadLog lists but ReadChunk cannot return.
+func (d *Database) ListCorruptChunks() []wire.ChunkID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.corruptChunks)
+}
+
+func (d *Database) listChunksLocked() []wire.ChunkID {
+	ids := slices.AppendSeq(slices.Clone(d.corruptChunks), maps.Keys(d.chunks))
+	slices.SortFunc(ids, compareChunkIDs)
+	return ids
+}
+
+func compareChunkIDs(a, b wire.ChunkID) int {
+	return cmp.Or(cmp.Compare(a.LSN, b.LSN), cmp.Compare(a.Checksum, b.Checksum))
+}
+
+// trimmedChunks frees chunks once the entry that trims them is durable in the commit log.
+type trimmedChunks struct {
+	log       *wal.Log
+	locations []wal.Location
+}
+
+func (t *trimmedChunks) NotifyDurable(err error) {
+	if err != nil {
+		return
+	}
+	for _, location := range t.locations {
+		t.log.Free(location)
+	}
+}
+
+func (t *trimmedChunks) FinishNotify() {}
+
+// trimChunksLocked removes the chunks up to lastLSN from the index.
+func (d *Database) trimChunksLocked(lastLSN uint64) *trimmedChunks {
+	trimmed := &trimmedChunks{log: d.store.chunkLog}
+	for id, chunk := range d.chunks {
+		if id.LSN <= lastLSN {
+			trimmed.locations = append(trimmed.locations, chunk.location)
+			delete(d.chunks, id)
+		}
+	}
+	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(id wire.ChunkID) bool { return id.LSN <= lastLSN })
+	if len(d.chunks) == 0 {
+		d.chunks = nil
+	}
+	return trimmed
+}

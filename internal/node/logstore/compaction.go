@@ -1,0 +1,159 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// recordMove is a record that compaction is about to copy.
+type recordMove struct {
+	database *Database
+	lsn      uint64
+	location wal.Location
+}
+
+// evacuateCommitSegment copies the live entries up to segment to the end of the commit log.
+func (s *Store) evacuateCommitSegment(segment uint64) error {
+	if err := s.evacuateMergedGenerations(segment); err != nil {
+		return err
+	}
+	var moves []recordMove
+	for _, database := range s.listAllDatabases() {
+		var err error
+		if moves, err = database.evacuateState(segment, moves); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(moves, func(a, b recordMove) int {
+		return cmp.Or(cmp.Compare(a.location.Segment, b.location.Segment), cmp.Compare(a.location.Offset, b.location.Offset))
+	})
+	locations := make([]wal.Location, len(moves))
+	for index, move := range moves {
+		locations[index] = move.location
+	}
+	for data, err := range s.commitLog.ReadEntries(locations) {
+		move := moves[0]
+		moves = moves[1:]
+		if errors.Is(err, wire.StatusCorrupt) {
+			move.database.markRecordLost(move.lsn, move.location, err)
+		} else if err != nil && !errors.Is(err, wal.ErrReleased) {
+			return err
+		}
+		if err := move.database.copyRecord(move, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isInSegments(location wal.Location, lastSegment uint64) bool {
+	return location != wal.Location{} && location.Segment <= lastSegment
+}
+
+func (s *Store) evacuateMergedGenerations(segment uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
+		if state := s.groups[group]; isInSegments(state.mergedLocation, segment) {
+			if _, err := s.writeMergedLocked(group, state.mergedGeneration, s.commitLog.AppendCopy); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// evacuateState copies the lock object if it is in a segment up to segment, and appends the records there to moves.
+func (d *Database) evacuateState(segment uint64, moves []recordMove) ([]recordMove, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.minSegment > segment {
+		return moves, nil
+	}
+	if isInSegments(d.stateLocation, segment) {
+		if _, err := d.writeStateLocked(d.lock, d.checkpoint, d.store.commitLog.AppendCopy); err != nil {
+			return nil, err
+		}
+	}
+	d.minSegment = d.stateLocation.Segment
+	for index := range d.records {
+		record := &d.records[index]
+		d.minSegment = min(d.minSegment, record.location.Segment)
+		if record.location.Segment <= segment {
+			moves = append(moves, recordMove{database: d, lsn: record.lsn, location: record.location})
+		}
+	}
+	return moves, nil
+}
+
+// copyRecord appends data, the entry that was read for move, unless the record has died since.
+func (d *Database) copyRecord(move recordMove, data []byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := d.findStoredRecordLocked(move.lsn, move.location)
+	if record == nil {
+		return nil
+	}
+	if record.isLost {
+		// The header stays: a member must never deny a record that it has acknowledged.
+		data = codec.AppendValue(nil, &entry{kind: kindLostRecord, group: d.group, name: d.name, logEntry: record.getHeader()})
+	}
+	location, _, err := d.store.commitLog.AppendCopy(data)
+	if err == nil {
+		replaceLocation(&record.location, location, d.store.commitLog.Free)
+	}
+	return err
+}
+
+// evacuateChunkSegment copies the live chunks up to segment to the end of the chunk log.
+func (s *Store) evacuateChunkSegment(segment uint64) error {
+	for _, database := range s.listAllDatabases() {
+		for _, id := range database.listChunksInSegments(segment) {
+			if err := database.copyChunk(id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Database) listChunksInSegments(lastSegment uint64) []wire.ChunkID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var ids []wire.ChunkID
+	for id, chunk := range d.chunks {
+		if isInSegments(chunk.location, lastSegment) {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, compareChunkIDs)
+	return ids
+}
+
+func (d *Database) copyChunk(id wire.ChunkID) error {
+	data, oldLocation, err := d.readChunkEntry(id)
+	if errors.Is(err, wire.StatusNotFound) || errors.Is(err, wire.StatusCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	log := d.store.chunkLog
+	location, sequence, err := log.AppendCopy(data)
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.chunks[id].location == oldLocation {
+		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence}, log.Free)
+	} else {
+		log.Free(location)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package logstore
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Database is the lock object, commit log and chunks of one name in one group. It is safe for concurrent use.
+type Database struct {
+	store *Store
+	name  string
+	group placement.GroupIndex
+	id    uint64
+
+	mutex      sync.Mutex
+	lock       wire.Lock
+	checkpoint wire.Checkpoint
+	// stateLocation is zero until the lock object is stored.
+	stateLocation wal.Location
+	// records are above the checkpoint, in LSN order.
+	records []indexedRecord
+	chunks  map[wire.ChunkID]indexedChunk
+	// corruptChunks are no longer in chunks. They stay listed, since a merge must not conclude that they were never committed.
+	corruptChunks []wire.ChunkID
+	sequence      wal.Sequence
+	// minSegment is a lower bound of the segments of the database's entries in the commit log.
+	minSegment uint64
+	isDropped  bool
+}
+
+// GetName returns the name.
+func (d *Database) GetName() string { return d.name }
+
+// GetLock returns the lock.
+func (d *Database) GetLock() wire.Lock {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lock
+}
+
+// GetState returns one snapshot of the lock, the checkpoint, and the position of
+// the highest record or else of the checkpoint. The caller must not modify ShardVersions.
+func (d *Database) GetState() (lock wire.Lock, checkpoint wire.Checkpoint, last wire.Position) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	last = d.checkpoint.Position
+	if len(d.records) > 0 {
+		last = d.records[len(d.records)-1].getHeader().Record.Position
+	}
+	return d.lock, d.checkpoint, last
+}
+
+// HasData reports whether the database has a record or a chunk.
+func (d *Database) HasData() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.hasDataLocked()
+}
+
+func (d *Database) hasDataLocked() bool { return len(d.records)+len(d.chunks)+len(d.corruptChunks) > 0 }
+
+// GetSequence returns the sequence of the latest mutation.
+func (d *Database) GetSequence() wal.Sequence {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sequence
+}
+
+// SetLock is a mutator. It works on a full disk.
+func (d *Database) SetLock(lock wire.Lock) (wal.Sequence, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.checkNotDroppedLocked(); err != nil || lock == d.lock {
+		return d.sequence, err
+	}
+	return d.mutateStateLocked(lock, d.checkpoint)
+}
+
+// SetCheckpoint is a mutator that trims the records and chunks up to checkpoint.
+// It ignores a checkpoint that is not higher than the current one, and works on a full disk.
+func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.checkNotDroppedLocked(); err != nil || checkpoint.LSN <= d.checkpoint.LSN {
+		return d.sequence, err
+	}
+	checkpoint.ShardVersions = slices.Clone(checkpoint.ShardVersions)
+	sequence, err := d.mutateStateLocked(d.lock, checkpoint)
+	if err == nil && len(d.chunks)+len(d.corruptChunks) > 0 {
+		d.store.commitLog.AddWaiter(sequence, d.trimChunksLocked(checkpoint.LSN))
+	}
+	return sequence, err
+}
+
+func (d *Database) checkNotDroppedLocked() error {
+	if d.isDropped {
+		return fmt.Errorf("%w: database %q was dropped from group %d", wire.StatusNotFound, d.name, d.group)
+	}
+	return nil
+}
+
+// ensureStoredLocked stores the lock object of a new database, which its records and chunks refer to.
+func (d *Database) ensureStoredLocked() error {
+	if err := d.checkNotDroppedLocked(); err != nil || d.stateLocation != (wal.Location{}) {
+		return err
+	}
+	_, err := d.mutateStateLocked(d.lock, d.checkpoint)
+	return err
+}
+
+func (d *Database) mutateStateLocked(lock wire.Lock, checkpoint wire.Checkpoint) (wal.Sequence, error) {
+	sequence, err := d.writeStateLocked(lock, checkpoint, d.store.commitLog.AppendReserved)
+	if err == nil {
+		d.sequence = sequence
+	}
+	return sequence, err
+}
+
+func (d *Database) writeStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, appendBytes appendFunc) (wal.Sequence, error) {
+	e := entry{kind: kindState, group: d.group, name: d.name, databaseID: d.id, lock: lock, checkpoint: checkpoint}
+	location, sequence, err := d.store.appendEntry(e, appendBytes)
+	if err != nil {
+		return 0, fmt.Errorf("store the lock object of database %q: %w", d.name, err)
+	}
+	d.applyStateLocked(lock, checkpoint, location, d.store.commitLog.Free)
+	return sequence, nil
+}
+
+func (d *Database) applyStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, location wal.Location, free freeFunc) {
+	d.lock, d.checkpoint = lock, checkpoint
+	replaceLocation(&d.stateLocation, location, free)
+	d.trimRecordsLocked(checkpoint.LSN, free)
+}

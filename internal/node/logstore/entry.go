@@ -1,0 +1,103 @@
+package logstore
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// An entry of either log is formatVersion, its kind and the fields of that kind,
+// in the encoding of package codec. Package wal adds the checksum.
+//
+// Version 1 is the subset without kindDropDatabase, in which each database is only in its home group.
+const formatVersion uint8 = 2
+
+type entryKind uint8
+
+// The values are part of the disk format.
+const (
+	// kindState holds the whole lock object. The last one wins.
+	kindState entryKind = iota + 1
+	// kindRecord holds a record. For each LSN the highest epoch wins, and then the last one.
+	kindRecord
+	// kindLostRecord is a kindRecord whose payload compaction found corrupt.
+	kindLostRecord
+	// kindMerged holds the merged generation of a group. The last one wins.
+	kindMerged
+	// kindDropGroup cancels all earlier entries of a group.
+	kindDropGroup
+	// kindResetMerged cancels all earlier entries of kindMerged.
+	kindResetMerged
+	// kindChunk is the only kind in the chunk log.
+	kindChunk
+	// kindDropDatabase cancels all earlier entries of a name in a group.
+	kindDropDatabase
+)
+
+type entry struct {
+	kind  entryKind
+	group placement.GroupIndex
+	name  string
+	// databaseID tells a database from an earlier one of the same name that DropGroup removed.
+	databaseID uint64
+	lock       wire.Lock
+	checkpoint wire.Checkpoint
+	logEntry   wire.LogEntry
+	generation uint64
+	chunkID    wire.ChunkID
+	chunk      []byte
+}
+
+// CodeFields implements codec.Value.
+func (e *entry) CodeFields(c *codec.Codec) {
+	version := formatVersion
+	codec.CodeInteger(c, &version)
+	if version == 0 || version > formatVersion {
+		c.Reject("entry has format version %d, expected 1 to %d", version, formatVersion)
+	}
+	codec.CodeInteger(c, &e.kind)
+	codec.CodeInteger(c, &e.group)
+	codec.CodeString(c, &e.name)
+	switch e.kind {
+	case kindState:
+		codec.CodeInteger(c, &e.databaseID)
+		e.lock.CodeFields(c)
+		e.checkpoint.CodeFields(c)
+	case kindRecord, kindLostRecord:
+		e.logEntry.CodeFields(c)
+	case kindMerged:
+		codec.CodeInteger(c, &e.generation)
+	case kindDropGroup, kindResetMerged, kindDropDatabase:
+	case kindChunk:
+		codec.CodeInteger(c, &e.databaseID)
+		e.chunkID.CodeFields(c)
+		codec.CodeBytes(c, &e.chunk)
+	default:
+		c.Reject("unknown entry kind %d", e.kind)
+	}
+}
+
+// decodeEntry returns an entry whose payloads alias data.
+func decodeEntry(data []byte) (*entry, error) {
+	e := &entry{}
+	return e, codec.DecodeValue(data, e)
+}
+
+// encoder is the reusable memory for encoding one entry.
+type encoder struct {
+	entry  entry
+	buffer []byte
+}
+
+// appendFunc is one of the append methods of a log.
+type appendFunc func([]byte) (wal.Location, wal.Sequence, error)
+
+func (s *Store) appendEntry(e entry, appendBytes appendFunc) (wal.Location, wal.Sequence, error) {
+	scratch := s.encoders.Get().(*encoder)
+	defer s.encoders.Put(scratch)
+	scratch.entry = e
+	scratch.buffer = codec.AppendValue(scratch.buffer[:0], &scratch.entry)
+	scratch.entry = entry{}
+	return appendBytes(scratch.buffer)
+}

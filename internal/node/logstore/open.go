@@ -1,0 +1,69 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Open opens or creates the store in directory.
+func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
+	s := &Store{
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		groups: make(map[placement.GroupIndex]*groupState),
+	}
+	s.encoders.New = func() any { return &encoder{} }
+	logOptions := wal.Options{SegmentSize: options.SegmentSize, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError}
+
+	var err error
+	commitReplay := replayer{store: s}
+	if s.commitLog, err = wal.Open(fileSystem, path.Join(directory, "commits"), logOptions, commitReplay.applyCommitEntry); err != nil {
+		return nil, err
+	}
+	commitReplay.freeDeadEntries(s.commitLog)
+
+	logOptions.IsBulk, logOptions.IsLazy, logOptions.MustExist = true, true, len(s.groups) > 0
+	chunkReplay := replayer{store: s}
+	if s.chunkLog, err = wal.Open(fileSystem, path.Join(directory, "chunks"), logOptions, chunkReplay.applyChunkEntry); err != nil {
+		return nil, errors.Join(err, s.commitLog.Close())
+	}
+	chunkReplay.freeDeadEntries(s.chunkLog)
+
+	for _, database := range s.listAllDatabases() {
+		if database.id == 0 {
+			// The lock object was in a damaged part of the log.
+			s.assignDatabaseIDLocked(database)
+		}
+	}
+	if s.commitLog.IsDamaged() || s.chunkLog.IsDamaged() {
+		if err := s.resetMergedGenerations(); err != nil {
+			return nil, errors.Join(fmt.Errorf("record the damage of %s: %w", directory, err), s.Close())
+		}
+	}
+	s.commitLog.StartCompaction(s.evacuateCommitSegment)
+	s.chunkLog.StartCompaction(s.evacuateChunkSegment)
+	return s, nil
+}
+
+// resetMergedGenerations durably makes every group blank, so that no merge counts this disk as a source.
+func (s *Store) resetMergedGenerations() error {
+	location, sequence, err := s.appendEntry(entry{kind: kindResetMerged}, s.commitLog.AppendCopy)
+	if err != nil {
+		return err
+	}
+	s.commitLog.Free(location)
+	s.clearMergedGenerations(s.commitLog.Free)
+	return s.commitLog.WaitDurable(sequence)
+}
+
+func (s *Store) clearMergedGenerations(free freeFunc) {
+	for _, state := range s.groups {
+		state.setMerged(0, wal.Location{}, free)
+	}
+}

@@ -1,0 +1,220 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const (
+	// maxPageSize bounds the bytes in a page of ReadLog, except that a page has at least one entry.
+	maxPageSize = 1 << 20
+	// maxHeaderSize bounds the encoding of a wire.LogEntry without its payload.
+	maxHeaderSize = 64
+)
+
+// indexedRecord is a wire.LogEntry with a location in place of its payload. It takes 72 bytes.
+type indexedRecord struct {
+	lsn, checksum, size, previousChecksum, originEpoch, epoch uint64
+
+	location wal.Location
+	next     placement.LogGroup
+	exists   bool
+	// isLost says that the payload is corrupt on this disk.
+	isLost bool
+}
+
+func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) indexedRecord {
+	return indexedRecord{
+		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists, next: record.Next,
+		previousChecksum: record.PreviousChecksum, originEpoch: record.OriginEpoch, epoch: epoch, location: location,
+	}
+}
+
+func (r *indexedRecord) getHeader() wire.LogEntry {
+	position := wire.Position{LSN: r.lsn, Checksum: r.checksum, Size: r.size, Exists: r.exists, Next: r.next}
+	return wire.LogEntry{Epoch: r.epoch, Record: wire.Record{Position: position, PreviousChecksum: r.previousChecksum, OriginEpoch: r.originEpoch}}
+}
+
+// CheckConflict wraps wire.StatusConflict if PutRecord would keep something other than the record at position.
+func (d *Database) CheckConflict(epoch uint64, position wire.Position) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	index, isFound := d.findRecordLocked(position.LSN)
+	if isFound && d.records[index].epoch >= epoch && d.records[index].checksum != position.Checksum ||
+		position.LSN <= d.checkpoint.LSN && position != d.checkpoint.Position {
+		return fmt.Errorf("%w: LSN %d of %q under epoch %d", wire.StatusConflict, position.LSN, d.name, epoch)
+	}
+	return nil
+}
+
+// PutRecord is a mutator that copies record. For each LSN the entry with the
+// highest epoch is kept, and an LSN up to the checkpoint is ignored. A record
+// without a payload is accepted on a full disk.
+func (d *Database) PutRecord(epoch uint64, record *wire.Record) (wal.Sequence, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.ensureStoredLocked(); err != nil || record.LSN <= d.checkpoint.LSN {
+		return d.sequence, err
+	}
+	index, isFound := d.findRecordLocked(record.LSN)
+	if isFound {
+		if stored := &d.records[index]; stored.epoch > epoch || stored.epoch == epoch && !stored.isLost {
+			return d.sequence, nil
+		}
+	}
+	log := d.store.commitLog
+	appendBytes := log.Append
+	if len(record.Payload) == 0 {
+		appendBytes = log.AppendReserved
+	}
+	e := entry{kind: kindRecord, group: d.group, name: d.name, logEntry: wire.LogEntry{Epoch: epoch, Record: *record}}
+	location, sequence, err := d.store.appendEntry(e, appendBytes)
+	if err != nil {
+		return 0, fmt.Errorf("store record %d of database %q: %w", record.LSN, d.name, err)
+	}
+	d.insertRecordLocked(index, isFound, newIndexedRecord(epoch, record, location), log.Free)
+	d.sequence = sequence
+	return sequence, nil
+}
+
+// findRecordLocked returns the index of the first record at or above lsn, and whether it is at lsn.
+func (d *Database) findRecordLocked(lsn uint64) (index int, isFound bool) {
+	count := len(d.records)
+	if count == 0 || d.records[count-1].lsn < lsn {
+		return count, false
+	}
+	index = sort.Search(count, func(index int) bool { return d.records[index].lsn >= lsn })
+	return index, d.records[index].lsn == lsn
+}
+
+// countRecordsLocked returns the number of records up to and including lsn.
+func (d *Database) countRecordsLocked(lsn uint64) int {
+	index, isFound := d.findRecordLocked(lsn)
+	if isFound {
+		return index + 1
+	}
+	return index
+}
+
+// insertRecordLocked takes the results of findRecordLocked.
+func (d *Database) insertRecordLocked(index int, isFound bool, record indexedRecord, free freeFunc) {
+	if isFound {
+		free(d.records[index].location)
+		d.records[index] = record
+	} else {
+		d.records = slices.Insert(d.records, index, record)
+	}
+}
+
+func (d *Database) trimRecordsLocked(lastLSN uint64, free freeFunc) {
+	count := d.countRecordsLocked(lastLSN)
+	if count == 0 {
+		return
+	}
+	for index := range count {
+		free(d.records[index].location)
+	}
+	// A new array, so that a database that goes idle does not keep the memory of its largest backlog.
+	d.records = append([]indexedRecord(nil), d.records[count:]...)
+}
+
+// findStoredRecordLocked returns the record at lsn if it is still at location, or nil.
+func (d *Database) findStoredRecordLocked(lsn uint64, location wal.Location) *indexedRecord {
+	if index, isFound := d.findRecordLocked(lsn); isFound && d.records[index].location == location {
+		return &d.records[index]
+	}
+	return nil
+}
+
+// ReadLog returns a durable snapshot of the checkpoint and of the first entries
+// in [firstLSN, lastLSN]. The error wraps wire.StatusCorrupt if a requested
+// payload is corrupt; PutRecord of the same entry repairs it.
+func (d *Database) ReadLog(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.LogPage, error) {
+	for {
+		page, locations, sequence, err := d.snapshotPage(firstLSN, lastLSN, omitsPayloads)
+		if err == nil {
+			err = d.store.commitLog.WaitDurable(sequence)
+		}
+		if err == nil {
+			err = d.readPayloads(page.Entries, locations)
+		}
+		if err == nil {
+			return page, nil
+		}
+		// Otherwise a checkpoint or compaction has overtaken the snapshot.
+		if !errors.Is(err, wal.ErrReleased) {
+			return nil, fmt.Errorf("read the log of database %q from LSN %d: %w", d.name, firstLSN, err)
+		}
+	}
+}
+
+// snapshotPage returns a page without payloads and, unless omitsPayloads is set, the locations of its entries.
+func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.LogPage, []wal.Location, wal.Sequence, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	page := &wire.LogPage{Checkpoint: d.checkpoint}
+	var locations []wal.Location
+	index, _ := d.findRecordLocked(firstLSN)
+	endIndex := d.countRecordsLocked(lastLSN)
+	for pageSize := 0; index < endIndex; index++ {
+		record := &d.records[index]
+		if omitsPayloads {
+			pageSize += maxHeaderSize
+		} else {
+			pageSize += int(record.location.Size)
+		}
+		if pageSize > maxPageSize && len(page.Entries) > 0 {
+			break
+		}
+		page.Entries = append(page.Entries, record.getHeader())
+		if omitsPayloads {
+			continue
+		}
+		if record.isLost {
+			return nil, nil, 0, fmt.Errorf("%w: the payload of record %d is lost", wire.StatusCorrupt, record.lsn)
+		}
+		locations = append(locations, record.location)
+	}
+	page.IsLastPage = index >= endIndex
+	if page.IsLastPage && omitsPayloads {
+		page.Chunks = d.listChunksLocked()
+	}
+	return page, locations, d.sequence, d.checkNotDroppedLocked()
+}
+
+func (d *Database) readPayloads(entries []wire.LogEntry, locations []wal.Location) error {
+	index := 0
+	for data, err := range d.store.commitLog.ReadEntries(locations) {
+		record := &entries[index].Record
+		if errors.Is(err, wire.StatusCorrupt) {
+			d.markRecordLost(record.LSN, locations[index], err)
+		}
+		if err != nil {
+			return err
+		}
+		e, err := decodeEntry(data)
+		if err != nil {
+			return err
+		}
+		// The buffer of the read also holds the entries of other databases.
+		record.Payload = slices.Clone(e.logEntry.Record.Payload)
+		index++
+	}
+	return nil
+}
+
+func (d *Database) markRecordLost(lsn uint64, location wal.Location, cause error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if record := d.findStoredRecordLocked(lsn, location); record != nil && !record.isLost {
+		record.isLost = true
+		d.store.corruptEntryCount.Add(1)
+		d.store.logger.Error("record is corrupt", "database", d.name, "lsn", lsn, "error", cause)
+	}
+}

@@ -1,0 +1,48 @@
+package logstore
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// ListGroups returns the groups of which the store has any state, in ascending order.
+func (s *Store) ListGroups() []placement.GroupIndex {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(s.groups))
+}
+
+// SummarizeLog describes the log without reading the disk. It lists the records and chunks only if listsCopies is set.
+func (d *Database) SummarizeLog(listsCopies bool) wire.LogSummary {
+	summary := wire.LogSummary{Database: wire.HashName(d.name)}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	summary.TrimLSN, summary.LastLSN = d.checkpoint.LSN, d.checkpoint.LSN
+	if len(d.records) > 0 {
+		summary.LastLSN = d.records[len(d.records)-1].lsn
+	}
+	if listsCopies {
+		summary.Ranges, summary.CorruptChunks = listIntactRanges(d.records), slices.Clone(d.corruptChunks)
+		summary.IntactChunks = slices.SortedFunc(maps.Keys(d.chunks), compareChunkIDs)
+	}
+	return summary
+}
+
+// listIntactRanges omits a record that is corrupt, or whose successor shows that another one was committed at its LSN.
+func listIntactRanges(records []indexedRecord) (ranges []wire.RecordRange) {
+	for index := range records {
+		record, next := &records[index], &records[min(index+1, len(records)-1)]
+		if record.isLost || next.lsn == record.lsn+1 && next.previousChecksum != record.checksum {
+			continue
+		}
+		if last := len(ranges) - 1; last >= 0 && ranges[last].GetEnd() == record.lsn && ranges[last].OriginEpoch == record.originEpoch {
+			ranges[last].Count++
+		} else {
+			ranges = append(ranges, wire.RecordRange{FirstLSN: record.lsn, Count: 1, OriginEpoch: record.originEpoch})
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,45 @@
+package repair
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// ListShards returns the answer to a wire.ListShards.
+func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
+	list := &wire.ShardList{IsInspected: r.isInspected.Load(), Shards: r.store.ListShards(groups)}
+	for _, group := range groups {
+		for _, key := range r.store.ListDamagedShards(group) {
+			state, _ := r.store.GetState(key)
+			list.DamagedShards = append(list.DamagedShards, state)
+		}
+	}
+	return list
+}
+
+// SummarizeShards returns the version and the condition of the node's replicas in group.
+func (r *Repairer) SummarizeShards(group placement.GroupIndex) []wire.ShardSummary {
+	isInspected, states := r.isInspected.Load(), r.store.ListShards([]placement.GroupIndex{group})
+	summaries := make([]wire.ShardSummary, len(states))
+	for index, state := range states {
+		condition := r.getCondition(shardstore.GetKey(&state))
+		if !isInspected {
+			condition = wire.ShardUninspected
+		}
+		summaries[index] = wire.ShardSummary{Database: wire.HashName(state.Name), Shard: state.Shard, Version: state.Version, Condition: condition}
+	}
+	return summaries
+}
+
+func (r *Repairer) getCondition(key shardstore.Key) wire.ShardCondition {
+	if !r.isDamaged(key) {
+		return wire.ShardIntact
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.unpatchable[key] {
+		return wire.ShardUnpatchable
+	}
+	return wire.ShardDamaged
+}

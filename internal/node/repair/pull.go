@@ -1,0 +1,177 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	// maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
+	maxPassCount = 8
+	// inFlightDelay is the wait for a source to finish the batch that this replica has refused.
+	inFlightDelay = 20 * time.Millisecond
+)
+
+var errLostBlock = errors.New("the source has lost a block")
+
+// repairShard catches up with the first source that works, and then patches lost blocks.
+func (r *Repairer) repairShard(ctx context.Context, t *task) error {
+	var failures error
+	isIncomplete := false
+	for _, source := range t.sources {
+		if state, _ := r.store.GetState(t.key); state.Version >= source.version {
+			continue
+		}
+		// A version that only one replica has may not be checkpointed. Its lost block must then not
+		// replace the older copies, from which the commit log may still build it.
+		err := r.catchUp(ctx, t.key, source.node, isIncomplete && source.version == t.version)
+		if errors.Is(err, errLostBlock) && source.version == t.version {
+			isIncomplete = true
+		}
+		failures = errors.Join(failures, err)
+	}
+	if !r.isBehind(t) {
+		failures = nil
+	}
+	if err := r.patchShard(ctx, t); err != nil {
+		return errors.Join(failures, err, r.discardUnneededVersion(ctx, t.key, t.version))
+	}
+	return failures
+}
+
+// catchUp transfers changes until the replica is ready for its owner's next batch.
+// Each pass copies what changed during the previous one.
+func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
+	for range maxPassCount {
+		err := r.transferChanges(ctx, key, source, acceptsLostBlocks)
+		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
+			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
+		}
+		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.Version {
+			return nil
+		}
+		if err != nil && clock.Sleep(ctx, inFlightDelay) != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
+	transfer, isComplete := r.store.StartTransfer(key), false
+	storePage := func(page *wire.ChangePage) error {
+		if !acceptsLostBlocks {
+			if err := checkNoLostBlock(page); err != nil {
+				return err
+			}
+		}
+		isComplete = page.IsLastPage
+		return transfer.ApplyPage(page)
+	}
+	for !isComplete {
+		storesParts := r.options.CoreCount < wholePageCoreCount && r.options.IsServingCommits()
+		if err := r.pullPage(ctx, source, transfer.GetRequest(), storesParts, storePage); err != nil {
+			return err
+		}
+	}
+	r.transferCount.Add(1)
+	return nil
+}
+
+func checkNoLostBlock(page *wire.ChangePage) (err error) {
+	for rest := page.Deltas; len(rest) > 0 && err == nil; {
+		var block delta.Block
+		if block, rest, err = delta.ParseBlock(rest); err == nil && len(block.Ranges) == 0 {
+			err = fmt.Errorf("%w: block %d at version %d", errLostBlock, block.Index, page.State.Version)
+		}
+	}
+	return err
+}
+
+// pullPage reads a page and passes it to storePage, in parts if storesParts. The throttle waits
+// before the read, which keeps the page fresh, as the last pass of a catch-up needs.
+func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges,
+	storesParts bool, storePage func(*wire.ChangePage) error,
+) error {
+	reserved, err := r.throttle.reservePage(ctx)
+	if err != nil {
+		return err
+	}
+	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.LaneBulk, request)
+	if err != nil {
+		r.throttle.finishPage(reserved, 0, 0)
+		return err
+	}
+	for {
+		part, size, rest := cutPart(*page, storesParts)
+		r.pulledBytes.Add(uint64(size))
+		start := time.Now()
+		err := storePage(&part)
+		r.throttle.finishPage(reserved, size, time.Since(start))
+		if err != nil || len(rest) == 0 {
+			return err
+		}
+		page.Deltas = rest
+		if reserved, err = r.throttle.reservePage(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// cutPart returns page, or if isDivisible the page that the source would have sent with a limit of partSize,
+// and the deltas that follow it. size counts whole blocks: the zeros that the encoding omits cost as much to store.
+func cutPart(page wire.ChangePage, isDivisible bool) (part wire.ChangePage, size int, rest []byte) {
+	for rest = page.Deltas; len(rest) > 0; size += placement.BlockSize {
+		block, following, err := delta.ParseBlock(rest)
+		if err != nil {
+			break // The store reports it.
+		}
+		if isDivisible && size == partSize {
+			page.Deltas, page.NextBlock, page.IsLastPage = page.Deltas[:len(page.Deltas)-len(rest)], block.Index, false
+			return page, size, rest
+		}
+		rest = following
+	}
+	return page, size, nil
+}
+
+// patchShard tries every source for every damaged range.
+func (r *Repairer) patchShard(ctx context.Context, t *task) (err error) {
+	isUnpatchable := true
+	for block, isFound := r.store.FindDamage(t.key, 0); isFound && ctx.Err() == nil; block, isFound = r.store.FindDamage(t.key, block+1) {
+		if isLostEverywhere, patchErr := r.patchRange(ctx, t, block); patchErr != nil {
+			err, isUnpatchable = patchErr, isUnpatchable && isLostEverywhere
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if delete(r.unpatchable, t.key); err != nil && isUnpatchable {
+		r.unpatchable[t.key] = true
+	}
+	return err
+}
+
+// patchRange patches the damaged range at block. isLostEverywhere says that it has
+// failed only because no source has a usable copy.
+func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLostEverywhere bool, err error) {
+	isLostEverywhere, err = true, fmt.Errorf("%w: no peer has block %d", wire.StatusCorrupt, block)
+	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
+	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
+	for _, source := range t.sources {
+		if err = r.pullPage(ctx, source.node, request, false, storePage); err == nil {
+			r.patchCount.Add(1)
+			return false, nil
+		}
+		isLostEverywhere = isLostEverywhere && (errors.Is(err, wire.StatusCorrupt) || source.version < t.version)
+	}
+	return isLostEverywhere, err
+}

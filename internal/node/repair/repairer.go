@@ -1,0 +1,168 @@
+// Package repair keeps a node's shard replicas in step with those of its peers.
+//
+// In each round the node lists the shards of the other nodes of its groups. It
+// then pulls the changes of the shards that are behind, patches lost blocks, and
+// drops the shards that it has handed over. A scrubber finds lost blocks that
+// nobody reads. None of this involves a database's owner.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	// These stretch the interval, so that idle rounds take a constant share of a core.
+	intervalPerShard = 500 * time.Microsecond
+	intervalPerPeer  = 250 * time.Millisecond
+	// urgentRoundDivisor is the factor by which a signal shortens the interval.
+	urgentRoundDivisor = 32
+	// retryRoundDivisor is the factor by which an unreachable peer shortens it.
+	retryRoundDivisor = 8
+)
+
+// Options configure a Repairer. A zero number selects the default.
+type Options struct {
+	NodeID  placement.NodeID
+	Store   *shardstore.Store
+	Network transport.Network
+	// GetMap returns the node's current map, or nil until the monitors have registered this process.
+	GetMap func() *placement.Map
+	// IsServingCommits reports whether repair must leave most of the node to commits.
+	IsServingCommits func() bool
+	Seed             uint64
+	Logger           *slog.Logger
+	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
+	Interval time.Duration
+	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
+	RepairRate int
+	// CoreCount is the number of cores that the node may use. The default is 1.
+	CoreCount int
+	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
+	ScrubPause time.Duration
+}
+
+// Repairer repairs the shards of one node.
+type Repairer struct {
+	options     Options
+	store       *shardstore.Store
+	throttle    *throttle
+	roundSignal chan struct{}
+	// random is used by the rounds only.
+	random *rand.Rand
+	// Full copies have their own workers, so that they cannot delay short repairs.
+	shortQueue, copyQueue *taskQueue
+
+	// isInspected is set at the end of inspectShards.
+	isInspected atomic.Bool
+
+	pulledBytes   atomic.Uint64
+	transferCount atomic.Uint64
+	patchCount    atomic.Uint64
+	dropCount     atomic.Uint64
+	scrubbedBytes atomic.Uint64
+
+	mutex sync.Mutex
+	// progress is nil until the end of the first round.
+	progress map[placement.GroupIndex]groupProgress
+	// formerHolders are the nodes outside a group that the next round lists.
+	formerHolders map[placement.GroupIndex][]placement.NodeID
+	// unpatchable holds the damaged shards for which the last patch had an answer from every peer.
+	unpatchable map[shardstore.Key]bool
+}
+
+// New returns a Repairer that does nothing until Run.
+func New(options Options) *Repairer {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Interval = cmp.Or(options.Interval, 3*time.Second)
+	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
+	options.CoreCount = cmp.Or(options.CoreCount, 1)
+	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
+	return &Repairer{
+		options:       options,
+		store:         options.Store,
+		throttle:      newThrottle(&options),
+		roundSignal:   make(chan struct{}, 1),
+		random:        rand.New(rand.NewPCG(options.Seed, 0)),
+		shortQueue:    newTaskQueue(),
+		copyQueue:     newTaskQueue(),
+		formerHolders: make(map[placement.GroupIndex][]placement.NodeID),
+		unpatchable:   make(map[shardstore.Key]bool),
+	}
+}
+
+// Run repairs until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() {
+		r.inspectShards(ctx)
+		r.runScrubber(ctx)
+	})
+	for range workersPerQueue {
+		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
+		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
+	}
+	var fullRoundTime time.Time
+	var interval time.Duration
+	for ctx.Err() == nil {
+		// A new map concerns few of the node's groups, so the round that it starts asks few peers.
+		if time.Now().Before(fullRoundTime) {
+			r.runRound(ctx, true)
+		} else {
+			interval = max(r.options.Interval, r.runRound(ctx, false))
+			fullRoundTime = time.Now().Add(interval)
+		}
+		if clock.Sleep(ctx, interval/urgentRoundDivisor) != nil {
+			return
+		}
+		timeout := time.Until(fullRoundTime)
+		if r.hasUnreachablePeers() {
+			timeout = min(timeout, interval/retryRoundDivisor)
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.roundSignal:
+		case <-r.store.GetRepairSignal():
+			fullRoundTime = time.Time{}
+		case <-time.After(timeout):
+		}
+	}
+}
+
+// NotifyMapChanged starts a round soon. It never blocks.
+func (r *Repairer) NotifyMapChanged() { channels.Notify(r.roundSignal) }
+
+// RequestComparison starts a round soon that includes group. It never blocks.
+func (r *Repairer) RequestComparison(group placement.GroupIndex) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if progress, isHeld := r.progress[group]; isHeld {
+		progress.settledVersion = 0
+		r.progress[group] = progress
+		channels.Notify(r.roundSignal)
+	}
+}
+
+// GetCounters returns the repairer's measurements.
+func (r *Repairer) GetCounters() []wire.Counter {
+	return []wire.Counter{
+		{Name: "repair_pulled_bytes", Value: r.pulledBytes.Load()},
+		{Name: "repair_transfers", Value: r.transferCount.Load()},
+		{Name: "repair_patches", Value: r.patchCount.Load()},
+		{Name: "repair_dropped_shards", Value: r.dropCount.Load()},
+		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
+	}
+}

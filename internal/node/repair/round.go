@@ -1,0 +1,150 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// settleDelay is the time that a checkpoint in flight gets to reach this replica.
+const settleDelay = 200 * time.Millisecond
+
+// runRound compares the node's shards with its peers' and queues their repair.
+// It returns the interval that the numbers of shards and peers call for.
+func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (interval time.Duration) {
+	clusterMap := r.options.GetMap()
+	if clusterMap == nil {
+		return 0
+	}
+	var held []*groupSurvey
+	var differences [][]task
+	surveys, progress, peerCount := r.surveyGroups(ctx, clusterMap, skipsSettledGroups)
+	interval = time.Duration(peerCount) * intervalPerPeer
+	for _, survey := range surveys {
+		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
+		interval += time.Duration(len(own)) * intervalPerShard
+		if isHolder(survey.group, r.options.NodeID) {
+			held, differences = append(held, survey), append(differences, r.compareShards(survey, own))
+		} else {
+			r.dropHandedOverShards(ctx, clusterMap, survey, own)
+		}
+	}
+	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
+	if hasDifferences && clock.Sleep(ctx, settleDelay) != nil {
+		return interval
+	}
+	var tasks []task
+	for index, survey := range held {
+		stale := slices.DeleteFunc(differences[index], func(t task) bool {
+			r.adoptEpoch(&t)
+			return !r.isBehind(&t) && !r.isDamaged(t.key)
+		})
+		progress[survey.group.Index] = r.advanceProgress(clusterMap, survey, stale)
+		tasks = append(tasks, stale...)
+	}
+	r.mutex.Lock()
+	r.progress = progress
+	r.mutex.Unlock()
+	r.queueTasks(tasks)
+	return interval
+}
+
+// compareShards returns a task for each shard that is damaged, or that a peer has
+// at a higher version or epoch.
+func (r *Repairer) compareShards(survey *groupSurvey, own []wire.ShardState) []task {
+	tasks := make(map[shardstore.Key]*task)
+	ownStates := make(map[shardstore.Key]*wire.ShardState, len(own))
+	for index := range own {
+		ownStates[shardstore.GetKey(&own[index])] = &own[index]
+	}
+	for _, key := range r.store.ListDamagedShards(survey.group.Index) {
+		tasks[key] = &task{key: key}
+	}
+	for _, answer := range survey.listings {
+		for _, state := range answer.shards {
+			key := shardstore.GetKey(&state)
+			local := cmp.Or(ownStates[key], &wire.ShardState{})
+			if tasks[key] == nil && (state.Version > local.Version || state.Epoch > local.Epoch) {
+				tasks[key] = &task{key: key}
+			}
+			if t := tasks[key]; t != nil {
+				t.version, t.epoch = max(t.version, state.Version), max(t.epoch, state.Epoch)
+				t.sources = append(t.sources, source{answer.node, state.Version})
+			}
+		}
+	}
+	result := make([]task, 0, len(tasks))
+	for _, key := range slices.SortedFunc(maps.Keys(tasks), shardstore.Key.Compare) {
+		t := tasks[key]
+		// The shuffle spreads the load over the sources that are equally new.
+		r.random.Shuffle(len(t.sources), func(i, j int) { t.sources[i], t.sources[j] = t.sources[j], t.sources[i] })
+		slices.SortStableFunc(t.sources, func(a, b source) int { return cmp.Compare(b.version, a.version) })
+		result = append(result, *t)
+	}
+	return result
+}
+
+func (r *Repairer) adoptEpoch(t *task) {
+	if state, _ := r.store.GetState(t.key); state.Epoch < t.epoch {
+		if err := r.store.Fence(t.key.Name, t.key.Shard, t.epoch); err != nil && !errors.Is(err, wire.StatusStaleEpoch) {
+			r.options.Logger.Warn("adopting an epoch failed", "epoch", t.epoch, "error", err)
+		}
+	}
+}
+
+func (r *Repairer) isBehind(t *task) bool {
+	state, _ := r.store.GetState(t.key)
+	return state.Version < t.version
+}
+
+func (r *Repairer) isDamaged(key shardstore.Key) bool {
+	_, isFound := r.store.FindDamage(key, 0)
+	return isFound
+}
+
+// dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.
+func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
+	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
+	isDamagedOnReplica := make(map[shardstore.Key]bool)
+	for index := range replicaVersions {
+		// In a newer map the replica may have given its role to this node.
+		answer := survey.findListing(survey.group.Members[index].Node)
+		if answer == nil || answer.mapVersion > clusterMap.Version || !answer.list.IsInspected {
+			return
+		}
+		for _, state := range answer.list.DamagedShards {
+			isDamagedOnReplica[shardstore.GetKey(&state)] = true
+		}
+		replicaVersions[index] = make(map[shardstore.Key]uint64, len(answer.shards))
+		for _, state := range answer.shards {
+			replicaVersions[index][shardstore.GetKey(&state)] = state.Version
+		}
+	}
+	for _, state := range own {
+		if r.options.GetMap().Groups[survey.group.Index].Generation != survey.group.Generation {
+			return
+		}
+		key := shardstore.GetKey(&state)
+		if isDamagedOnReplica[key] {
+			continue
+		}
+		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}
+		err := r.store.DropShard(key, slices.Min(versions))
+		if err == nil {
+			r.dropCount.Add(1)
+		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
+			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
+		}
+		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
+			r.options.Logger.Warn("dropping a shard failed", "error", err)
+		}
+	}
+}

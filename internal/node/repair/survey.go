@@ -1,0 +1,185 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	listTimeout = 3 * time.Second
+	// listConcurrency limits the peers that are asked at a time, and with it the handshakes of a new process.
+	listConcurrency = 12
+	// downListTimeout is short, because every round waits for the nodes that are down.
+	downListTimeout = 300 * time.Millisecond
+)
+
+// listing is one peer's shards in one group.
+type listing struct {
+	node       *placement.Node
+	mapVersion uint64
+	shards     []wire.ShardState
+	// list is the peer's whole answer, for all groups.
+	list *wire.ShardList
+}
+
+// groupSurvey is what the peers of a group have answered, in node order.
+type groupSurvey struct {
+	group    *placement.Group
+	peers    []placement.NodeID
+	listings []listing
+}
+
+func (s *groupSurvey) findListing(node placement.NodeID) *listing {
+	for index := range s.listings {
+		if s.listings[index].node.ID == node {
+			return &s.listings[index]
+		}
+	}
+	return nil
+}
+
+// listPeers returns the other nodes that can have shards of group. A standby may be a former replica.
+func listPeers(group *placement.Group, formerHolders []placement.NodeID, self placement.NodeID) []placement.NodeID {
+	peers := slices.Concat(group.ListShardHolders(), formerHolders, placement.ListNodes(group.Members[placement.ReplicaCount:]))
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(node placement.NodeID) bool { return node == self })
+}
+
+func isHolder(group *placement.Group, node placement.NodeID) bool {
+	isNode := func(member placement.Member) bool { return member.Node == node }
+	return group.Leaving == node || slices.ContainsFunc(group.Members[:placement.ReplicaCount], isNode)
+}
+
+// surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
+// skipped has the progress of the groups that skipsSettledGroups has left out.
+func (r *Repairer) surveyGroups(
+	ctx context.Context, clusterMap *placement.Map, skipsSettledGroups bool,
+) (surveys []*groupSurvey, skipped map[placement.GroupIndex]groupProgress, peerCount int) {
+	skipped = make(map[placement.GroupIndex]groupProgress)
+	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
+	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
+	for _, group := range clusterMap.Groups {
+		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
+			if progress := r.getGroupProgress(group); skipsSettledGroups && len(formerHolders[group.Index]) == 0 &&
+				progress.isSettled(group, clusterMap.GetNode(r.options.NodeID)) {
+				skipped[group.Index] = progress
+				continue
+			}
+			survey := &groupSurvey{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
+			surveys = append(surveys, survey)
+			for _, peer := range survey.peers {
+				surveysByPeer[peer] = append(surveysByPeer[peer], survey)
+			}
+		}
+	}
+	peers := slices.Sorted(maps.Keys(surveysByPeer))
+	answers := make([]map[placement.GroupIndex]*listing, len(peers))
+	var requests errgroup.Group
+	requests.SetLimit(listConcurrency)
+	for index, peer := range peers {
+		node, timeout := clusterMap.GetNode(peer), listTimeout
+		if !node.IsUp {
+			timeout = downListTimeout
+		}
+		answers[index] = make(map[placement.GroupIndex]*listing)
+		requests.Go(func() error {
+			peerContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			r.listPeer(peerContext, clusterMap.Layout, node, surveysByPeer[peer], answers[index])
+			return nil
+		})
+	}
+	_ = requests.Wait() // A peer that fails has no listings.
+	for index, peer := range peers {
+		for _, survey := range surveysByPeer[peer] {
+			if answer := answers[index][survey.group.Index]; answer != nil {
+				survey.listings = append(survey.listings, *answer)
+			}
+		}
+	}
+	for _, survey := range surveys {
+		r.keepFormerHolders(survey, formerHolders[survey.group.Index])
+	}
+	return surveys, skipped, len(peers)
+}
+
+// listPeer adds to listings the groups for which node answers.
+func (r *Repairer) listPeer(
+	ctx context.Context, layout placement.Layout, node *placement.Node, surveys []*groupSurvey, listings map[placement.GroupIndex]*listing,
+) {
+	request := &wire.ListShards{}
+	for _, survey := range surveys {
+		request.Groups = append(request.Groups, survey.group.Index)
+	}
+	list, mapVersion, err := r.fetchList(ctx, node, request)
+	if errors.Is(err, wire.StatusInternal) && len(surveys) > 1 {
+		// This is how a server reports an answer above the size limit of a message.
+		r.listPeer(ctx, layout, node, surveys[:len(surveys)/2], listings)
+		r.listPeer(ctx, layout, node, surveys[len(surveys)/2:], listings)
+		return
+	} else if err != nil {
+		r.options.Logger.Debug("listing shards failed", "peer", node.ID.GetName(), "error", err)
+		return
+	}
+	for _, group := range request.Groups {
+		listings[group] = &listing{node: node, mapVersion: mapVersion, list: list}
+	}
+	for _, state := range list.Shards {
+		if target := listings[layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
+			target.shards = append(target.shards, state)
+		}
+	}
+}
+
+func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64, err error) {
+	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(node), transport.LaneBulk, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	list, err = wire.GetBody[*wire.ShardList](&reply)
+	return list, reply.MapVersion, err
+}
+
+// isComplete reports whether every peer has answered under the group's generation.
+func (s *groupSurvey) isComplete() bool {
+	hasOldMap := func(answer listing) bool { return answer.mapVersion < s.group.Generation }
+	return len(s.listings) == len(s.peers) && !slices.ContainsFunc(s.listings, hasOldMap)
+}
+
+// listUnreachableMembers returns the other members that are up and have not answered.
+func (s *groupSurvey) listUnreachableMembers(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
+	return slices.DeleteFunc(placement.ListNodes(s.group.Members), func(node placement.NodeID) bool {
+		return node == self || s.findListing(node) != nil || !clusterMap.GetNode(node).IsUp
+	})
+}
+
+// coversCheckpoints reports whether the listings include a replica of every checkpoint that
+// self can have missed. A checkpoint reaches at least two replicas, so one replica
+// that is down may be absent. A peer that answers with an older map could still
+// accept a checkpoint that is not addressed to self.
+//
+// That replica may have lost its disk since. Only package audit, which reads the checkpoints, can tell.
+func (s *groupSurvey) coversCheckpoints(clusterMap *placement.Map, self placement.NodeID) bool {
+	absentCount := 0
+	for index, holder := range s.group.ListShardHolders() {
+		if answer := s.findListing(holder); holder == self || answer != nil && answer.mapVersion >= s.group.Generation {
+			continue
+		}
+		if clusterMap.GetNode(holder).IsUp {
+			return false
+		}
+		if index < placement.ReplicaCount {
+			absentCount++
+		}
+	}
+	return absentCount <= 1
+}

@@ -1,0 +1,186 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+var errNoIntactCopy = errors.New("it has lost blocks, and no peer has its version")
+
+// ReportCorruption requests a peer's copy of a block that a reader has rejected.
+func (s *Store) ReportCorruption(name string, block uint64) {
+	shard := s.findShard(Key{name, s.options.Layout.GetShard(block)})
+	if shard != nil && block < shard.getHeader().BlockCount {
+		s.markDamage(shard, shard.countSlots(block))
+	}
+}
+
+// findDamage returns the index in shard.damage of the window of index. The caller holds Store.mutex.
+func findDamage(shard *shard, index slot) (damageIndex int, isFound bool) {
+	return slices.BinarySearchFunc(shard.damage, index, func(damaged span, target slot) int {
+		return int(damaged.first/windowSize) - int(target/windowSize)
+	})
+}
+
+func (s *Store) markDamage(shard *shard, index slot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counters.lostBlocks.Add(1)
+	damageIndex, isFound := findDamage(shard, index)
+	if isFound {
+		damaged := &shard.damage[damageIndex]
+		damaged.first, damaged.end = min(damaged.first, index), max(damaged.end, index+1)
+		return
+	}
+	if len(shard.damage) == 0 {
+		s.options.Logger.Error("shard replica has a lost block", "database", shard.key.Name, "block", shard.getBlockIndex(index))
+		channels.Notify(s.repairSignal)
+	}
+	shard.damage = slices.Insert(shard.damage, damageIndex, span{index, index + 1})
+}
+
+// ListDamagedShards returns the shards of group that await a patch.
+func (s *Store) ListDamagedShards(group placement.GroupIndex) []Key {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var keys []Key
+	for key, shard := range s.groups[group] {
+		if len(shard.damage) > 0 {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, Key.Compare)
+	return keys
+}
+
+// FindDamage returns the first block of the first range of blocks that awaits a
+// patch and starts at or after firstBlock.
+func (s *Store) FindDamage(key Key, firstBlock uint64) (block uint64, isFound bool) {
+	shard := s.findShard(key)
+	if shard == nil {
+		return 0, false
+	}
+	first := shard.countSlots(firstBlock)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	damageIndex, _ := findDamage(shard, first)
+	for _, damaged := range shard.damage[damageIndex:] {
+		if damaged.first >= first {
+			return shard.getBlockIndex(damaged.first), true
+		}
+	}
+	return 0, false
+}
+
+// PatchBlocks replaces the damaged range that starts at firstBlock with the intact
+// blocks of page, a peer's changes since version 0 from firstBlock on. It wraps
+// wire.StatusCorrupt if lost blocks remain there.
+func (s *Store) PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) error {
+	shard, err := s.lockForPeer(key, page)
+	if err != nil {
+		return err
+	}
+	first := shard.countSlots(firstBlock)
+	err = s.applyPatch(shard, first, page)
+	shard.writeLock.release()
+	if err != nil {
+		return err
+	}
+	// Damage such as a truncated file continues in the next window.
+	damaged := getWindowSpan(first-first%windowSize, maxBlockCount)
+	lostCount, _, err := s.verifyWindow(shard, damaged.first)
+	if err == nil {
+		_, _, err = s.verifyWindow(shard, damaged.end)
+	}
+	if err == nil && lostCount > 0 {
+		return fmt.Errorf("%w: %v still has %d lost blocks near block %d", wire.StatusCorrupt, key, lostCount, firstBlock)
+	}
+	return err
+}
+
+func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) error {
+	next := shard.header
+	if page.State.Version < next.Version {
+		return fmt.Errorf("%w: the peer has version %d of %v, below %d", wire.StatusShardBehind, page.State.Version, shard.key, next.Version)
+	}
+	offered, err := shard.parseRun(page.Deltas, page.State.Begun)
+	if err != nil {
+		return err
+	}
+	var damaged span
+	s.mutex.Lock()
+	if damageIndex, isFound := findDamage(shard, first); isFound {
+		damaged = shard.damage[damageIndex]
+	}
+	s.mutex.Unlock()
+	var deltas []byte
+	if offered != nil {
+		for _, element := range offered.findElements(damaged.first) {
+			if block := offered.getBlock(element); element.slot < damaged.end && block.IsWhole() {
+				deltas = delta.AppendBlock(deltas, block)
+			}
+		}
+	}
+	if len(deltas) > 0 {
+		patch, err := shard.parseRun(deltas, page.State.Begun)
+		if err != nil {
+			return err
+		}
+		next.Begun = max(next.Begun, page.State.Begun)
+		if err := s.applyRun(shard, next, patch, next.BlockCount); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if damageIndex, isFound := findDamage(shard, first); isFound && shard.damage[damageIndex] == damaged {
+		shard.damage = slices.Delete(shard.damage, damageIndex, damageIndex+1)
+	}
+	return nil
+}
+
+// DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.
+func (s *Store) DiscardVersion(key Key, version uint64) error {
+	return s.modifyShard(key, func(shard *shard) error {
+		if shard.header.Version != version {
+			return nil
+		}
+		if err := s.resetShard(shard, errNoIntactCopy); err != nil {
+			return fmt.Errorf("discard version %d of %v: %w", version, key, err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		shard.damage = nil
+		return nil
+	})
+}
+
+// VerifyBlocks checks about 1 MiB of a shard's blocks from firstBlock on, and
+// reports the lost ones for repair. It returns the block at which to continue, and
+// a blockCount of 0 at the end of the shard.
+func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, blockCount int, err error) {
+	shard, err := s.getReadableShard(key)
+	if err != nil {
+		return 0, 0, err
+	}
+	first := shard.countSlots(firstBlock)
+	_, blockCount, err = s.verifyWindow(shard, first)
+	return shard.getBlockIndex(first + slot(blockCount)), blockCount, err
+}
+
+func (s *Store) verifyWindow(shard *shard, first slot) (lostCount, blockCount int, err error) {
+	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readOnce, func(w *window, blocks span) error {
+		if blocks.first < blocks.end {
+			w.loadTable(blocks, selectAll)
+			lostCount, blockCount = s.loadContent(w, w.getBuffer()), blocks.getSize()
+		}
+		return nil
+	})
+	return lostCount, blockCount, err
+}

@@ -1,0 +1,154 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const entryFormatVersion = 1
+
+// header is the durable state of a replica.
+type header struct {
+	wire.ShardState
+	// Serial numbers the runs. Those above FoldedSerial exist only in the log. It starts at the
+	// end of the log, so the runs of a dropped replica cannot fill a gap in those of its successor.
+	Serial       uint64
+	FoldedSerial uint64
+	// FoldedVersion is the version that the file holds without those runs.
+	FoldedVersion uint64
+	// FileGeneration is the minimum generation of the file; a lower one reveals a stale copy.
+	// It starts like Serial, above that of a dropped replica's file.
+	FileGeneration uint64
+	// FileExtent is the end of the slots in the file. If it is 0, there is no file.
+	FileExtent slot
+	IsDropped  bool
+}
+
+// entry is the only type of log entry. Each one repeats the whole header, so
+// recovery needs just a shard's last entry and its unfolded runs. The fields are
+// in the encoding of package codec, and the log's checksum covers them.
+type entry struct {
+	header
+	// Stamp is an upper bound of the LSN that last changed the blocks in Deltas.
+	Stamp uint64
+	// Deltas, if not empty, is the run numbered Serial.
+	Deltas []byte
+}
+
+// CodeFields implements codec.Value.
+func (e *entry) CodeFields(c *codec.Codec) {
+	formatVersion := uint8(entryFormatVersion)
+	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion {
+		c.Reject("shard log entry has format version %d, expected %d", formatVersion, entryFormatVersion)
+	}
+	e.ShardState.CodeFields(c)
+	codec.CodeInteger(c, &e.Serial)
+	codec.CodeInteger(c, &e.FoldedSerial)
+	codec.CodeInteger(c, &e.FoldedVersion)
+	codec.CodeInteger(c, &e.FileGeneration)
+	codec.CodeInteger(c, &e.FileExtent)
+	codec.CodeBool(c, &e.IsDropped)
+	codec.CodeInteger(c, &e.Stamp)
+	codec.CodeBytes(c, &e.Deltas)
+}
+
+// commitHeader makes next, and added unless it is nil, durable and then visible.
+// The caller holds writeLock.
+func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry func([]byte) (wal.Location, wal.Sequence, error)) error {
+	record := entry{header: next}
+	if added != nil {
+		record.Serial++
+		record.Stamp, record.Deltas = added.stamp, added.deltas
+	}
+	if record.FoldedSerial == record.Serial {
+		record.FoldedVersion = record.Version
+	}
+	const maxFieldsSize = 128
+	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
+	location, sequence, err := appendEntry(encoding)
+	for errors.Is(err, wire.StatusOverloaded) {
+		if err = s.log.WaitForSpace(len(encoding)); err == nil {
+			location, sequence, err = appendEntry(encoding)
+		}
+	}
+	if err == nil {
+		err = s.log.WaitDurable(sequence)
+	}
+	if err != nil {
+		return fmt.Errorf("log %d bytes for %v: %w", len(encoding), shard.key, err)
+	}
+	if added != nil {
+		// Deltas is the last field. Unlike the request's buffer, encoding has no other user.
+		added.deltas = encoding[len(encoding)-len(added.deltas):]
+	}
+	for _, obsolete := range s.publishHeader(shard, record.header, added, location) {
+		s.log.Free(obsolete)
+	}
+	return nil
+}
+
+// publishHeader applies the log entry at location to the state in memory. It
+// returns the entries that recovery no longer needs.
+func (s *Store) publishHeader(shard *shard, next header, added *run, location wal.Location) (obsolete []wal.Location) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	obsolete = s.releaseRuns(shard, next, added != nil)
+	if shard.headerLocation != nil {
+		obsolete = append(obsolete, *shard.headerLocation)
+	}
+	if next.Version != shard.header.Version {
+		shard.extent = shard.countSlots(next.BlockCount)
+	}
+	if next.FileExtent == 0 {
+		shard.closePointReadFile() // An open file would keep its space after the removal.
+	}
+	next.Name = shard.key.Name
+	shard.header, shard.headerLocation, shard.oldestSegment = next, nil, location.Segment
+	switch {
+	case next.IsDropped:
+		obsolete = append(obsolete, location)
+		s.forgetShard(shard.key)
+	case added == nil:
+		shard.headerLocation = &location
+	default:
+		added.serial, added.location = next.Serial, location
+		shard.runs = append(shard.runs, added)
+		s.runCount.Add(1)
+		s.pendingSize.Add(added.getMemorySize())
+	}
+	shard.filter.addRuns(shard.runs)
+	if len(shard.runs) > 0 {
+		shard.oldestSegment = shard.runs[0].location.Segment
+	}
+	return obsolete
+}
+
+// releaseRuns removes the runs that next has folded. During recovery it also
+// removes those whose serials next reuses, which a damaged log or a drop can leave.
+func (s *Store) releaseRuns(shard *shard, next header, addsRun bool) (locations []wal.Location) {
+	isLive := func(r *run) bool {
+		return r.serial > next.FoldedSerial && (r.serial < next.Serial || r.serial == next.Serial && !addsRun)
+	}
+	if len(shard.runs) == 0 || isLive(shard.runs[0]) && isLive(shard.runs[len(shard.runs)-1]) {
+		return nil
+	}
+	var liveRuns []*run
+	for _, r := range shard.runs {
+		if isLive(r) {
+			liveRuns = append(liveRuns, r)
+		} else {
+			locations = append(locations, r.location)
+			s.pendingSize.Add(-r.getMemorySize())
+		}
+	}
+	shard.runs, shard.filter = liveRuns, runFilter{}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.memoryFreed)
+	s.memoryFreed = make(chan struct{})
+	return locations
+}

@@ -1,0 +1,178 @@
+package shardstore
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Layout of a shard file, little-endian, in pages of one block:
+//
+//	file:        header page | window...
+//	header:      format version (8 bytes) | generation (8) | checksum (8)
+//	window:      table page | windowSize blocks, by slot
+//	table entry: block checksum (8 bytes) | stamp (6) | entry checksum (2)
+//
+// The header's checksum is the XXH3 of the file's path and the preceding fields.
+// An entry's is the low half of the CRC-32 of its preceding fields. The stamp is
+// an upper bound of the LSN that last changed the block.
+const (
+	fileFormatVersion = 1
+	blockSize         = placement.BlockSize
+	fileHeaderSize    = 24
+	tableEntrySize    = 16
+	windowSize        = blockSize / tableEntrySize
+	maxStamp          = 1<<48 - 1
+)
+
+// errInvalidFile reports a shard file that is missing, stale or not identifiable.
+var errInvalidFile = errors.New("shard file is invalid")
+
+func getTableOffset(index slot) int64 {
+	return blockSize + int64(index/windowSize)*(1+windowSize)*blockSize + int64(index%windowSize)*tableEntrySize
+}
+
+func getBlockOffset(index slot) int64 {
+	return (2 + int64(index/windowSize) + int64(index)) * blockSize
+}
+
+// tableEntry describes one block. Its checksum is 0 if nothing is known about the block.
+type tableEntry struct {
+	checksum uint64
+	stamp    uint64
+}
+
+func (e tableEntry) encodeEntry(data []byte) {
+	binary.LittleEndian.PutUint64(data, e.checksum)
+	binary.LittleEndian.PutUint64(data[8:], e.stamp)
+	binary.LittleEndian.PutUint16(data[14:], uint16(crc32.ChecksumIEEE(data[:14])))
+}
+
+func decodeTableEntry(data []byte) tableEntry {
+	if binary.LittleEndian.Uint16(data[14:]) != uint16(crc32.ChecksumIEEE(data[:14])) {
+		return tableEntry{}
+	}
+	return tableEntry{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]) & maxStamp}
+}
+
+// getFileName uses a cryptographic hash, because clients choose database names.
+func getFileName(key Key) string {
+	hash := sha256.Sum256([]byte(key.Name))
+	return fmt.Sprintf("%x-%d", hash[:16], key.Shard)
+}
+
+func (s *Store) getFilePath(key Key) string { return s.fileDirectory + "/" + getFileName(key) }
+
+func encodeFileHeader(path string, generation uint64) []byte {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, fileHeaderSize), fileFormatVersion)
+	data = binary.LittleEndian.AppendUint64(data, generation)
+	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)^xxh3.HashString(path))
+}
+
+// shardFile is an open shard file. Every operation but a point read opens it by
+// path, which detects a file that was deleted or replaced meanwhile.
+type shardFile struct {
+	disk.File
+	path       string
+	generation uint64
+	// isCachedOnly makes reads fail instead of waiting for the disk.
+	isCachedOnly bool
+}
+
+// openFile opens the file that expected describes, and verifies its header.
+func (s *Store) openFile(expected *header, flags disk.OpenFlags) (*shardFile, error) {
+	path := s.getFilePath(GetKey(&expected.ShardState))
+	file, err := s.fileSystem.OpenFile(path, flags)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", errInvalidFile, err)
+	} else if err != nil {
+		return nil, err
+	}
+	result := &shardFile{File: file, path: path}
+	if err := result.verifyHeader(expected); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return result, nil
+}
+
+// verifyHeader reads f.generation.
+func (f *shardFile) verifyHeader(expected *header) error {
+	data := make([]byte, fileHeaderSize)
+	f.readOrClear(data, 0)
+	f.generation = binary.LittleEndian.Uint64(data[8:])
+	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < expected.FileGeneration {
+		return fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
+			errInvalidFile, f.path, data, fileFormatVersion, expected.FileGeneration)
+	}
+	return nil
+}
+
+// createFile replaces whatever an interrupted write or removal has left at the shard's path.
+func (s *Store) createFile(expected *header) (*shardFile, error) {
+	path := s.getFilePath(GetKey(&expected.ShardState))
+	file, err := s.fileSystem.OpenFile(path, disk.OpenCreate)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.Truncate(0); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &shardFile{File: file, path: path, generation: expected.FileGeneration}, nil
+}
+
+func (s *Store) removeFile(name string) error {
+	if err := s.fileSystem.RemoveFile(s.fileDirectory + "/" + name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// readOrClear fills data from offset, with zeros where the file is short or
+// unreadable, which the checksums then reveal. f may be nil.
+func (f *shardFile) readOrClear(data []byte, offset int64) {
+	size := 0
+	if f != nil && f.isCachedOnly {
+		size, _ = f.ReadCachedAt(data, offset)
+	} else if f != nil {
+		size, _ = f.ReadAt(data, offset)
+	}
+	clear(data[size:])
+}
+
+// writePieces splits data into aligned writes of at most maxWriteSize. Linux caches
+// one large write as one large folio, and each later write of a block then costs
+// CPU time in proportion to the folio; see journal/shard-storage.md.
+func (f *shardFile) writePieces(data []byte, offset int64) error {
+	const maxWriteSize = 16 << 10
+	for len(data) > 0 {
+		size, err := f.WriteAt(data[:min(int64(len(data)), maxWriteSize-offset%maxWriteSize)], offset)
+		if err != nil {
+			return err
+		}
+		data, offset = data[size:], offset+int64(size)
+	}
+	return nil
+}
+
+// trimSlots frees the slots from extent on.
+func (f *shardFile) trimSlots(extent slot) error {
+	if extent == 0 {
+		return f.Truncate(fileHeaderSize)
+	}
+	return f.Truncate(getBlockOffset(extent-1) + blockSize)
+}
+
+// closeFile ignores errors, since every write that matters is followed by a flush. f may be nil.
+func (f *shardFile) closeFile() {
+	if f != nil {
+		_ = f.Close()
+	}
+}

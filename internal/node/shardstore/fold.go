@@ -1,0 +1,170 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
+
+// errNotRetained reports a fold that must be repeated for the deltas that it meant to retain.
+var errNotRetained = errors.New("cannot retain deltas")
+
+// foldShard moves the shard's runs into its file, trims the file, and rewrites
+// the header at the end of the log. Parts and reads continue meanwhile.
+func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
+	shard.fileLock.acquire()
+	defer shard.fileLock.release()
+	err := s.foldShardLocked(ctx, shard, retainsSmallDeltas)
+	if errors.Is(err, errNotRetained) {
+		return s.foldShardLocked(ctx, shard, false)
+	}
+	return err
+}
+
+func (s *Store) foldShardLocked(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
+	shard.mutex.RLock()
+	folded, runs, extent := shard.header, shard.runs, shard.extent
+	shard.mutex.RUnlock()
+	if folded.IsDropped {
+		return nil
+	}
+	var retained slotSet
+	if retainsSmallDeltas {
+		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
+		runs = excludeSlots(runs, retained)
+	}
+	err := s.writeRuns(shard, &folded, runs, extent, &pacer{ctx: ctx, store: s, shard: shard})
+	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
+	if err == nil && extent < folded.FileExtent {
+		err = s.truncateFile(&folded, extent)
+	}
+
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	if errors.Is(err, errInvalidFile) {
+		return s.resetShard(shard, err)
+	} else if err != nil {
+		return err
+	}
+	next := shard.header
+	next.FoldedSerial, next.FileGeneration, next.FileExtent = folded.Serial, folded.FileGeneration, min(folded.FileExtent, extent)
+	if len(retained) > 0 {
+		err = s.commitRetainedSlots(shard, next, retained)
+	} else {
+		next.FoldedVersion = folded.Version
+		err = s.commitHeader(shard, next, nil, s.log.AppendCopy)
+	}
+	if err != nil {
+		return err
+	}
+	s.counters.folds.Add(1)
+	if extent == 0 && folded.FileExtent > 0 {
+		return s.removeFile(getFileName(shard.key))
+	}
+	return nil
+}
+
+// commitRetainedSlots ends a fold with one entry, which both drops the folded runs and adds the
+// retained deltas. FoldedVersion stays, because the file alone lacks those.
+func (s *Store) commitRetainedSlots(shard *shard, next header, retained slotSet) error {
+	added, err := shard.mergeRetainedSlots(retained)
+	if err == nil {
+		err = s.commitHeader(shard, next, added, s.log.Append)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotRetained, err)
+	}
+	return nil
+}
+
+// writeRuns durably writes the blocks of runs below end into the shard's file,
+// and records the file's new state in state. The caller holds fileLock. Repeating
+// an interrupted call is safe, because deltas hold final bytes. pace may be nil.
+func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pace *pacer) error {
+	deltas := newOverlay(runs, span{0, end})
+	if len(deltas) == 0 {
+		return nil
+	}
+	isNew := state.FileExtent == 0
+	var file *shardFile
+	var err error
+	if isNew {
+		file, err = s.createFile(state)
+	} else {
+		file, err = s.openFile(state, disk.OpenRandom)
+	}
+	if err != nil {
+		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
+	}
+	defer file.closeFile()
+	noteTruncation(shard, file, state)
+	buffer := s.borrowWindow(shard, file, state.Begun, deltas)
+	defer s.returnWindow(buffer)
+	if err := s.writeWindows(buffer, end, pace); err != nil {
+		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.
+		err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent))
+		return fmt.Errorf("write the file of %v: %w", shard.key, err)
+	}
+	if isNew {
+		if err := s.checkFlush(s.fileSystem.SyncDirectory(s.fileDirectory)); err != nil {
+			return err
+		}
+	}
+	state.FileGeneration, state.FileExtent = file.generation, max(state.FileExtent, min(getRunsEnd(runs), end))
+	return nil
+}
+
+// writeWindows writes every overlaid block below end, and then a new generation.
+func (s *Store) writeWindows(w *window, end slot, pace *pacer) error {
+	write := func(data []byte, offset int64) error {
+		if err := pace.admitWrite(w.file, len(data)); err != nil {
+			return err
+		}
+		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
+		return w.file.writePieces(data, offset)
+	}
+	for next := w.overlay.getNextSlot(); next < end; next = w.overlay.getNextSlot() {
+		w.loadTable(getWindowSpan(next, end), func(block *windowBlock) bool { return block.isOverlaid })
+		w.addPadding()
+		s.loadContent(w, w.getBuffer())
+		if err := w.storeContent(write); err != nil {
+			return err
+		}
+	}
+	w.file.generation++
+	w.shard.mutex.Lock() // A reader must not see half of the header.
+	_, err := w.file.WriteAt(encodeFileHeader(w.file.path, w.file.generation), 0)
+	w.shard.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.counters.fileWrittenBytes.Add(blockSize)
+	if pace != nil {
+		return pace.flushBurst(w.file)
+	}
+	return s.checkFlush(w.file.Sync())
+}
+
+// checkFlush reports a failed flush as fatal: the kernel may have dropped the dirty pages.
+func (s *Store) checkFlush(err error) error {
+	if err != nil {
+		err = fmt.Errorf("flush in %q: %w", s.fileDirectory, err)
+		s.options.OnFatalError(err)
+	}
+	return err
+}
+
+// truncateFile is durable, because nothing trims the file again once the header has the new extent.
+func (s *Store) truncateFile(state *header, extent slot) error {
+	file, err := s.openFile(state, 0)
+	if err != nil {
+		return err
+	}
+	defer file.closeFile()
+	if err := file.trimSlots(extent); err != nil {
+		return err
+	}
+	return s.checkFlush(file.Sync())
+}

@@ -1,0 +1,75 @@
+package shardstore
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+)
+
+const (
+	// burstCost bounds the writes between two flushes of a fold, which a flush of the
+	// commit log can queue behind. A write costs its size plus requestCost.
+	burstCost   = 8 * requestCost
+	requestCost = 64 << 10
+	// The share of the time that folds spend in flushes grows exponentially from
+	// minDutyCycle at the memory budget to 1 at unpacedLoad times the budget. It so
+	// settles at the lowest even pace that keeps up, on any disk.
+	minDutyCycle = 0.01
+	unpacedLoad  = 1.4
+	maxPause     = 200 * time.Millisecond
+)
+
+// pacer spreads the writes of one fold over time; see journal/shard-storage.md.
+type pacer struct {
+	ctx   context.Context
+	store *Store
+	shard *shard
+	// cost is that of the writes since the last flush.
+	cost int
+}
+
+// admitWrite ends the current burst if it is full. A nil pacer admits everything.
+func (p *pacer) admitWrite(file *shardFile, size int) error {
+	if p == nil {
+		return nil
+	}
+	if p.cost >= burstCost {
+		if err := p.flushBurst(file); err != nil {
+			return err
+		}
+		if err := p.ctx.Err(); err != nil {
+			return err
+		}
+	}
+	p.cost += requestCost + size
+	return nil
+}
+
+// flushBurst flushes file, and then pauses all folds in proportion to the duration of the flush.
+func (p *pacer) flushBurst(file *shardFile) error {
+	p.cost = 0
+	dutyCycle := p.getDutyCycle()
+	if dutyCycle >= 1 {
+		return p.store.checkFlush(file.Sync())
+	}
+	p.store.pauseLock.acquire()
+	defer p.store.pauseLock.release()
+	start := time.Now()
+	if err := p.store.checkFlush(file.Sync()); err != nil {
+		return err
+	}
+	return clock.Sleep(p.ctx, min(time.Duration(float64(time.Since(start))*(1/dutyCycle-1)), maxPause))
+}
+
+func (p *pacer) getDutyCycle() float64 {
+	p.shard.mutex.RLock()
+	needsTrim := p.shard.needsTrim()
+	p.shard.mutex.RUnlock()
+	if needsTrim || p.shard.fileWaiterCount.Load() > 0 || p.store.checkSpace() != nil {
+		return 1
+	}
+	load := float64(p.store.pendingSize.Load()) / float64(p.store.options.MemoryBudget)
+	return math.Pow(minDutyCycle, min((unpacedLoad-load)/(unpacedLoad-1), 1))
+}

@@ -1,0 +1,216 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
+const maxScannedWindowCount = 256
+
+// MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
+const MaxPointReadBlockCount = 4
+
+// pointReadBuffer holds the Data of a point read.
+type pointReadBuffer = [MaxPointReadBlockCount * blockSize]byte
+
+type readMode int
+
+const (
+	// readByPath opens the file, and reports damage.
+	readByPath readMode = iota
+	// readOnce is readByPath that displaces nothing from the page cache.
+	readOnce
+	// readPoint uses the shard's pointReadFile, which has no read-ahead. It reports no damage.
+	readPoint
+	// readCachedOnly is readPoint that never waits.
+	readCachedOnly
+)
+
+func (m readMode) isByPath() bool { return m == readByPath || m == readOnce }
+
+// errNotReadable reports that a read must be repeated in another mode.
+var errNotReadable = errors.New("shard file is not open, or busy")
+
+// readSnapshot calls read with a window on the slots of blocks below the
+// replica's BlockCount. The replica's state does not change during the call.
+func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func(*window, span) error) error {
+	if mode.isByPath() {
+		shard.mutex.RLock()
+	} else if !shard.mutex.TryRLock() {
+		return errNotReadable
+	}
+	err := s.readSnapshotLocked(shard, blocks, mode, read)
+	shard.mutex.RUnlock()
+	if errors.Is(err, errInvalidFile) {
+		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.modifyShard(shard.key, s.resetIfInvalid))
+	}
+	return err
+}
+
+func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, read func(*window, span) error) (err error) {
+	var file *shardFile
+	switch {
+	case shard.header.FileExtent == 0:
+	case mode.isByPath():
+		var flags disk.OpenFlags
+		if mode == readOnce {
+			flags = disk.OpenRandom | disk.OpenUncached
+		}
+		if file, err = s.openFile(&shard.header, flags); err != nil {
+			return err
+		}
+		defer file.closeFile()
+	default:
+		if file = s.getPointReadFile(shard, mode); file == nil {
+			return errNotReadable
+		}
+	}
+	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
+	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.filter.selectRuns(shard.runs, blocks), blocks))
+	defer s.returnWindow(buffer)
+	buffer.reportsDamage = mode.isByPath()
+	return read(buffer, blocks)
+}
+
+// getReadableShard returns the shard of key. An absent shard is empty and at version 0.
+func (s *Store) getReadableShard(key Key) (*shard, error) {
+	if shard := s.findShard(key); shard != nil {
+		return shard, nil
+	}
+	return newShard(key, s.options.Layout), s.validateKey(key)
+}
+
+// ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
+// is lost, or beyond the replica's BlockCount, has checksum 0.
+func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
+	s.counters.blockingReads.Add(1)
+	return s.readBlocks(request, readByPath, nil)
+}
+
+// ReadPointBlocks is a cheaper ReadBlocks that may wait for its own blocks, but for no other
+// operation. It returns nil unless the request is small and every block is valid.
+func (s *Store) ReadPointBlocks(request *wire.ReadBlocks) *wire.BlockRange {
+	return s.tryPointRead(request, readPoint, &s.counters.blockingReads)
+}
+
+// ReadCachedBlocks is ReadPointBlocks that also returns nil instead of opening the file or
+// waiting for the disk. It starts the disk reads that it lacks.
+func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
+	return s.tryPointRead(request, readCachedOnly, &s.counters.cachedReads)
+}
+
+func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode, successCount *atomic.Uint64) *wire.BlockRange {
+	if request.BlockCount > MaxPointReadBlockCount {
+		return nil
+	}
+	buffer := s.pointReadBuffers.Get().(*pointReadBuffer)
+	result, err := s.readBlocks(request, mode, buffer[:request.BlockCount*blockSize])
+	if err != nil || slices.Contains(result.Checksums, 0) {
+		s.pointReadBuffers.Put(buffer)
+		return nil
+	}
+	successCount.Add(1)
+	return result
+}
+
+// RecyclePointRead takes back the memory of a result of ReadPointBlocks or ReadCachedBlocks.
+func (s *Store) RecyclePointRead(result *wire.BlockRange) {
+	s.pointReadBuffers.Put((*pointReadBuffer)(result.Data[:cap(result.Data)]))
+}
+
+// readBlocks allocates data if it is nil. It leaves the bytes of the blocks beyond the replica's BlockCount unchanged.
+func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte) (*wire.BlockRange, error) {
+	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
+	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
+		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
+		return nil, fmt.Errorf("%w: read of %d blocks from block %d, expected 1 to %d blocks within a stripe of %d",
+			wire.StatusInvalid, count, first, wire.MaxPayloadSize/blockSize, layout.StripeBlockCount)
+	}
+	shard, err := s.getReadableShard(Key{request.Name, layout.GetShard(first)})
+	if err != nil {
+		return nil, err
+	}
+	var result *wire.BlockRange
+	firstSlot := shard.countSlots(first)
+	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, mode, func(w *window, blocks span) error {
+		state := &shard.header
+		if state.Version < request.MinVersion {
+			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)
+		}
+		if state.Begun > request.MaxVersion {
+			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, request.MaxVersion)
+		}
+		if data == nil {
+			data = make([]byte, count*blockSize)
+		}
+		result = &wire.BlockRange{Version: state.Version, Begun: state.Begun, Checksums: make([]uint64, count), Data: data}
+		for next := blocks.first; next < blocks.end; next = w.end {
+			offset := int(next - firstSlot)
+			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
+			s.loadContent(w, result.Data[offset*blockSize:])
+			for index, block := range w.blocks[:w.getSize()] {
+				if !block.isLost {
+					result.Checksums[offset+index] = block.checksum
+				}
+			}
+		}
+		return nil
+	})
+	return result, err
+}
+
+// ReadChanges returns one snapshot of a page of the blocks that may have changed
+// after request.Since. A lost block is a delta without ranges whose checksum is
+// that of the correct content, or 0 if that is unknown. So the receiver's copy
+// either is identical to the correct content or becomes lost too.
+func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error) {
+	shard, err := s.getReadableShard(Key{request.Name, request.Shard})
+	if err != nil {
+		return nil, err
+	}
+	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > request.Since }
+	page := &wire.ChangePage{}
+	next := shard.countSlots(request.FirstBlock)
+	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
+	err = s.readSnapshot(shard, scanned, readByPath, func(w *window, blocks span) error {
+		for blockCount, limit := 0, s.options.PageBlockCount; next < blocks.end && blockCount < limit; next = w.end {
+			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), isChanged)
+			s.loadContent(w, w.getBuffer())
+			blockCount += appendSelectedBlocks(page, w)
+		}
+		page.State, page.NextBlock = shard.header.ShardState, shard.getBlockIndex(next)
+		page.IsLastPage = next >= shard.countSlots(page.State.BlockCount)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int) {
+	for _, block := range w.blocks[:w.getSize()] {
+		if block.isSelected {
+			blockCount++
+		}
+	}
+	page.Deltas = slices.Grow(page.Deltas, blockCount*delta.MaxWholeBlockSize)
+	for index, block := range w.blocks[:w.getSize()] {
+		if !block.isSelected {
+			continue
+		}
+		if blockIndex := w.shard.getBlockIndex(w.first + slot(index)); block.isLost {
+			page.Deltas = delta.AppendBlock(page.Deltas, delta.Block{Index: blockIndex, Checksum: block.checksum})
+		} else {
+			page.Deltas = delta.AppendWholeBlock(page.Deltas, blockIndex, block.checksum, getBlockContent(w.buffer, index))
+		}
+	}
+	return blockCount
+}

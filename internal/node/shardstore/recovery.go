@@ -1,0 +1,131 @@
+package shardstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+// recoverShards replays the log and compares the result with the names of the files.
+// It opens no shard file, so its duration does not depend on the amount of data.
+func (s *Store) recoverShards(logDirectory string) (err error) {
+	if err := s.fileSystem.CreateDirectory(s.fileDirectory); err != nil {
+		return err
+	}
+	var obsolete []wal.Location
+	logOptions := wal.Options{
+		SegmentSize: s.options.SegmentSize, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
+	}
+	s.log, err = wal.Open(s.fileSystem, logDirectory, logOptions, func(location wal.Location, data []byte) error {
+		replaced, err := s.replayEntry(location, data)
+		obsolete = append(obsolete, replaced...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, location := range obsolete {
+		s.log.Free(location)
+	}
+	if err := s.reconcileShards(); err != nil {
+		return errors.Join(err, s.log.Close())
+	}
+	return nil
+}
+
+func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.Location, err error) {
+	var record entry
+	if err := codec.DecodeValue(data, &record); err != nil {
+		return nil, fmt.Errorf("decode the entry at %+v: %w", location, err)
+	}
+	key := GetKey(&record.ShardState)
+	if err := s.validateKey(key); err != nil {
+		return nil, err
+	}
+	shard := s.findOrCreateShard(key)
+	added, err := shard.parseRun(bytes.Clone(record.Deltas), record.Stamp)
+	if err != nil {
+		return nil, err
+	}
+	return s.publishHeader(shard, record.header, added, location), nil
+}
+
+// reconcileShards lowers the version of each shard that lacks a run or its file,
+// and removes the files of no shard.
+func (s *Store) reconcileShards() error {
+	fileNames, err := s.fileSystem.ListDirectory(s.fileDirectory)
+	if err != nil {
+		return err
+	}
+	isReferenced := make([]bool, len(fileNames))
+	for _, shard := range s.collectShards(s.ListGroups()) {
+		state := shard.header
+		shard.extent = shard.countSlots(state.BlockCount)
+		if state.FileExtent > 0 {
+			fileIndex, isPresent := slices.BinarySearch(fileNames, getFileName(shard.key))
+			if !isPresent {
+				if err := s.resetShard(shard, fmt.Errorf("%w: it is missing", errInvalidFile)); err != nil {
+					return err
+				}
+				continue
+			}
+			isReferenced[fileIndex] = true
+		}
+		if expectedCount := state.Serial - state.FoldedSerial; uint64(len(shard.runs)) != expectedCount {
+			state.Version = state.FoldedVersion
+			cause := fmt.Errorf("the log has %d of %d unfolded parts", len(shard.runs), expectedCount)
+			if err := s.lowerVersion(shard, state, cause); err != nil {
+				return err
+			}
+		}
+	}
+	for fileIndex, name := range fileNames {
+		if !isReferenced[fileIndex] {
+			if err := s.removeFile(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// resetIfInvalid resets the shard if its file is still invalid. The caller holds fileLock and writeLock.
+func (s *Store) resetIfInvalid(shard *shard) error {
+	if shard.header.FileExtent == 0 {
+		return nil
+	}
+	file, err := s.openFile(&shard.header, 0)
+	file.closeFile()
+	if errors.Is(err, errInvalidFile) {
+		return s.resetShard(shard, err)
+	}
+	return err
+}
+
+// resetShard discards the content of a shard. The caller holds fileLock and writeLock.
+func (s *Store) resetShard(shard *shard, cause error) error {
+	next := shard.header
+	next.Version, next.FileExtent = 0, 0
+	if err := s.lowerVersion(shard, next, cause); err != nil {
+		return err
+	}
+	return s.removeFile(getFileName(shard.key))
+}
+
+// lowerVersion commits next without the shard's runs, and requests repair. The caller holds writeLock.
+func (s *Store) lowerVersion(shard *shard, next header, cause error) error {
+	s.options.Logger.Error("shard replica has lost data", "database", shard.key.Name, "shard", shard.key.Shard,
+		"version", shard.header.Version, "new_version", next.Version, "cause", cause)
+	s.counters.loweredVersions.Add(1)
+	if next.FoldedSerial = next.Serial; next.Version == 0 {
+		next.BlockCount = 0
+	}
+	shard.stream = stream{}
+	defer channels.Notify(s.repairSignal)
+	return s.commitHeader(shard, next, nil, s.log.AppendCopy)
+}

@@ -1,0 +1,137 @@
+package shardstore
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxBlockCount limits a database to 8 TiB, so that any shard fits in one ext4 file.
+const maxBlockCount = 1 << 31
+
+// Key identifies a shard.
+type Key struct {
+	Name  string
+	Shard placement.ShardIndex
+}
+
+// GetKey returns the key of the shard that state describes.
+func GetKey(state *wire.ShardState) Key { return Key{state.Name, state.Shard} }
+
+// Compare orders keys by name, then by shard.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(strings.Compare(k.Name, other.Name), cmp.Compare(k.Shard, other.Shard))
+}
+
+func (k Key) String() string { return fmt.Sprintf("shard %d of %q", k.Shard, k.Name) }
+
+// slot numbers the blocks of one shard consecutively.
+type slot uint32
+
+// shard is one replica. Its locks are acquired in the order of their declaration.
+type shard struct {
+	key    Key
+	layout placement.Layout
+	seed   uint64
+
+	// fileLock is held to modify the file.
+	fileLock ioLock
+	// fileWaiterCount, while positive, suspends the pauses of the fold that holds fileLock.
+	fileWaiterCount atomic.Int32
+	// writeLock is held from the validation of a change until it is durable and published.
+	writeLock ioLock
+	stream    stream
+	// headerLocation is the log entry that holds header, if that is not the entry of a run.
+	headerLocation *wal.Location
+
+	// mutex is held for reading during a whole read. Changes to the following
+	// fields need both mutex and writeLock.
+	mutex  sync.RWMutex
+	header header
+	// runs are the unfolded parts, oldest first. The elements are never overwritten.
+	runs   []*run
+	filter runFilter
+	// extent is the end of the slots that hold the version or a stream in progress.
+	extent slot
+	// oldestSegment is the first log segment with a live entry of the shard.
+	oldestSegment uint64
+
+	// pointReadFile is nil unless it is open. descriptorCache.mutex guards isInDescriptorCache.
+	pointReadFile       atomic.Pointer[shardFile]
+	isInDescriptorCache bool
+
+	refusedTarget atomic.Uint64
+	// wasTruncated is set by noteTruncation.
+	wasTruncated atomic.Bool
+	// damage is sorted and has at most one span per window. Store.mutex guards it.
+	damage []span
+}
+
+// stream is the sequence of parts that a replica is receiving. It does not survive a restart.
+type stream struct {
+	// transfer is set if the parts come from a peer; the other fields describe an owner's batch.
+	transfer     *Transfer
+	id           uint64
+	target       uint64
+	nextIndex    uint32
+	lastPartTime time.Time
+}
+
+func newShard(key Key, layout placement.Layout) *shard {
+	return &shard{
+		key:       key,
+		layout:    layout,
+		seed:      delta.GetSeed(key.Name),
+		fileLock:  make(ioLock, 1),
+		writeLock: make(ioLock, 1),
+		header:    header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}},
+	}
+}
+
+func (h *shard) getHeader() header {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.header
+}
+
+// lockFile acquires fileLock without waiting for the pauses of a fold.
+func (h *shard) lockFile() {
+	h.fileWaiterCount.Add(1)
+	h.fileLock.acquire()
+	h.fileWaiterCount.Add(-1)
+}
+
+// countSlots returns the number of the shard's blocks with an index below
+// blockCount. For a block of the shard, that is its slot.
+func (h *shard) countSlots(blockCount uint64) slot {
+	blockCount = min(blockCount, maxBlockCount)
+	stripeSize := uint64(h.layout.StripeBlockCount)
+	rowSize := stripeSize * uint64(h.layout.ShardCount)
+	start := uint64(h.key.Shard) * stripeSize
+	inLastRow := min(max(blockCount%rowSize, start)-start, stripeSize)
+	return slot(blockCount/rowSize*stripeSize + inLastRow)
+}
+
+// getBlockIndex returns the index within the database of the block in a slot.
+func (h *shard) getBlockIndex(index slot) uint64 {
+	stripeSize := uint64(h.layout.StripeBlockCount)
+	stripe := uint64(index)/stripeSize*uint64(h.layout.ShardCount) + uint64(h.key.Shard)
+	return stripe*stripeSize + uint64(index)%stripeSize
+}
+
+// ioLock is a mutex that may be held across a flush, also under testing/synctest.
+type ioLock chan struct{}
+
+func (l ioLock) acquire() { l <- struct{}{} }
+func (l ioLock) release() { <-l }
+
+func (l ioLock) tryAcquire() bool { return channels.TrySend(l, struct{}{}) }

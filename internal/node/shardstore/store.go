@@ -1,0 +1,277 @@
+// Package shardstore stores a node's replicas of shards.
+//
+// A part of a checkpoint is durable once it is in the store's log. Its deltas
+// stay in memory, where reads overlay them, until a fold writes them into the
+// shard's file. Folds are late, so that many deltas share one block write.
+// Whole blocks that extend a shard skip the log.
+//
+// Every block of a replica below ShardState.BlockCount either has the content of
+// some LSN in [Version, Begun], or fails its checksum and is lost. Damage that
+// checksums cannot detect, such as a stale file or a gap in the log, lowers Version.
+package shardstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// DefaultMemoryBudget is Options.MemoryBudget on a disk of at least 8 GiB.
+const DefaultMemoryBudget = 256 << 20
+
+const (
+	defaultSegmentSize    = 16 << 20
+	defaultBulkBlockCount = 64
+)
+
+// Options configure a Store.
+type Options struct {
+	Layout placement.Layout
+	Logger *slog.Logger
+	// OnFatalError is called when a flush fails. The node must then stop.
+	OnFatalError func(error)
+	// SegmentSize is the size of a log file in bytes, or 0 for the default.
+	SegmentSize int64
+	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
+	// Writers wait at 1.5 times that size. A larger budget saves block writes and
+	// lengthens a restart; see journal/shard-storage.md. The default is 256 MiB, and
+	// at most four times an explicit SegmentSize and 1/32 of the disk.
+	MemoryBudget int64
+	// BulkBlockCount is the number of blocks that a part must append to skip the
+	// log. The default is 64, whose second write costs about as much as a flush of the file.
+	BulkBlockCount int
+	// PageBlockCount is the number of blocks at which a ChangePage ends. The default and maximum is 256.
+	PageBlockCount int
+	// OpenFileCount limits the files that stay open for point reads. The default is a quarter of the process's limit, up to 16,384.
+	OpenFileCount int
+}
+
+// Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
+type Store struct {
+	options          Options
+	fileSystem       disk.FileSystem
+	fileDirectory    string
+	log              *wal.Log
+	windows          sync.Pool
+	pointReadBuffers sync.Pool
+	descriptors      descriptorCache
+	counters         counters
+
+	pendingSize atomic.Int64
+	// runCount counts the runs that were ever added.
+	runCount     atomic.Uint64
+	pauseLock    ioLock
+	foldSignal   chan struct{}
+	trimSignal   chan struct{}
+	repairSignal chan struct{}
+	stopTasks    context.CancelFunc
+	tasks        sync.WaitGroup
+
+	// mutex guards the following fields. No other lock is acquired under it.
+	mutex  sync.Mutex
+	groups map[placement.GroupIndex]map[Key]*shard
+	// memoryFreed is closed and replaced whenever pendingSize falls.
+	memoryFreed chan struct{}
+}
+
+type counters struct {
+	folds                      atomic.Uint64
+	cachedReads, blockingReads atomic.Uint64
+	fileWrittenBytes           atomic.Uint64
+	lostBlocks                 atomic.Uint64
+	loweredVersions            atomic.Uint64
+}
+
+// Open recovers the store in directory, or creates it.
+func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
+	capacity, _, err := fileSystem.GetSpace()
+	if err != nil {
+		return nil, fmt.Errorf("get the disk size of shard store %q: %w", directory, err)
+	}
+	options.setDefaults(capacity)
+	s := &Store{
+		options:       options,
+		fileSystem:    fileSystem,
+		fileDirectory: directory + "/files",
+		foldSignal:    make(chan struct{}, 1),
+		repairSignal:  make(chan struct{}, 1),
+		trimSignal:    make(chan struct{}, 1),
+		descriptors:   descriptorCache{shards: make([]*shard, options.OpenFileCount)},
+		pauseLock:     make(ioLock, 1),
+		groups:        make(map[placement.GroupIndex]map[Key]*shard),
+		memoryFreed:   make(chan struct{}),
+	}
+	s.windows.New = func() any { return new(window) }
+	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
+	if err := s.recoverShards(directory + "/log"); err != nil {
+		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
+	}
+	var ctx context.Context
+	ctx, s.stopTasks = context.WithCancel(context.Background())
+	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
+	s.tasks.Go(func() { s.runFolds(ctx) })
+	s.tasks.Go(func() { s.runTrims(ctx) })
+	return s, nil
+}
+
+func (o *Options) setDefaults(diskCapacity uint64) {
+	if o.MemoryBudget == 0 {
+		o.MemoryBudget = int64(min(DefaultMemoryBudget, diskCapacity/32))
+		if o.SegmentSize != 0 {
+			o.MemoryBudget = min(o.MemoryBudget, 4*o.SegmentSize)
+		}
+	}
+	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
+	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
+	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
+	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.OnFatalError == nil {
+		o.OnFatalError = func(error) {}
+	}
+}
+
+// Close stops the store. Unfolded deltas stay in the log.
+func (s *Store) Close() error {
+	s.stopTasks()
+	s.tasks.Wait()
+	s.descriptors.closeFiles()
+	return s.log.Close()
+}
+
+// GetCounters returns the store's measurements.
+func (s *Store) GetCounters() []wire.Counter {
+	return append(s.log.GetCounters("shard_log"),
+		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
+		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
+		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},
+		wire.Counter{Name: "shard_file_written_bytes", Value: s.counters.fileWrittenBytes.Load()},
+		wire.Counter{Name: "shard_unfolded_bytes", Value: uint64(s.pendingSize.Load())},
+		wire.Counter{Name: "shard_lost_blocks", Value: s.counters.lostBlocks.Load()},
+		wire.Counter{Name: "shard_lowered_versions", Value: s.counters.loweredVersions.Load()},
+	)
+}
+
+// ListGroups returns the groups in which the store has shards, in ascending order.
+func (s *Store) ListGroups() []placement.GroupIndex {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.groups))
+}
+
+// ListShards returns the durable state of the shards in groups.
+func (s *Store) ListShards(groups []placement.GroupIndex) []wire.ShardState {
+	shards := s.collectShards(slices.Compact(slices.Sorted(slices.Values(groups))))
+	states := make([]wire.ShardState, len(shards))
+	for index, shard := range shards {
+		states[index] = shard.getHeader().ShardState
+	}
+	return states
+}
+
+// collectShards returns the shards of groups, each group in key order.
+func (s *Store) collectShards(groups []placement.GroupIndex) []*shard {
+	var shards []*shard
+	for _, group := range groups {
+		start := len(shards)
+		s.mutex.Lock()
+		shards = slices.AppendSeq(shards, maps.Values(s.groups[group]))
+		s.mutex.Unlock()
+		slices.SortFunc(shards[start:], func(a, b *shard) int { return a.key.Compare(b.key) })
+	}
+	return shards
+}
+
+// findShard returns nil if the store has no such shard.
+func (s *Store) findShard(key Key) *shard {
+	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.groups[group][key]
+}
+
+func (s *Store) findOrCreateShard(key Key) *shard {
+	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groups[group] == nil {
+		s.groups[group] = make(map[Key]*shard)
+	}
+	if s.groups[group][key] == nil {
+		shard := newShard(key, s.options.Layout)
+		if s.log != nil { // During the replay the header comes from an entry.
+			end := uint64(s.log.GetEnd())
+			shard.header.Serial, shard.header.FoldedSerial, shard.header.FileGeneration = end, end, end
+		}
+		s.groups[group][key] = shard
+	}
+	return s.groups[group][key]
+}
+
+func (s *Store) forgetShard(key Key) {
+	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if delete(s.groups[group], key); len(s.groups[group]) == 0 {
+		delete(s.groups, group)
+	}
+}
+
+// lockShard returns the shard of key with its writeLock held. It creates an absent shard.
+func (s *Store) lockShard(key Key) (*shard, error) {
+	if err := s.validateKey(key); err != nil {
+		return nil, err
+	}
+	for {
+		shard := s.findOrCreateShard(key)
+		shard.writeLock.acquire()
+		if !shard.header.IsDropped {
+			return shard, nil
+		}
+		shard.writeLock.release()
+	}
+}
+
+// modifyShard calls modify with the shard's fileLock and writeLock held, unless the shard is absent.
+func (s *Store) modifyShard(key Key, modify func(*shard) error) error {
+	shard := s.findShard(key)
+	if shard == nil {
+		return nil
+	}
+	shard.lockFile()
+	defer shard.fileLock.release()
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	if shard.header.IsDropped {
+		return nil
+	}
+	return modify(shard)
+}
+
+func (s *Store) validateKey(key Key) error {
+	if err := wire.ValidateName(key.Name); err != nil {
+		return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+	}
+	if shardCount := s.options.Layout.ShardCount; uint8(key.Shard) >= shardCount {
+		return fmt.Errorf("%w: %v, but a database has %d shards", wire.StatusInvalid, key, shardCount)
+	}
+	return nil
+}
+
+// wrapDiskError adds wire.StatusDiskFull to an error that reports a full disk.
+func wrapDiskError(err error) error {
+	if wire.IsDiskFullError(err) {
+		return fmt.Errorf("%w: %w", wire.StatusDiskFull, err)
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package shardstore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// ownerStreamTimeout is how long after its last part an owner's unfinished batch has priority over repair.
+const ownerStreamTimeout = 2 * time.Second
+
+// GetRepairSignal returns a channel that becomes ready when a replica turns out to be behind or damaged.
+func (s *Store) GetRepairSignal() <-chan struct{} { return s.repairSignal }
+
+// GetState returns the durable state of a shard, which is zero for an absent one,
+// and the last version that a request refused with wire.StatusShardBehind revealed.
+func (s *Store) GetState(key Key) (state wire.ShardState, refusedTarget uint64) {
+	if shard := s.findShard(key); shard != nil {
+		return shard.getHeader().ShardState, shard.refusedTarget.Load()
+	}
+	return wire.ShardState{Name: key.Name, Shard: key.Shard}, 0
+}
+
+// Transfer takes a replica to a peer's version, one ChangePage after another. Any
+// other write to the replica aborts it. It is not safe for concurrent use.
+type Transfer struct {
+	store   *Store
+	request wire.ReadChanges
+	// source is the peer's state in the first page. Blocks that the peer changes
+	// later are either copied or not, so they only raise Begun.
+	source *wire.ShardState
+}
+
+// StartTransfer begins a transfer at the replica's current version.
+func (s *Store) StartTransfer(key Key) *Transfer {
+	state, _ := s.GetState(key)
+	return &Transfer{store: s, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.Version}}
+}
+
+// GetRequest returns the request for the next page.
+func (t *Transfer) GetRequest() *wire.ReadChanges {
+	request := t.request
+	return &request
+}
+
+// ApplyPage durably applies the answer to GetRequest. The last page sets the
+// replica's version. It wraps wire.StatusShardAhead if the peer has nothing newer.
+func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
+	s := t.store
+	shard, err := s.lockForPeer(Key{t.request.Name, t.request.Shard}, page)
+	if err != nil {
+		return err
+	}
+	defer shard.writeLock.release()
+	if err := t.checkPageOrder(shard, page); err != nil {
+		return err
+	}
+	added, err := shard.parseRun(page.Deltas, page.State.Begun)
+	if err != nil {
+		return err
+	}
+	if t.source == nil {
+		source := page.State
+		t.source = &source
+	}
+	next := shard.header
+	next.Epoch, next.Begun = max(next.Epoch, page.State.Epoch), max(next.Begun, page.State.Begun)
+	if page.IsLastPage {
+		next.Version, next.BlockCount = t.source.Version, t.source.BlockCount
+	}
+	if added != nil {
+		// The marks precede the version, so that no one sees the version without the damage.
+		for _, element := range added.index {
+			if len(added.getBlock(element).Ranges) == 0 {
+				s.markDamage(shard, element.slot)
+			}
+		}
+	}
+	if added != nil || next != shard.header {
+		if err := s.applyRun(shard, next, added, t.source.BlockCount); err != nil {
+			return err
+		}
+	}
+	shard.stream, t.request.FirstBlock = stream{transfer: t}, page.NextBlock
+	return nil
+}
+
+func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
+	version := shard.header.Version
+	switch {
+	case page.State.Version <= version:
+		return fmt.Errorf("%w: %v has version %d, and the peer %d", wire.StatusShardAhead, shard.key, version, page.State.Version)
+	case version < t.request.Since || t.source != nil && shard.stream.transfer != t:
+		return fmt.Errorf("%w: %v changed during a transfer since version %d", wire.StatusOutOfSequence, shard.key, t.request.Since)
+	case t.source != nil && page.State.Version < t.source.Version:
+		return fmt.Errorf("%w: the peer's version of %v fell from %d to %d", wire.StatusOutOfSequence, shard.key, t.source.Version, page.State.Version)
+	case !page.IsLastPage && page.NextBlock <= t.request.FirstBlock:
+		return fmt.Errorf("%w: page from block %d continues at block %d", wire.StatusInvalid, t.request.FirstBlock, page.NextBlock)
+	}
+	return nil
+}
+
+// lockForPeer is lockShard for a write of blocks from page.
+func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
+	state := &page.State
+	if GetKey(state) != key || state.Version > state.Begun || state.Begun > maxStamp || state.BlockCount > maxBlockCount {
+		return nil, fmt.Errorf("%w: page for %v has state %+v", wire.StatusInvalid, key, *state)
+	}
+	if err := s.waitForMemory(len(page.Deltas)); err != nil {
+		return nil, err
+	}
+	shard, err := s.lockShard(key)
+	if err != nil {
+		return nil, err
+	}
+	if current := shard.stream; current.nextIndex > 0 && time.Since(current.lastPartTime) < ownerStreamTimeout {
+		shard.writeLock.release()
+		return nil, fmt.Errorf("%w: %v is receiving version %d from its owner", wire.StatusOutOfSequence, key, current.target)
+	}
+	return shard, nil
+}
+
+// DropShard deletes a replica with its epoch, unless its version is above maxVersion.
+func (s *Store) DropShard(key Key, maxVersion uint64) error {
+	return s.modifyShard(key, func(shard *shard) error {
+		if version := shard.header.Version; version > maxVersion {
+			return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
+		}
+		// The file goes first: once the drop is published, a new replica can create the same path.
+		if err := s.removeFile(getFileName(key)); err != nil {
+			return fmt.Errorf("remove the file of %v: %w", key, err)
+		}
+		tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}
+		return s.commitHeader(shard, tombstone, nil, s.log.AppendReserved)
+	})
+}

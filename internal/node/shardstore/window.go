@@ -1,0 +1,183 @@
+package shardstore
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+)
+
+// maxGapBlockCount is the number of unneeded blocks that cost less to read or write than a second request.
+const maxGapBlockCount = 4
+
+// span is the slots in [first, end).
+type span struct {
+	first, end slot
+}
+
+func (s span) getSize() int { return int(s.end - s.first) }
+
+// getWindowSpan returns the slots from first to the end of its window, or to limit if that is lower.
+func getWindowSpan(first, limit slot) span {
+	return span{first, min(first-first%windowSize+windowSize, limit)}
+}
+
+// window combines the file and the overlay for a span of slots that share a
+// table page. It is the unit of all file I/O.
+//
+// A fold can write the file while a window reads it. That is harmless: the fold
+// only changes bytes and table entries that the reader's overlay replaces.
+type window struct {
+	shard *shard
+	file  *shardFile
+	// begun is the highest valid stamp. A higher one means that the log has lost entries.
+	begun   uint64
+	overlay overlay
+	// reportsDamage is false if a block that fails its checksum may be intact on disk.
+	reportsDamage bool
+
+	span
+	table  [blockSize]byte
+	blocks [windowSize]windowBlock
+	deltas []overlayDelta
+	buffer []byte
+}
+
+type windowBlock struct {
+	tableEntry
+	isOverlaid bool
+	// isWhole says that the overlay replaces every byte.
+	isWhole bool
+	// isSelected is set by the user of the window to request the block's content.
+	isSelected bool
+	// isPadding requests the block's bytes in the file, unverified, to join two writes.
+	isPadding bool
+	// isLost says that the block is selected and fails its checksum.
+	isLost bool
+}
+
+func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
+	w := s.windows.Get().(*window)
+	w.shard, w.file, w.begun, w.overlay, w.reportsDamage = shard, file, begun, deltas, true
+	return w
+}
+
+func (s *Store) returnWindow(w *window) {
+	w.shard, w.file, w.overlay = nil, nil, nil
+	clear(w.deltas)
+	s.windows.Put(w)
+}
+
+// getBuffer returns reusable room for the window's content.
+func (w *window) getBuffer() []byte {
+	size := w.getSize() * blockSize
+	w.buffer = slices.Grow(w.buffer[:0], size)[:size]
+	return w.buffer
+}
+
+// loadTable moves the window forward to blocks, and selects those that satisfy predicate.
+func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
+	w.span = blocks
+	clear(w.blocks[:w.getSize()])
+	clear(w.deltas)
+	w.deltas = w.overlay.consumeDeltas(w.deltas[:0], w.end)
+	for _, change := range w.deltas {
+		block := &w.blocks[change.slot-w.first]
+		block.tableEntry = tableEntry{change.Checksum, change.stamp}
+		block.isOverlaid, block.isWhole = true, block.isWhole || change.IsWhole()
+	}
+	if slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return !block.isOverlaid }) {
+		w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+	}
+	for index := range w.getSize() {
+		block := &w.blocks[index]
+		if !block.isOverlaid {
+			if stored := decodeTableEntry(w.table[index*tableEntrySize:]); stored.stamp <= w.begun {
+				block.tableEntry = stored
+			}
+		}
+		block.isSelected = predicate(block)
+	}
+}
+
+func selectAll(*windowBlock) bool { return true }
+
+// loadContent puts the selected blocks into content, which starts at the
+// window's first slot. It reports the lost ones for repair.
+func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
+	needsRead := func(block *windowBlock) bool { return block.isSelected && !block.isWhole || block.isPadding }
+	for first, end := range w.findRanges(needsRead) {
+		w.file.readOrClear(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
+	}
+	for _, change := range w.deltas {
+		if index := int(change.slot - w.first); w.blocks[index].isSelected {
+			change.Apply(getBlockContent(content, index))
+		}
+	}
+	for index := range w.getSize() {
+		block, blockSlot := &w.blocks[index], w.first+slot(index)
+		if block.isSelected &&
+			block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index)) {
+			block.isLost = true
+			lostCount++
+			if w.reportsDamage {
+				s.markDamage(w.shard, blockSlot)
+			}
+		}
+	}
+	return lostCount
+}
+
+// addPadding marks the blocks between nearby selected ones.
+func (w *window) addPadding() {
+	for first, end := range w.findRanges(isSelected) {
+		for index := first; index < end; index++ {
+			w.blocks[index].isPadding = !w.blocks[index].isSelected
+		}
+	}
+}
+
+// storeContent writes the selected blocks with their padding, and then the table.
+// A lost block keeps the checksum that it ought to have, and so stays lost.
+func (w *window) storeContent(write func(data []byte, offset int64) error) error {
+	for first, end := range w.findRanges(isSelected) {
+		if err := write(w.buffer[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
+			return err
+		}
+	}
+	for index, block := range w.blocks[:w.getSize()] {
+		if block.isSelected {
+			block.encodeEntry(w.table[index*tableEntrySize:])
+		}
+	}
+	return write(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+}
+
+func isSelected(block *windowBlock) bool { return block.isSelected }
+
+// findRanges yields the bounds in w.blocks of each range of blocks that satisfy
+// predicate. Ranges that are at most maxGapBlockCount blocks apart are merged.
+func (w *window) findRanges(predicate func(*windowBlock) bool) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		first, end := 0, 0
+		for index := range w.getSize() {
+			if !predicate(&w.blocks[index]) {
+				continue
+			}
+			if first == end || index > end+maxGapBlockCount {
+				if first < end && !yield(first, end) {
+					return
+				}
+				first = index
+			}
+			end = index + 1
+		}
+		if first < end {
+			yield(first, end)
+		}
+	}
+}
+
+func getBlockContent(content []byte, index int) []byte {
+	return content[index*blockSize : (index+1)*blockSize]
+}

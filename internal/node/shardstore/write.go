@@ -1,0 +1,201 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// memoryTimeout bounds a writer's wait for folds.
+const memoryTimeout = 5 * time.Second
+
+// Fence durably raises the epoch of a shard. It refuses a lower epoch.
+func (s *Store) Fence(name string, index placement.ShardIndex, epoch uint64) error {
+	shard, err := s.lockShard(Key{name, index})
+	if err != nil {
+		return err
+	}
+	defer shard.writeLock.release()
+	return s.adoptEpoch(shard, epoch)
+}
+
+func (s *Store) adoptEpoch(shard *shard, epoch uint64) error {
+	next := shard.header
+	if epoch < next.Epoch {
+		return fmt.Errorf("%w: %v has epoch %d, above %d", wire.StatusStaleEpoch, shard.key, next.Epoch, epoch)
+	}
+	if epoch == next.Epoch {
+		return nil
+	}
+	next.Epoch = epoch
+	return s.commitChange(shard, next, nil)
+}
+
+// WritePart durably applies a part of an owner's batch. It does not retain part.
+func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64, part *wire.ShardPart) error {
+	if part.Base > part.Target || part.Target > maxStamp || part.BlockCount > maxBlockCount || len(part.Deltas) > wire.MaxPayloadSize {
+		return fmt.Errorf("%w: part of %d bytes from version %d to %d with %d blocks",
+			wire.StatusInvalid, len(part.Deltas), part.Base, part.Target, part.BlockCount)
+	}
+	if err := s.waitForMemory(len(part.Deltas)); err != nil {
+		return err
+	}
+	shard, err := s.lockShard(Key{name, index})
+	if err != nil {
+		return err
+	}
+	defer shard.writeLock.release()
+	added, err := shard.parseRun(part.Deltas, part.Target)
+	if err != nil {
+		return err
+	}
+	if err := s.adoptEpoch(shard, epoch); err != nil {
+		return err
+	}
+	if isApplied, err := s.checkPartOrder(shard, part); isApplied || err != nil {
+		return err
+	}
+	next := shard.header
+	next.Begun = part.Target
+	if part.IsLast {
+		next.Version, next.BlockCount = part.Target, part.BlockCount
+	}
+	if err := s.applyRun(shard, next, added, part.BlockCount); err != nil {
+		return err
+	}
+	if !part.IsLast {
+		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: part.Index + 1, lastPartTime: time.Now()}
+	}
+	return nil
+}
+
+// checkPartOrder returns an error unless part is already applied or can be applied now.
+func (s *Store) checkPartOrder(shard *shard, part *wire.ShardPart) (isApplied bool, err error) {
+	state, current := &shard.header, &shard.stream
+	isSameStream := current.id == part.StreamID && current.target == part.Target
+	switch {
+	case state.Version >= part.Target:
+		return true, nil
+	case state.Version < part.Base:
+		return false, s.refuseBehind(shard, part.Base, part.Target)
+	case state.Begun > part.Target:
+		return false, fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, part.Target)
+	case isSameStream && part.Index < current.nextIndex:
+		return true, nil
+	case part.Index == 0 || isSameStream && part.Index == current.nextIndex:
+		return false, nil
+	}
+	return false, fmt.Errorf("%w: %v received part %d of stream %x, expected part %d of stream %x",
+		wire.StatusOutOfSequence, shard.key, part.Index, part.StreamID, current.nextIndex, current.id)
+}
+
+// refuseBehind requests repair up to target and returns the error for a request that needs minVersion.
+func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
+	if shard.refusedTarget.Swap(target) != target {
+		channels.Notify(s.repairSignal)
+	}
+	return fmt.Errorf("%w: %v has version %d, below %d", wire.StatusShardBehind, shard.key, shard.header.Version, minVersion)
+}
+
+// applyRun durably applies added, which may be nil, as a step toward a version
+// with targetBlockCount blocks. The caller holds writeLock. It ends the current
+// stream, whose blocks added may overwrite.
+func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount uint64) error {
+	if added != nil {
+		if shard.countSlots(targetBlockCount) > shard.countSlots(shard.header.BlockCount) {
+			if err := s.checkSpace(); err != nil {
+				return err
+			}
+		}
+		shard.mutex.Lock()
+		shard.extent = max(shard.extent, added.getEnd())
+		shard.mutex.Unlock()
+	}
+	shard.stream = stream{}
+	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
+	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
+		defer shard.fileLock.release()
+		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), nil)
+		if errors.Is(err, errInvalidFile) {
+			return errors.Join(fmt.Errorf("%w: %w", wire.StatusShardBehind, err), s.resetShard(shard, err))
+		} else if err != nil {
+			return err
+		}
+		added = logged
+	}
+	return s.commitChange(shard, next, added)
+}
+
+// splitBulk separates the blocks that can be written in place at once: those
+// beyond the current version, which a torn write cannot damage, and beyond all
+// unfolded deltas, which would hide them. bulk is nil if there are too few.
+func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
+	if added == nil || len(added.index) < s.options.BulkBlockCount {
+		return added, nil
+	}
+	tail := added.findElements(max(shard.countSlots(shard.header.BlockCount), getRunsEnd(shard.runs)))
+	if len(tail) < s.options.BulkBlockCount {
+		return added, nil
+	}
+	head, rest := *added, *added
+	head.deltas, head.index, rest.index = added.deltas[:tail[0].offset], added.index[:len(added.index)-len(tail)], tail
+	if len(head.index) == 0 {
+		return nil, &rest
+	}
+	return &head, &rest
+}
+
+// commitChange is commitHeader for a change that may make a fold due.
+func (s *Store) commitChange(shard *shard, next header, added *run) error {
+	hadRuns := s.pendingSize.Load() > 0
+	appendEntry := s.log.Append
+	if added == nil {
+		appendEntry = s.log.AppendReserved
+	}
+	err := s.commitHeader(shard, next, added, appendEntry)
+	// The first run starts the idle timer of runFolds.
+	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
+		channels.Notify(s.foldSignal)
+	}
+	if shard.needsTrim() {
+		channels.Notify(s.trimSignal)
+	}
+	return err
+}
+
+// waitForMemory delays a part of deltaSize bytes while folds are too far behind.
+func (s *Store) waitForMemory(deltaSize int) error {
+	var timeout <-chan time.Time
+	for limit := s.options.MemoryBudget * 3 / 2; deltaSize > 0; {
+		s.mutex.Lock()
+		memoryFreed := s.memoryFreed
+		s.mutex.Unlock()
+		if s.pendingSize.Load() <= limit {
+			break
+		}
+		if timeout == nil {
+			timeout = time.After(memoryTimeout)
+		}
+		select {
+		case <-memoryFreed:
+		case <-timeout:
+			return errors.Join(s.checkSpace(),
+				fmt.Errorf("%w: %d bytes of deltas await a fold, limit %d", wire.StatusOverloaded, s.pendingSize.Load(), limit))
+		}
+	}
+	return nil
+}
+
+// checkSpace returns an error if the disk is too full for a shard to grow.
+func (s *Store) checkSpace() error {
+	capacity, available, err := s.fileSystem.GetSpace()
+	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved {
+		return fmt.Errorf("%w: %d bytes are available and %d are reserved for logs", wire.StatusDiskFull, available, reserved)
+	}
+	return err
+}

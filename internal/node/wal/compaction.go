@@ -1,0 +1,136 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Compaction starts when the dead bytes exceed both terms together. Most entries
+// die by themselves within a few segments, and are never copied.
+const (
+	maxDeadSegmentCount = 4
+	maxDeadToLiveRatio  = 3
+)
+
+// maxFailedEvacuationCount is the number of consecutive failures after which appends no longer wait for
+// compaction. A single one is normal: the owner may not have indexed the segment's last entry yet.
+const maxFailedEvacuationCount = 2
+
+// Free marks an entry as dead. It must be called at most once for a location.
+func (l *Log) Free(location Location) {
+	size := headerSize + uint64(location.Size)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if location.Segment < l.firstSegment || l.segments[location.Segment-l.firstSegment].liveBytes < size {
+		panic(fmt.Sprintf("entry %+v of log %s is freed twice", location, l.pool.directory))
+	}
+	target := &l.segments[location.Segment-l.firstSegment]
+	target.liveBytes -= size
+	l.statistics.LiveBytes -= size
+	if location.Segment == l.firstSegment && l.isOldestSegmentDeadLocked() || l.options.IsLazy && l.statistics.LiveBytes == 0 {
+		channels.Notify(l.maintenanceSignal)
+	}
+	l.requestCompactionLocked()
+}
+
+// StartCompaction starts to release dead segments. It is called once, after the
+// owner has freed the dead entries of the replay and has reacted to IsDamaged.
+//
+// When the oldest segments hold back too much dead space, evacuate is called on
+// a background goroutine. It must free every live entry whose Location.Segment
+// is at most segment, usually after AppendCopy. If it fails or leaves some, it
+// is called again later.
+func (l *Log) StartCompaction(evacuate func(segment uint64) error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isReleasing = true
+	channels.Notify(l.maintenanceSignal)
+	l.goroutines.Go(func() { l.runCompaction(evacuate) })
+}
+
+func (l *Log) requestCompactionLocked() {
+	if l.needsCompactionLocked() {
+		channels.Notify(l.compactionSignal)
+	}
+}
+
+// restoreReserveLocked starts a pass over the whole log if appends have used half
+// a segment of the reserve. However little the pass gains, nothing else can keep
+// fences and checkpoints working while the disk is full.
+func (l *Log) restoreReserveLocked() {
+	if l.start >= l.evacuationEnd && l.end+l.getReserveSize(priorityNormal) > l.getPreparedEndLocked()+l.segmentSize/2 {
+		l.evacuationEnd = alignDown(l.end, l.segmentSize)
+		l.requestCompactionLocked()
+	}
+}
+
+// needsCompactionLocked reports whether the oldest segment should be evacuated.
+func (l *Log) needsCompactionLocked() bool {
+	if l.firstSegment >= l.end/l.segmentSize || l.segments[0].liveBytes == 0 {
+		return false
+	}
+	liveBytes := l.statistics.LiveBytes
+	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
+	if l.isDiskFull {
+		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
+	}
+	return l.start < l.evacuationEnd || l.getDeadBytesLocked() > maxDeadBytes
+}
+
+func (l *Log) getDeadBytesLocked() uint64 { return l.end - l.start - l.statistics.LiveBytes }
+
+// getCopyPaddingLocked returns the padding that copying all live entries may add, which does not count as reclaimable.
+func (l *Log) getCopyPaddingLocked() uint64 {
+	return 2 * l.statistics.LiveBytes / l.segmentSize * l.sectorSize
+}
+
+// isOldestSegmentDeadLocked reports whether the oldest segment is complete and has no live entry.
+func (l *Log) isOldestSegmentDeadLocked() bool {
+	return (l.firstSegment+1)*l.segmentSize <= l.end && l.segments[0].liveBytes == 0
+}
+
+func (l *Log) runCompaction(evacuate func(segment uint64) error) {
+	for {
+		select {
+		case <-l.compactionSignal:
+		case <-l.stopped:
+			return
+		}
+		if l.compactOldestSegment(evacuate) {
+			continue
+		}
+		select {
+		case <-time.After(retryInterval):
+			channels.Notify(l.compactionSignal)
+		case <-l.stopped:
+			return
+		}
+	}
+}
+
+// compactOldestSegment reports false if the oldest segment needs compaction and still has live entries.
+func (l *Log) compactOldestSegment(evacuate func(segment uint64) error) bool {
+	l.mutex.Lock()
+	isNeeded, oldest := l.needsCompactionLocked(), l.firstSegment
+	l.mutex.Unlock()
+	if !isNeeded {
+		return true
+	}
+	err := evacuate(oldest)
+	l.StartFlush()
+
+	l.mutex.Lock()
+	isEvacuated, isStopped := l.firstSegment > oldest || l.segments[0].liveBytes == 0, l.err != nil
+	if l.failedEvacuationCount++; isEvacuated {
+		l.failedEvacuationCount = 0
+	}
+	l.mutex.Unlock()
+	if err != nil && !isStopped && !errors.Is(err, wire.StatusOverloaded) && !errors.Is(err, wire.StatusDiskFull) {
+		l.options.Logger.Warn("compaction failed", "segment", oldest, "error", err)
+	}
+	return isEvacuated
+}

@@ -1,0 +1,60 @@
+package wal
+
+import "github.com/pumice-fleetworks/picket/internal/protocol/wire"
+
+// incarnationRequest asks the maintenance goroutine, which owns the manifest, to execute BeginIncarnation.
+type incarnationRequest struct {
+	incarnation uint64
+	result      chan<- error
+}
+
+// GetPosition returns a position that no later call returns less than, unless the disk loses flushed writes.
+//
+// From Open until BeginIncarnation it stays where the previous incarnation ended, also across restarts.
+// So appends cannot make an old copy of the log look current before the caller has compared its position.
+func (l *Log) GetPosition() wire.LogPosition {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return completePosition(l.position, l.durableEnd)
+}
+
+// completePosition returns position with end as its End if its incarnation has not ended.
+func completePosition(position wire.LogPosition, end uint64) wire.LogPosition {
+	if position.Incarnation != 0 && position.End == 0 {
+		position.End = end
+	}
+	return position
+}
+
+// BeginIncarnation durably makes the position follow the flushes. incarnation must exceed that of GetPosition.
+func (l *Log) BeginIncarnation(incarnation uint64) error {
+	result := make(chan error, 1)
+	select {
+	case l.incarnationRequests <- incarnationRequest{incarnation, result}:
+		return <-result
+	case <-l.stopped:
+		return l.stopLog(ErrClosed)
+	}
+}
+
+func (l *Log) saveIncarnation(incarnation uint64) error {
+	l.manifestPosition = wire.LogPosition{Incarnation: incarnation}
+	if err := l.saveManifest(nil); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.position = l.manifestPosition
+	return nil
+}
+
+// AddFlushWaiter notifies waiter when the next flush ends, or the log stops. It does nothing if the log has stopped.
+func (l *Log) AddFlushWaiter(waiter Waiter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.flushing != nil {
+		l.flushing.waiters = append(l.flushing.waiters, waiter)
+	} else if l.err == nil {
+		l.pending.waiters = append(l.pending.waiters, waiter)
+	}
+}

@@ -1,0 +1,113 @@
+package wal
+
+import (
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
+
+const maxScanWindowSize = 1 << 20
+
+// scanner reads a log sequentially during Open.
+type scanner struct {
+	log         *Log
+	window      []byte
+	windowStart uint64
+}
+
+// readBytes returns size bytes at position, which are valid until the next call.
+func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
+	if position < s.windowStart || position+size > s.windowStart+uint64(len(s.window)) {
+		s.windowStart = alignDown(position, disk.Alignment)
+		windowEnd := min(alignUp(position+max(size, min(maxScanWindowSize, s.log.segmentSize)), disk.Alignment), s.log.getPreparedEndLocked())
+		windowSize := int(windowEnd - s.windowStart)
+		if windowSize > cap(s.window) {
+			s.window = disk.AllocateAligned(windowSize)
+		}
+		s.window = s.window[:windowSize]
+		if err := readExtents(s.log.appendExtentsLocked(nil, s.windowStart, s.window)); err != nil {
+			return nil, err
+		}
+	}
+	return s.window[position-s.windowStart:][:size], nil
+}
+
+// findEntry returns the first valid entry that ends by limit and starts at
+// position or at a later sector boundary. payload is nil if there is none.
+func (s *scanner) findEntry(runNumber, position, limit uint64) (entryPosition uint64, h header, payload []byte, err error) {
+	for ; position+headerSize <= limit; position = alignUp(position+1, disk.MinSectorSize) {
+		data, err := s.readBytes(position, headerSize)
+		if err != nil {
+			return 0, header{}, nil, err
+		}
+		h, isPlausible := decodeHeader(data, runNumber, position)
+		if !isPlausible || position+headerSize+uint64(h.size) > limit {
+			continue
+		}
+		if data, err = s.readBytes(position, headerSize+uint64(h.size)); err != nil {
+			return 0, header{}, nil, err
+		}
+		if h.matchesPayload(data[headerSize:]) {
+			return position, h, data[headerSize:], nil
+		}
+	}
+	return 0, header{}, nil, nil
+}
+
+// replayRuns replays all runs and leaves l.end after the last valid entry.
+func (l *Log) replayRuns(replay func(Location, []byte) error) error {
+	reader := &scanner{log: l}
+	for index := range l.runs {
+		current := &l.runs[index]
+		limit := current.durableEnd
+		if index == len(l.runs)-1 {
+			limit = l.getPreparedEndLocked()
+		}
+		l.end = max(l.end, current.start)
+		if err := l.replayRun(reader, current.number, limit, replay); err != nil {
+			return err
+		}
+		if l.end < current.durableEnd {
+			l.reportDamage("entries are missing", "start", l.end, "end", current.durableEnd)
+		} else if err := l.syncRange(max(current.durableEnd, l.start), l.end); err != nil {
+			return err
+		}
+		current.durableEnd = l.end
+	}
+	return nil
+}
+
+func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Location, []byte) error) error {
+	for searchStart := l.end; ; {
+		position, h, payload, err := reader.findEntry(runNumber, searchStart, limit)
+		if payload == nil {
+			return err
+		}
+		searchStart = position + headerSize + uint64(len(payload))
+		if position > l.end+h.getPaddingSize() {
+			// A torn write can leave any part of its batch. But a batch is written
+			// only when the previous one is durable, so a gap before it is damage.
+			if !h.isFirstInBatch() {
+				continue
+			}
+			l.reportDamage("entries are missing", "start", l.end, "end", position)
+		}
+		l.end = searchStart
+		location := l.addEntryLocked(position, h.size)
+		if err := replay(location, payload); err != nil {
+			return fmt.Errorf("replay entry %+v: %w", location, err)
+		}
+	}
+}
+
+// syncRange makes replayed entries durable: a process that was killed during a flush can leave them in the disk's cache.
+func (l *Log) syncRange(start, end uint64) error {
+	for position := start; position < end; position = alignUp(position+1, l.segmentSize) {
+		if file := l.segments[position/l.segmentSize-l.firstSegment].file; file.File != nil {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

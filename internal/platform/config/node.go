@@ -1,0 +1,66 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// Node is the configuration of a storage node.
+type Node struct {
+	Credentials
+	ID placement.NodeID `json:"id"`
+	// ListenAddress is the local address to bind. LoadNode defaults it to Address.
+	ListenAddress string `json:"listen_address,omitempty"`
+	// Address is the one that clients and other nodes dial.
+	Address string `json:"address"`
+	// HostLabel names the node's host, where its address and its kernel do not identify it.
+	HostLabel string `json:"host,omitempty"`
+	// Rack is the failure domain above the host.
+	Rack          string   `json:"rack,omitempty"`
+	DataDirectory string   `json:"data_directory"`
+	Monitors      []string `json:"monitors"`
+	// MetricsAddress is the HTTP address for metrics and health checks. Empty disables them.
+	MetricsAddress string `json:"metrics_address,omitempty"`
+}
+
+// LoadNode reads the node configuration at path.
+func LoadNode(path string) (*Node, error) {
+	node, err := Load[Node](path)
+	if err == nil && node.ListenAddress == "" {
+		node.ListenAddress = node.Address
+	}
+	return node, err
+}
+
+// CheckCertificate returns an error unless the certificate is that of this node, which its peers would otherwise reject.
+func (n *Node) CheckCertificate() error {
+	peer, err := n.LoadPeer()
+	if expected := (transport.Peer{Role: transport.RoleNode, Node: n.ID}); err == nil && peer != expected {
+		return fmt.Errorf("certificate_file %s has the identity %s, expected %s", n.CertificateFile, peer.GetURI(), expected.GetURI())
+	}
+	return err
+}
+
+// ListMonitorEndpoints returns the endpoints of Monitors.
+func (n *Node) ListMonitorEndpoints() []transport.Endpoint {
+	return listEndpoints(n.Monitors, transport.AnyMonitorName)
+}
+
+// GetPaths implements PathHolder.
+func (n *Node) GetPaths() []*string { return append(n.Credentials.GetPaths(), &n.DataDirectory) }
+
+// Validate implements Validator.
+func (n *Node) Validate() error {
+	switch {
+	case n.ID == 0:
+		return errors.New("id is 0, expected 1 or more")
+	case n.DataDirectory == "":
+		return errors.New("data_directory is empty")
+	case len(n.Monitors) == 0:
+		return errors.New("monitors is empty, expected at least one address")
+	}
+	return errors.Join(n.Credentials.Validate(), validateAddresses("address", n.Address), validateAddresses("monitors", n.Monitors...))
+}

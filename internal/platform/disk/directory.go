@@ -1,0 +1,159 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+)
+
+// ErrLocked reports a directory that another Directory has open.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// Directory is the FileSystem of the operating system, rooted at one directory.
+type Directory struct {
+	path       string
+	lockFile   *os.File
+	sectorSize int
+}
+
+var _ FileSystem = (*Directory)(nil)
+
+// OpenDirectory creates path if it does not exist, and locks it exclusively until Close.
+func OpenDirectory(path string) (*Directory, error) {
+	if err := durable.CreateDirectory(path, 0o700); err != nil {
+		return nil, err
+	}
+	lockFile, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), lockFile.Close())
+	}
+	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path)}, nil
+}
+
+// detectSectorSize returns the physical block size of the device that holds
+// path, or Alignment if it is unknown. The logical block size is not enough: a
+// drive that emulates small sectors rewrites the adjacent ones.
+func detectSectorSize(path string) int {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return Alignment
+	}
+	device := fmt.Sprintf("/sys/dev/block/%d:%d/", unix.Major(status.Dev), unix.Minor(status.Dev))
+	// A partition has no queue of its own.
+	for _, queue := range []string{"queue", "../queue"} {
+		if content, err := os.ReadFile(device + queue + "/physical_block_size"); err == nil {
+			if size, err := strconv.Atoi(strings.TrimSpace(string(content))); err == nil {
+				return min(max(size, MinSectorSize), Alignment)
+			}
+		}
+	}
+	return Alignment
+}
+
+// Close releases the lock. It does not close the files.
+func (d *Directory) Close() error { return d.lockFile.Close() }
+
+func (d *Directory) resolvePath(path string) string { return filepath.Join(d.path, path) }
+
+// OpenFile implements FileSystem.
+func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
+	mode := os.O_RDWR
+	if flags&OpenCreate != 0 {
+		mode |= os.O_CREATE
+	}
+	if flags&OpenDirect != 0 {
+		mode |= unix.O_DIRECT | unix.O_DSYNC
+	}
+	descriptor, err := openDescriptor(d.resolvePath(path), mode)
+	if errors.Is(err, unix.EINVAL) {
+		// The file system has no direct I/O. O_DSYNC alone is as durable.
+		if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil {
+			// A write that failed in an earlier process can leave clean pages in the cache that the disk does not have.
+			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // It is only a hint.
+		}
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: d.resolvePath(path), Err: err}
+	}
+	if flags&OpenRandom != 0 {
+		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It is only a hint.
+	}
+	file := osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}
+	if flags&OpenUncached != 0 {
+		return uncachedFile{file}, nil
+	}
+	return file, nil
+}
+
+// openDescriptor avoids the four system calls with which os.OpenFile tries to add a file to the poller.
+func openDescriptor(path string, mode int) (descriptor int, err error) {
+	err = retryInterrupted(func() error {
+		descriptor, err = unix.Open(path, mode|unix.O_CLOEXEC, 0o600)
+		return err
+	})
+	return descriptor, err
+}
+
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// RemoveFile implements FileSystem.
+func (d *Directory) RemoveFile(path string) error { return os.Remove(d.resolvePath(path)) }
+
+// RenameFile implements FileSystem.
+func (d *Directory) RenameFile(oldPath, newPath string) error {
+	return os.Rename(d.resolvePath(oldPath), d.resolvePath(newPath))
+}
+
+// CreateDirectory implements FileSystem.
+func (d *Directory) CreateDirectory(path string) error {
+	return durable.CreateDirectory(d.resolvePath(path), 0o700)
+}
+
+// ListDirectory implements FileSystem.
+func (d *Directory) ListDirectory(path string) ([]string, error) {
+	directory, err := os.Open(d.resolvePath(path))
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.Readdirnames(0)
+	slices.Sort(names)
+	return names, errors.Join(err, directory.Close())
+}
+
+// SyncDirectory implements FileSystem.
+func (d *Directory) SyncDirectory(path string) error {
+	return durable.SyncDirectory(d.resolvePath(path))
+}
+
+// GetSpace implements FileSystem.
+func (d *Directory) GetSpace() (capacity, available uint64, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(d.path, &status); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
+}
+
+// GetSectorSize implements FileSystem.
+func (d *Directory) GetSectorSize() int { return d.sectorSize }

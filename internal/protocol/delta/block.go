@@ -1,0 +1,142 @@
+// Package delta encodes changes to fixed-size blocks as byte ranges.
+//
+// A range holds final values, never differences, so applying a delta twice has
+// the same result as applying it once. The containers of deltas (commit records,
+// wire messages and log entries) carry the format version.
+//
+//	block: index (uvarint) | checksum (8 bytes, little-endian) | size of ranges (uvarint) | range...
+//	range: gap since the previous range (uvarint) | length<<1 + isZero (uvarint) | bytes, unless isZero
+//
+// checksum is ComputeChecksum of the whole block after the ranges are applied.
+package delta
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+const (
+	blockSize    = placement.BlockSize
+	checksumSize = 8
+	// MaxWholeBlockSize bounds the number of bytes that AppendWholeBlock appends.
+	MaxWholeBlockSize = blockSize + 32
+)
+
+// ErrMalformed reports bytes that are not the encoding of a block delta.
+var ErrMalformed = errors.New("malformed block delta")
+
+// Block is a change to the block at Index.
+type Block struct {
+	Index uint64
+	// Checksum is that of the block's content after the change.
+	Checksum uint64
+	// Ranges must come from ParseBlock or from an encoder of this package.
+	Ranges []byte
+}
+
+// GetSeed returns the checksum seed of the database called name.
+func GetSeed(name string) uint64 { return xxh3.HashString(name) }
+
+// ComputeChecksum returns the checksum of a block's content. It depends on seed
+// and index, so that it detects a misdirected block, and it is never 0.
+func ComputeChecksum(seed, index uint64, content []byte) uint64 {
+	// Seeding XXH3 derives a 192-byte secret on every call; mixing afterwards does not.
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return max(xxh3.Hash(content)^seed^((index+1)*oddMultiplier), 1)
+}
+
+// AppendBlock appends the encoding of block to dst.
+func AppendBlock(dst []byte, block Block) []byte {
+	dst = binary.AppendUvarint(dst, block.Index)
+	dst = binary.LittleEndian.AppendUint64(dst, block.Checksum)
+	dst = binary.AppendUvarint(dst, uint64(len(block.Ranges)))
+	return append(dst, block.Ranges...)
+}
+
+// ParseBlock decodes and validates the first block in data. The result aliases data.
+func ParseBlock(data []byte) (block Block, rest []byte, err error) {
+	index, indexSize := binary.Uvarint(data)
+	if indexSize <= 0 || len(data) < indexSize+checksumSize {
+		return Block{}, nil, fmt.Errorf("%w: no header in %d bytes", ErrMalformed, len(data))
+	}
+	checksum := binary.LittleEndian.Uint64(data[indexSize:])
+	data = data[indexSize+checksumSize:]
+	rangesSize, prefixSize := binary.Uvarint(data)
+	if prefixSize <= 0 || rangesSize > uint64(len(data)-prefixSize) {
+		return Block{}, nil, fmt.Errorf("%w: block %d has %d bytes of ranges, but %d bytes remain",
+			ErrMalformed, index, rangesSize, len(data))
+	}
+	data = data[prefixSize:]
+	block = Block{Index: index, Checksum: checksum, Ranges: data[:rangesSize:rangesSize]}
+	decoder := rangeDecoder{remaining: block.Ranges}
+	for len(decoder.remaining) > 0 {
+		if !decoder.decodeRange() {
+			return Block{}, nil, fmt.Errorf("%w: block %d has an invalid range after offset %d", ErrMalformed, index, decoder.end)
+		}
+	}
+	return block, data[rangesSize:], nil
+}
+
+// Apply writes the ranges into content, which must be one block long.
+func (b Block) Apply(content []byte) {
+	for decoder := (rangeDecoder{remaining: b.Ranges}); decoder.decodeRange(); {
+		decoder.applyRange(content)
+	}
+}
+
+// IsWhole reports whether the ranges cover the block, so that the result of
+// Apply does not depend on the previous content.
+func (b Block) IsWhole() bool {
+	decoder := rangeDecoder{remaining: b.Ranges}
+	coveredSize := 0
+	for decoder.decodeRange() && decoder.start == coveredSize {
+		coveredSize = decoder.end
+	}
+	return coveredSize == blockSize
+}
+
+// rangeDecoder iterates over encoded ranges.
+type rangeDecoder struct {
+	remaining  []byte
+	start, end int
+	// data is nil for a range of zeros.
+	data []byte
+}
+
+// decodeRange advances to the next range. It returns false if there is no valid one.
+func (d *rangeDecoder) decodeRange() bool {
+	gap, gapSize := binary.Uvarint(d.remaining)
+	if gapSize <= 0 || gap > blockSize {
+		return false
+	}
+	tag, tagSize := binary.Uvarint(d.remaining[gapSize:])
+	length := tag >> 1
+	if tagSize <= 0 || length == 0 || uint64(d.end)+gap+length > blockSize {
+		return false
+	}
+	rest := d.remaining[gapSize+tagSize:]
+	d.data = nil
+	if tag&1 == 0 {
+		if length > uint64(len(rest)) {
+			return false
+		}
+		d.data, rest = rest[:length], rest[length:]
+	}
+	d.start = d.end + int(gap)
+	d.end = d.start + int(length)
+	d.remaining = rest
+	return true
+}
+
+func (d *rangeDecoder) applyRange(content []byte) {
+	if d.data == nil {
+		clear(content[d.start:d.end])
+	} else {
+		copy(content[d.start:d.end], d.data)
+	}
+}

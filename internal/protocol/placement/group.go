@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+const (
+	// ReplicaCount is the number of copies of a record or stripe, and the minimum group size.
+	ReplicaCount = 3
+	// MaxMemberCount is the size of a group in a cluster with that many nodes or more.
+	MaxMemberCount = 5
+	// InitialVersion is the version of a new cluster's map.
+	InitialVersion = 1
+)
+
+// Member is a node's membership in a group.
+type Member struct {
+	Node NodeID
+	// Joined is the generation at which Node became a member.
+	Joined uint64
+}
+
+// CodeFields implements codec.Value.
+func (m *Member) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &m.Node)
+	codec.CodeInteger(c, &m.Joined)
+}
+
+// Group is one row of the placement table.
+type Group struct {
+	Index GroupIndex
+	// Generation is the map version at which the row last changed or a member last restarted.
+	Generation uint64
+	// Members store lock objects and commit logs. The first ReplicaCount are the
+	// replicas, which also store shards; the others are standbys.
+	Members []Member
+	// Leaving is a former replica that still receives checkpoints while its
+	// successor copies the shards, or 0.
+	Leaving NodeID
+	// ChangeGeneration is the generation of the unfinished change to the set of
+	// members, or 0. Every member merges at that generation or a later one.
+	ChangeGeneration uint64
+	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
+	// a new member was swapped again. They keep their data and answer the new member's merge.
+	Replaced []Member
+	// SourceCount is the number of other members that a merge must read; see CountMergeSources.
+	SourceCount uint8
+}
+
+// CodeFields implements codec.Value. A new field goes at the end of the section.
+func (g *Group) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		g.codeFormat1Fields(c)
+	})
+}
+
+// CountMajority returns the size of a majority of the members.
+func (g *Group) CountMajority() int { return len(g.Members)/2 + 1 }
+
+// CountMergeSources returns how many other members of a group of memberCount
+// intersect every majority that contains the merging member. While a group
+// shrinks, its SourceCount stays that of the previous size.
+func CountMergeSources(memberCount int) uint8 { return uint8((memberCount + 1) / 2) }
+
+// FindMember returns the membership of node.
+func (g *Group) FindMember(node NodeID) (Member, bool) {
+	for _, member := range g.Members {
+		if member.Node == node {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// ListNodes returns the node of each member.
+func ListNodes(members []Member) []NodeID {
+	nodes := make([]NodeID, len(members))
+	for index, member := range members {
+		nodes[index] = member.Node
+	}
+	return nodes
+}
+
+// ListShardHolders returns the nodes that receive the group's checkpoints: the
+// replicas, then Leaving.
+func (g *Group) ListShardHolders() []NodeID {
+	holders := make([]NodeID, 0, ReplicaCount+1)
+	for _, member := range g.Members[:ReplicaCount] {
+		holders = append(holders, member.Node)
+	}
+	if g.Leaving != 0 && !slices.Contains(holders, g.Leaving) {
+		holders = append(holders, g.Leaving)
+	}
+	return holders
+}

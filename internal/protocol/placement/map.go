@@ -1,0 +1,198 @@
+// Package placement defines the cluster map and the pure functions on it.
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+// NodeID identifies a storage node. IDs start at 1 and are never reused.
+type NodeID uint32
+
+// GetName returns the name by which files, commands and messages call the node. It counts from 0.
+func (id NodeID) GetName() string { return fmt.Sprintf("node-%d", int(id)-1) }
+
+// JoinNodeNames returns the names of ids, separated by commas.
+func JoinNodeNames(ids []NodeID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = id.GetName()
+	}
+	return strings.Join(names, ", ")
+}
+
+// NodeState says whether a node may hold data.
+type NodeState uint8
+
+// The node states.
+const (
+	// NodeActive receives its share of the groups.
+	NodeActive NodeState = iota
+	// NodeDraining is being emptied at an operator's request.
+	NodeDraining
+	// NodeLost has been down so long that its groups move. It becomes active if it returns.
+	NodeLost
+)
+
+// Node is one row of the node table.
+type Node struct {
+	ID NodeID
+	// Version is the map version at which the row last changed.
+	Version uint64
+	Address string
+	Rack    string
+	State   NodeState
+	IsUp    bool
+	// IsInitialized is set once the node has formatted its first disk. From then
+	// on an empty disk means that the node has lost data.
+	IsInitialized bool
+	// BootID identifies the node's registered process. The map version that
+	// registered it raised the generation of each of the node's groups.
+	BootID  uint64
+	OldDisk OldDisk
+	// HostLabel is the operator's name for the node's host, if any, and MachineID identifies
+	// the kernel that runs its registered process. NewHostTable interprets both.
+	HostLabel string
+	MachineID uint64
+}
+
+// CodeFields implements codec.Value. A new field goes at the end of the section.
+func (n *Node) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		n.codeFormat1Fields(c)
+		codec.CodeString(c, &n.HostLabel)
+		codec.CodeFixed64(c, &n.MachineID)
+		n.OldDisk.CodeFields(c)
+	})
+}
+
+// Map is one version of the cluster map. A published Map is immutable.
+type Map struct {
+	Version       uint64
+	Layout        Layout
+	LeaseDuration time.Duration
+	Settings      Settings
+	// Nodes is indexed by ID-1.
+	Nodes []Node
+	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
+	Groups []*Group
+}
+
+// GetNode returns the row of id, or nil if there is none.
+func (m *Map) GetNode(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// GetVersion returns the version of m, or 0 if m is nil.
+func (m *Map) GetVersion() uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.Version
+}
+
+// Update holds the rows that changed after version Since. With Since 0 it is a whole map.
+type Update struct {
+	Since         uint64
+	Version       uint64
+	Layout        Layout
+	LeaseDuration time.Duration
+	Nodes         []Node
+	Groups        []Group
+	// Settings is zero unless Version is above Since.
+	Settings Settings
+}
+
+// CodeFields implements codec.Value. A new field goes at the end of the section.
+func (u *Update) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		u.codeFormat1Header(c)
+		codec.CodeValues(c, &u.Nodes)
+		codec.CodeValues(c, &u.Groups)
+		u.Settings.CodeFields(c)
+	})
+}
+
+// CreateUpdate returns the update that takes version since to m.
+func (m *Map) CreateUpdate(since uint64) Update {
+	update := Update{Since: since, Version: m.Version, Layout: m.Layout, LeaseDuration: m.LeaseDuration}
+	if since >= m.Version {
+		return update
+	}
+	update.Settings = m.Settings
+	for _, node := range m.Nodes {
+		if node.Version > since {
+			update.Nodes = append(update.Nodes, node)
+		}
+	}
+	for _, group := range m.Groups {
+		if group.Generation > since {
+			update.Groups = append(update.Groups, *group)
+		}
+	}
+	return update
+}
+
+// ErrInvalidUpdate reports an update that does not yield a consistent map.
+var ErrInvalidUpdate = errors.New("invalid cluster map update")
+
+// ApplyUpdate returns the newer of m, which may be nil, and the map that update describes.
+func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
+	if update.Version <= m.GetVersion() {
+		return m, nil
+	}
+	if update.Since > m.GetVersion() {
+		return nil, fmt.Errorf("%w: it follows version %d, not %d", ErrInvalidUpdate, update.Since, m.GetVersion())
+	}
+	if m != nil && update.Layout != m.Layout {
+		return nil, fmt.Errorf("%w: it has the layout %+v of another cluster, expected %+v", ErrInvalidUpdate, update.Layout, m.Layout)
+	}
+	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings}
+	if m != nil {
+		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
+	}
+	var isValid bool
+	for _, node := range update.Nodes {
+		if next.Nodes, isValid = setRow(next.Nodes, int(node.ID)-1, node); !isValid {
+			return nil, fmt.Errorf("%w: node %d follows %d nodes", ErrInvalidUpdate, node.ID, len(next.Nodes))
+		}
+	}
+	for _, group := range update.Groups {
+		if next.Groups, isValid = setRow(next.Groups, int(group.Index), &group); !isValid || !next.isValidGroup(&group) {
+			return nil, fmt.Errorf("%w: group %+v", ErrInvalidUpdate, group)
+		}
+	}
+	layout := next.Layout
+	if len(next.Groups) == 0 || len(next.Groups) != int(layout.GroupCount) ||
+		layout.StripeBlockCount == 0 || layout.ShardCount == 0 || next.LeaseDuration <= 0 {
+		return nil, fmt.Errorf("%w: layout %+v, lease %v, %d groups", ErrInvalidUpdate, layout, next.LeaseDuration, len(next.Groups))
+	}
+	return next, nil
+}
+
+// setRow replaces the row at index, or appends it if index is the row count.
+func setRow[T any](rows []T, index int, row T) ([]T, bool) {
+	if index < 0 || index > len(rows) {
+		return rows, false
+	}
+	return slices.Replace(rows, index, min(index+1, len(rows)), row), true
+}
+
+func (m *Map) isValidGroup(group *Group) bool {
+	members := slices.Concat(group.Members, group.Replaced)
+	for index, member := range members {
+		isSameNode := func(other Member) bool { return other.Node == member.Node }
+		if m.GetNode(member.Node) == nil || slices.ContainsFunc(members[:index], isSameNode) {
+			return false
+		}
+	}
+	return len(group.Members) >= ReplicaCount && len(group.Members) <= MaxMemberCount && int(group.Leaving) <= len(m.Nodes)
+}

@@ -1,0 +1,50 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+// LatestClusterVersion is the highest cluster version that this release knows. The leading monitor raises a lower one to it.
+const LatestClusterVersion = 2
+
+// ErrUnknownClusterVersion reports a map that a later release has written.
+var ErrUnknownClusterVersion = errors.New("unknown cluster version")
+
+// Settings are the cluster-wide values that can change. Every update to a new map version carries all of them.
+type Settings struct {
+	// ClusterVersion selects the formats that servers may write. It is 1 in a map of release 0.1.0.
+	ClusterVersion uint32
+}
+
+// CodeFields implements codec.Value. A new field goes at the end of the section.
+func (s *Settings) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		codec.CodeInteger(c, &s.ClusterVersion)
+	})
+}
+
+// ApplyServerUpdate is ApplyUpdate for a node or a monitor: it refuses a cluster version whose formats the server does not know.
+func (m *Map) ApplyServerUpdate(update *Update) (*Map, error) {
+	if version := update.Settings.ClusterVersion; version > LatestClusterVersion {
+		return nil, fmt.Errorf("%w: the cluster map has cluster version %d, and this release supports at most %d; upgrade this server",
+			ErrUnknownClusterVersion, version, LatestClusterVersion)
+	}
+	return m.ApplyUpdate(update)
+}
+
+// SetSettings replaces the settings, in a new map version.
+func (e *Editor) SetSettings(settings Settings) {
+	e.startChange()
+	e.current.Settings = settings
+}
+
+// RaiseClusterVersion sets the cluster version to LatestClusterVersion if it is lower.
+func (e *Editor) RaiseClusterVersion() {
+	if settings := e.current.Settings; settings.ClusterVersion < LatestClusterVersion {
+		settings.ClusterVersion = LatestClusterVersion
+		e.SetSettings(settings)
+	}
+}

@@ -1,0 +1,143 @@
+package wire
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// GetMonitorReport asks any monitor for a MonitorReport.
+type GetMonitorReport struct{}
+
+// CodeFields implements codec.Value.
+func (*GetMonitorReport) CodeFields(*codec.Codec) {}
+
+// GetType implements Message.
+func (*GetMonitorReport) GetType() Type { return 50 }
+
+// MonitorReport is a monitor's description of itself.
+type MonitorReport struct {
+	IsLeader bool
+	// HasMap is false until the monitor's own disk holds a map.
+	HasMap bool
+	// MapVersion is set by the leader only.
+	MapVersion uint64
+}
+
+// CodeFields implements codec.Value.
+func (m *MonitorReport) CodeFields(c *codec.Codec) {
+	codec.CodeBool(c, &m.IsLeader)
+	codec.CodeBool(c, &m.HasMap)
+	codec.CodeInteger(c, &m.MapVersion)
+}
+
+// GetType implements Message.
+func (*MonitorReport) GetType() Type { return 51 }
+
+// DrainNode asks the leading monitor to move every group off a node. It needs the admin role.
+type DrainNode struct {
+	Node placement.NodeID
+	// Cancels returns the node to service instead.
+	Cancels bool
+}
+
+// CodeFields implements codec.Value.
+func (d *DrainNode) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &d.Node)
+	codec.CodeBool(c, &d.Cancels)
+}
+
+// GetType implements Message.
+func (*DrainNode) GetType() Type { return 52 }
+
+// AbandonDisks lets the groups that wait for the disks of Nodes merge without
+// them, which can lose commits. It needs the admin role. The reply is a GroupList.
+type AbandonDisks struct {
+	Nodes []placement.NodeID
+	// IsForced makes the change; without it the reply only lists the groups.
+	IsForced bool
+}
+
+// CodeFields implements codec.Value.
+func (a *AbandonDisks) CodeFields(c *codec.Codec) {
+	codec.CodeSlice(c, &a.Nodes, codec.CodeInteger)
+	codec.CodeBool(c, &a.IsForced)
+}
+
+// GetType implements Message.
+func (*AbandonDisks) GetType() Type { return 53 }
+
+// GroupList answers AbandonDisks.
+type GroupList struct {
+	Groups []placement.GroupIndex
+}
+
+// CodeFields implements codec.Value.
+func (g *GroupList) CodeFields(c *codec.Codec) {
+	codec.CodeSlice(c, &g.Groups, codec.CodeInteger)
+}
+
+// GetType implements Message.
+func (*GroupList) GetType() Type { return 54 }
+
+// RestoreMap gives monitors that have lost their disks the whole map that the nodes hold. It needs the admin role.
+type RestoreMap struct {
+	Update placement.Update
+}
+
+// CodeFields implements codec.Value.
+func (r *RestoreMap) CodeFields(c *codec.Codec) {
+	r.Update.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*RestoreMap) GetType() Type { return 55 }
+
+// MonitorPeer identifies a member of the monitors' consensus group.
+type MonitorPeer struct {
+	Name        string
+	PeerAddress string
+}
+
+// CodeFields implements codec.Value.
+func (m *MonitorPeer) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &m.Name)
+	codec.CodeString(c, &m.PeerAddress)
+}
+
+// JoinMonitors asks the leader to admit a monitor with an empty disk, in place of
+// any member with the same name. It needs the monitor role. The reply is a MonitorPeerList.
+type JoinMonitors struct {
+	Peer MonitorPeer
+}
+
+// CodeFields implements codec.Value.
+func (j *JoinMonitors) CodeFields(c *codec.Codec) {
+	j.Peer.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*JoinMonitors) GetType() Type { return 56 }
+
+// MonitorPeerList answers JoinMonitors with every member, the new one included.
+type MonitorPeerList struct {
+	Peers []MonitorPeer
+}
+
+// CodeFields implements codec.Value.
+func (m *MonitorPeerList) CodeFields(c *codec.Codec) {
+	codec.CodeValues(c, &m.Peers)
+}
+
+// GetType implements Message.
+func (*MonitorPeerList) GetType() Type { return 57 }
+
+func init() {
+	registerMessage[GetMonitorReport]()
+	registerMessage[MonitorReport]()
+	registerMessage[DrainNode]()
+	registerMessage[AbandonDisks]()
+	registerMessage[GroupList]()
+	registerMessage[RestoreMap]()
+	registerMessage[JoinMonitors]()
+	registerMessage[MonitorPeerList]()
+}

@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+// GuardedRecord is a record with the proof that its sender owns the database.
+type GuardedRecord struct {
+	Guard
+	Record Record
+}
+
+// CodeFields implements codec.Value.
+func (g *GuardedRecord) CodeFields(c *codec.Codec) {
+	g.Guard.CodeFields(c)
+	g.Record.CodeFields(c)
+}
+
+// Append is a frame of a commit stream: one record each of any number of databases. The reply is sent
+// once the accepted records are durable. It has no body if all are accepted, their status if
+// all are refused with the same one, and otherwise an AppendResult.
+type Append struct {
+	Records []GuardedRecord
+}
+
+// CodeFields implements codec.Value.
+func (a *Append) CodeFields(c *codec.Codec) {
+	codec.CodeValues(c, &a.Records)
+}
+
+// GetType implements Message.
+func (*Append) GetType() Type { return 20 }
+
+// IsTransient reports whether the byte slices in a request of messageType may alias the
+// transport's buffer, and so are valid only until its handler returns.
+func IsTransient(messageType Type) bool { return messageType == (*Append)(nil).GetType() }
+
+// Refusal says why the record at Index of an Append was not stored.
+type Refusal struct {
+	Index  uint32
+	Status Status
+	Detail string
+}
+
+// CodeFields implements codec.Value.
+func (r *Refusal) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &r.Index)
+	codec.CodeInteger(c, &r.Status)
+	codec.CodeString(c, &r.Detail)
+}
+
+// AppendResult lists the records of an Append that were not stored.
+type AppendResult struct {
+	Refusals []Refusal
+}
+
+// CodeFields implements codec.Value.
+func (a *AppendResult) CodeFields(c *codec.Codec) {
+	codec.CodeValues(c, &a.Refusals)
+}
+
+// GetType implements Message.
+func (*AppendResult) GetType() Type { return 27 }
+
+func init() {
+	registerMessage[Append]()
+	registerMessage[AppendResult]()
+}

@@ -1,0 +1,177 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// GetMap asks a node or a monitor for the map rows that changed after version Since. The reply is a MapUpdate.
+type GetMap struct {
+	Since uint64
+}
+
+// CodeFields implements codec.Value.
+func (g *GetMap) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &g.Since)
+}
+
+// GetType implements Message.
+func (*GetMap) GetType() Type { return 1 }
+
+// MapUpdate answers GetMap and Heartbeat.
+type MapUpdate struct {
+	Update placement.Update
+	// Disks is set in the answer to a heartbeat: the position of the sender, and then those that it is to witness.
+	Disks DiskRecords
+	// encoded is set by Preencode.
+	encoded []byte
+}
+
+// Preencode makes each later encoding of m.Update a copy, and returns its size in bytes. It must not change afterwards.
+func (m *MapUpdate) Preencode() int {
+	if m.encoded == nil {
+		m.encoded = codec.AppendValue(nil, &m.Update)
+	}
+	return len(m.encoded)
+}
+
+// CodeFields implements codec.Value.
+func (m *MapUpdate) CodeFields(c *codec.Codec) {
+	if m.encoded != nil && !c.IsDecoding() {
+		c.AppendEncoded(m.encoded)
+	} else {
+		m.Update.CodeFields(c)
+	}
+	m.Disks.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*MapUpdate) GetType() Type { return 2 }
+
+// GroupReport is a node's progress in one group of which it is a member.
+type GroupReport struct {
+	Group placement.GroupIndex
+	// MergedGeneration is the generation of this process's latest merge, or 0 if it does not vote yet.
+	MergedGeneration uint64
+	// AwaitedNodes lists the members that the last attempt to merge could not read.
+	AwaitedNodes []placement.NodeID
+	// ShardGeneration is the latest generation at which this process, as a replica,
+	// found that it had caught up with every shard of its peers, or 0.
+	ShardGeneration uint64
+	// StaleShardCount counts the shards that this replica is known to lack or to hold at an old version.
+	// It is at least 1 until a restarted replica has caught up with all of its peers.
+	StaleShardCount uint32
+	// UnreachablePeers lists the members that are up, and did not answer this replica's last comparison of shards.
+	UnreachablePeers []placement.NodeID
+}
+
+// CodeFields implements codec.Value.
+func (g *GroupReport) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &g.Group)
+	codec.CodeInteger(c, &g.MergedGeneration)
+	codec.CodeSlice(c, &g.AwaitedNodes, codec.CodeInteger)
+	codec.CodeInteger(c, &g.ShardGeneration)
+	codec.CodeInteger(c, &g.StaleShardCount)
+	codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger)
+}
+
+// Counter is a named measurement of a node.
+type Counter struct {
+	Name  string
+	Value uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *Counter) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &v.Name)
+	codec.CodeInteger(c, &v.Value)
+}
+
+// NodeReport is a node's description of itself.
+type NodeReport struct {
+	Node       placement.NodeID
+	BootID     uint64
+	MapVersion uint64
+	Uptime     time.Duration
+	// IsInitialized says that the node is ready for its BootID to be registered: it has
+	// formatted its first disk, or has seen in the map that it once did.
+	IsInitialized bool
+	DiskCapacity  uint64
+	DiskAvailable uint64
+	// StoredGroupCount counts the groups of which the node has shards, in any role or none.
+	StoredGroupCount uint32
+	// FlushLatency is the recent mean time of a commit log flush.
+	FlushLatency time.Duration
+	Groups       []GroupReport
+	Counters     []Counter
+}
+
+// CodeFields implements codec.Value.
+func (n *NodeReport) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &n.Node)
+	codec.CodeFixed64(c, &n.BootID)
+	codec.CodeInteger(c, &n.MapVersion)
+	codec.CodeInteger(c, &n.Uptime)
+	codec.CodeBool(c, &n.IsInitialized)
+	codec.CodeInteger(c, &n.DiskCapacity)
+	codec.CodeInteger(c, &n.DiskAvailable)
+	codec.CodeInteger(c, &n.StoredGroupCount)
+	codec.CodeInteger(c, &n.FlushLatency)
+	codec.CodeValues(c, &n.Groups)
+	codec.CodeValues(c, &n.Counters)
+}
+
+// GetType implements Message.
+func (*NodeReport) GetType() Type { return 3 }
+
+// Heartbeat reports a node to the leading monitor. The reply is a MapUpdate since Report.MapVersion.
+type Heartbeat struct {
+	Report  NodeReport
+	Address string
+	Rack    string
+	// HostLabel and MachineID are those of placement.Node.
+	HostLabel string
+	MachineID uint64
+	// Disks has the positions that the node witnesses, and its own.
+	Disks DiskRecords
+	// HasOldDisk says that this process has found its disk behind a position that the node had reported.
+	HasOldDisk bool
+}
+
+// CodeFields implements codec.Value.
+func (h *Heartbeat) CodeFields(c *codec.Codec) {
+	h.Report.CodeFields(c)
+	codec.CodeString(c, &h.Address)
+	codec.CodeString(c, &h.Rack)
+	h.Disks.CodeFields(c)
+	codec.CodeBool(c, &h.HasOldDisk)
+	codec.CodeString(c, &h.HostLabel)
+	codec.CodeFixed64(c, &h.MachineID)
+}
+
+// GetType implements Message.
+func (*Heartbeat) GetType() Type { return 4 }
+
+// GetNodeReport asks a node for a current NodeReport.
+type GetNodeReport struct {
+	// IncludesGroups asks for NodeReport.Groups.
+	IncludesGroups bool
+}
+
+// CodeFields implements codec.Value.
+func (g *GetNodeReport) CodeFields(c *codec.Codec) {
+	codec.CodeBool(c, &g.IncludesGroups)
+}
+
+// GetType implements Message.
+func (*GetNodeReport) GetType() Type { return 5 }
+
+func init() {
+	registerMessage[GetMap]()
+	registerMessage[MapUpdate]()
+	registerMessage[NodeReport]()
+	registerMessage[Heartbeat]()
+	registerMessage[GetNodeReport]()
+}

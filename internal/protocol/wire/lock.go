@@ -1,0 +1,241 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Owner identifies one open of a database.
+type Owner struct {
+	// Token is random and distinguishes contenders that chose the same epoch.
+	Token     uint64
+	Host      string
+	ProcessID int
+}
+
+// CodeFields implements codec.Value.
+func (o *Owner) CodeFields(c *codec.Codec) {
+	codec.CodeFixed64(c, &o.Token)
+	codec.CodeString(c, &o.Host)
+	codec.CodeInteger(c, &o.ProcessID)
+}
+
+// Lock is the durable part of a lease on one member.
+type Lock struct {
+	// Epoch is the highest epoch granted. The member rejects lower ones.
+	Epoch      uint64
+	Owner      Owner
+	IsReleased bool
+}
+
+// CodeFields implements codec.Value.
+func (l *Lock) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &l.Epoch)
+	l.Owner.CodeFields(c)
+	codec.CodeBool(c, &l.IsReleased)
+}
+
+// LockState is one member's view of a database. Outside the home group, Lock has only
+// an epoch, and Checkpoint only the position up to which the log is trimmed.
+type LockState struct {
+	Name       string
+	Lock       Lock
+	Checkpoint Checkpoint
+	// Last is the position of the member's highest record, or that of Checkpoint if it has none.
+	Last Position
+	// RemainingLease is 0 if the member would grant a new epoch.
+	RemainingLease time.Duration
+	// RenewalCount counts the renewals that this process of the member has accepted.
+	RenewalCount uint64
+}
+
+// CodeFields implements codec.Value.
+func (l *LockState) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &l.Name)
+	l.Lock.CodeFields(c)
+	l.Checkpoint.CodeFields(c)
+	l.Last.CodeFields(c)
+	codec.CodeInteger(c, &l.RemainingLease)
+	codec.CodeInteger(c, &l.RenewalCount)
+}
+
+// GetType implements Message.
+func (*LockState) GetType() Type { return 10 }
+
+// Route addresses a database on one node of a group.
+type Route struct {
+	Name string
+	// Generation is the group's generation in the sender's map.
+	Generation uint64
+	// Joined is the receiver's placement.Member.Joined in the sender's map. Shard requests leave it 0.
+	Joined uint64
+	// Group is placement.HomeGroup, except in a request for a part of the log that is stored elsewhere.
+	Group placement.LogGroup
+	// Reading is the receiver's clock, as the sender learned it before it sent a request that a majority
+	// of the home group accepted. Outside the home group, each seal, write and log read needs a recent one.
+	Reading NodeTime
+}
+
+// CodeFields implements codec.Value.
+func (r *Route) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &r.Name)
+	codec.CodeInteger(c, &r.Generation)
+	codec.CodeInteger(c, &r.Joined)
+	codec.CodeInteger(c, &r.Group)
+	if r.Group != placement.HomeGroup {
+		r.Reading.CodeFields(c)
+	}
+}
+
+// GetRoute gives access to the route of any request that embeds one.
+func (r *Route) GetRoute() *Route { return r }
+
+// Claim is the sender's statement that it owns a database under Epoch.
+type Claim struct {
+	Route
+	Epoch uint64
+	Token uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *Claim) CodeFields(c *codec.Codec) {
+	v.Route.CodeFields(c)
+	codec.CodeInteger(c, &v.Epoch)
+	codec.CodeFixed64(c, &v.Token)
+}
+
+// Guard is the part of every write that the receiver checks before it applies the write.
+type Guard struct {
+	Claim
+	// Deadline is the end of the sender's lease on the receiver's clock.
+	Deadline NodeTime
+}
+
+// CodeFields implements codec.Value.
+func (g *Guard) CodeFields(c *codec.Codec) {
+	g.Claim.CodeFields(c)
+	g.Deadline.CodeFields(c)
+}
+
+// Probe reads a LockState without side effects.
+type Probe struct {
+	Route
+}
+
+// CodeFields implements codec.Value.
+func (p *Probe) CodeFields(c *codec.Codec) {
+	p.Route.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*Probe) GetType() Type { return 11 }
+
+// Acquire asks for an epoch. The reply is a LockState, sent once the epoch is durable.
+type Acquire struct {
+	Route
+	Epoch uint64
+	Owner Owner
+}
+
+// CodeFields implements codec.Value.
+func (a *Acquire) CodeFields(c *codec.Codec) {
+	a.Route.CodeFields(c)
+	codec.CodeInteger(c, &a.Epoch)
+	a.Owner.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*Acquire) GetType() Type { return 12 }
+
+// Release ends the lease of Token. Epoch is the last one that the sender has won,
+// or 0. A grant of a higher epoch only expires, and its lock is not marked as released.
+type Release struct {
+	Claim
+}
+
+// CodeFields implements codec.Value.
+func (r *Release) CodeFields(c *codec.Codec) {
+	r.Claim.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*Release) GetType() Type { return 13 }
+
+// Renew extends all leases that one process holds on the receiver. The reply is a RenewResult.
+type Renew struct {
+	Claims []Claim
+}
+
+// CodeFields implements codec.Value.
+func (r *Renew) CodeFields(c *codec.Codec) {
+	codec.CodeValues(c, &r.Claims)
+}
+
+// GetType implements Message.
+func (*Renew) GetType() Type { return 14 }
+
+// RenewResult has one status for each claim of a Renew.
+type RenewResult struct {
+	Statuses []Status
+}
+
+// CodeFields implements codec.Value.
+func (r *RenewResult) CodeFields(c *codec.Codec) {
+	codec.CodeSlice(c, &r.Statuses, codec.CodeInteger)
+}
+
+// GetType implements Message.
+func (*RenewResult) GetType() Type { return 15 }
+
+// ListLocks reads the lock objects of a group in name order. The reply is a LockList.
+type ListLocks struct {
+	Group placement.GroupIndex
+	// Generation is the minimum generation of the group in the receiver's map.
+	Generation uint64
+	// AfterName is the last name of the previous page.
+	AfterName string
+}
+
+// CodeFields implements codec.Value.
+func (l *ListLocks) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &l.Group)
+	codec.CodeInteger(c, &l.Generation)
+	codec.CodeString(c, &l.AfterName)
+}
+
+// GetType implements Message.
+func (*ListLocks) GetType() Type { return 16 }
+
+// LockList is one page of a group's lock objects.
+type LockList struct {
+	Locks      []LockState
+	IsLastPage bool
+	// IsVoter is false if the member answers from a disk that it has not merged since its restart.
+	IsVoter bool
+	// Disks is set in the answer to a node.
+	Disks DiskEvidence
+}
+
+// CodeFields implements codec.Value.
+func (l *LockList) CodeFields(c *codec.Codec) {
+	codec.CodeValues(c, &l.Locks)
+	codec.CodeBool(c, &l.IsLastPage)
+	codec.CodeBool(c, &l.IsVoter)
+	l.Disks.CodeFields(c)
+}
+
+// GetType implements Message.
+func (*LockList) GetType() Type { return 17 }
+
+func init() {
+	registerMessage[LockState]()
+	registerMessage[Probe]()
+	registerMessage[Acquire]()
+	registerMessage[Release]()
+	registerMessage[Renew]()
+	registerMessage[RenewResult]()
+	registerMessage[ListLocks]()
+	registerMessage[LockList]()
+}

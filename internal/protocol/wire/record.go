@@ -1,0 +1,123 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// Position is the state of a database after the record at LSN. The zero value
+// precedes the first record. A name's LSNs never reset, even after a delete.
+type Position struct {
+	LSN uint64
+	// Checksum is the record's checksum, which covers the whole chain of records.
+	Checksum uint64
+	// Size is the file size in bytes.
+	Size uint64
+	// Exists is false before the database is created and after it is deleted.
+	Exists bool
+	// Next is the group that stores the next LSN. A record that changes it is a move.
+	Next placement.LogGroup
+}
+
+// packFlags returns Exists in bit 0 and Next above it. At home that is the boolean of format 1.
+func (p *Position) packFlags() uint64 {
+	flags := uint64(p.Next) << 1
+	if p.Exists {
+		flags |= 1
+	}
+	return flags
+}
+
+// CodeFields implements codec.Value.
+func (p *Position) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &p.LSN)
+	codec.CodeFixed64(c, &p.Checksum)
+	codec.CodeInteger(c, &p.Size)
+	flags := p.packFlags()
+	if codec.CodeInteger(c, &flags); c.IsDecoding() {
+		p.Exists, p.Next = flags&1 != 0, placement.LogGroup(flags>>1)
+	}
+}
+
+// Record is one entry of a commit log. Its bytes never change once it is sent.
+type Record struct {
+	Position
+	PreviousChecksum uint64
+	// OriginEpoch is the epoch of the owner that built the record.
+	OriginEpoch uint64
+	// Payload is opaque to the storage nodes, except for that of a load. It is empty in a barrier.
+	Payload []byte
+}
+
+// CodeFields implements codec.Value.
+func (r *Record) CodeFields(c *codec.Codec) {
+	r.Position.CodeFields(c)
+	codec.CodeFixed64(c, &r.PreviousChecksum)
+	codec.CodeInteger(c, &r.OriginEpoch)
+	codec.CodeBytes(c, &r.Payload)
+}
+
+// ComputeChecksum returns the XXH3 of every field other than Checksum.
+func (r *Record) ComputeChecksum() uint64 {
+	var header [5 * 8]byte
+	for index, field := range [...]uint64{xxh3.Hash(r.Payload), r.LSN, r.Size, r.PreviousChecksum, r.OriginEpoch} {
+		binary.LittleEndian.PutUint64(header[8*index:], field)
+	}
+	return xxh3.HashSeed(header[:], r.packFlags())
+}
+
+// LogEntry is a record as one member accepted it.
+type LogEntry struct {
+	// Epoch is the epoch under which the member accepted Record.
+	Epoch  uint64
+	Record Record
+}
+
+// CodeFields implements codec.Value.
+func (l *LogEntry) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &l.Epoch)
+	l.Record.CodeFields(c)
+}
+
+// Checkpoint says that the stripes hold every commit up to Position.
+type Checkpoint struct {
+	Position
+	// ShardVersions holds, by shard index, the minimum version of a replica that
+	// has those commits. It is 0, or absent, for a shard that was never written.
+	ShardVersions []uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *Checkpoint) CodeFields(c *codec.Codec) {
+	v.Position.CodeFields(c)
+	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
+}
+
+// GetShardVersion returns the element of ShardVersions for shard, or 0 if it is absent.
+func (v *Checkpoint) GetShardVersion(shard placement.ShardIndex) uint64 {
+	if int(shard) >= len(v.ShardVersions) {
+		return 0
+	}
+	return v.ShardVersions[shard]
+}
+
+// ChunkID names a piece of a transaction that is too large for one record.
+type ChunkID struct {
+	// LSN is that of the record that will index the chunk. A checkpoint at or above it frees the chunk.
+	LSN uint64
+	// Checksum is ComputeChunkChecksum of the chunk.
+	Checksum uint64
+}
+
+// CodeFields implements codec.Value.
+func (v *ChunkID) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &v.LSN)
+	codec.CodeFixed64(c, &v.Checksum)
+}
+
+// ComputeChunkChecksum returns the checksum that names a chunk.
+func ComputeChunkChecksum(payload []byte) uint64 { return xxh3.Hash(payload) }
