@@ -10,6 +10,8 @@ package blockcache
 import (
 	"fmt"
 	"math/bits"
+	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -49,6 +51,10 @@ type Cache struct {
 	partitions []partition
 	// blockCount is the current capacity.
 	blockCount atomic.Int64
+
+	shareOnce   sync.Once
+	sharedIndex *SharedIndex
+	pinner      runtime.Pinner
 }
 
 // New returns a cache of at most size bytes, and at least one block, that can grow to
@@ -119,6 +125,7 @@ func (c *Cache) Close() error {
 		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
 		p.mutex.Unlock()
 	}
+	c.pinner.Unpin()
 	return c.memory.unmapMemory()
 }
 
@@ -138,7 +145,7 @@ func (c *Cache) lockPartition(key Key) *partition {
 // Visit passes a cached block to visit, counts a use, and returns the priority that the block had before.
 // visit runs under a lock. It must not retain content or call the cache.
 func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
-	isFound = c.accessBlock(key, visit, func(used *entry) {
+	isFound = c.accessBlock(key, false, visit, func(used *entry) {
 		priority = used.priority
 		used.countUse()
 	})
@@ -147,13 +154,13 @@ func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, i
 
 // Inspect is Visit that counts no use.
 func (c *Cache) Inspect(key Key, visit func(content []byte)) (isFound bool) {
-	return c.accessBlock(key, visit, func(*entry) {})
+	return c.accessBlock(key, false, visit, func(*entry) {})
 }
 
 // Update is Visit for a function that modifies content. The first update of a block is no use of its
 // own: it follows the read that cached the block, and would protect every block that is written once.
 func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
-	return c.accessBlock(key, modify, func(used *entry) {
+	return c.accessBlock(key, true, modify, func(used *entry) {
 		if used.isUpdated {
 			used.countUse()
 		}
@@ -161,12 +168,16 @@ func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
 	})
 }
 
-func (c *Cache) accessBlock(key Key, visit func(content []byte), recordAccess func(*entry)) (isFound bool) {
+func (c *Cache) accessBlock(key Key, isChange bool, visit func(content []byte), recordAccess func(*entry)) (isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
 	slot := *p.findLink(key)
 	if slot == noSlot {
 		return false
+	}
+	if isChange {
+		p.beginChange()
+		defer p.endChange()
 	}
 	visit(p.getContent(slot))
 	recordAccess(&p.entries[slot])
@@ -187,6 +198,8 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	if p.capacity == 0 {
 		return
 	}
+	p.beginChange()
+	defer p.endChange()
 	slot := *p.findLink(key)
 	if slot != noSlot {
 		p.entries[slot].priority = max(p.entries[slot].priority, priority)
@@ -205,6 +218,8 @@ func (c *Cache) Remove(key Key) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
 	if slot := *p.findLink(key); slot != noSlot {
+		p.beginChange()
+		defer p.endChange()
 		p.unlinkSlot(slot)
 		p.entries[slot].isRemoved = true
 	}

@@ -1,6 +1,8 @@
 package blockcache
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/sys/cpu"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/spin"
@@ -9,6 +11,7 @@ import (
 // partition is an independent cache for a part of the key space.
 type partition struct {
 	mutex            spin.Mutex
+	version          atomic.Uint32 // See SharedPartition.
 	memory           []byte
 	stride, capacity int
 	// hashShift is the number of bits of a hash that select the partition.

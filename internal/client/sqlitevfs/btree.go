@@ -4,12 +4,9 @@ import "encoding/binary"
 
 // The header of an interior B-tree page; see "B-tree Pages" in SQLite's file format.
 const (
-	interiorIndexPageType = 2
-	interiorTablePageType = 5
-	cellCountOffset       = 3
-	rightChildOffset      = 8
-	interiorHeaderSize    = 12
-	minPageSize           = 512
+	cellCountOffset    = 3
+	rightChildOffset   = 8
+	interiorHeaderSize = 12
 )
 
 // announceChildren lets the volume read ahead among the children of page, if that is an interior

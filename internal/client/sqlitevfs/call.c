@@ -22,7 +22,7 @@ bool picket_enable_handoff(void) {
     return picket_requests.descriptor >= 0;
 }
 
-int64_t picket_read_boot_time(void) {
+static int64_t read_boot_time(void) {
     struct timespec time;
     clock_gettime(CLOCK_BOOTTIME, &time);
     return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
@@ -46,8 +46,8 @@ static bool submit_request(picket_request *request) {
 
 static void wait_for_completion(picket_request *request, bool spins) {
     if (spins) {
-        int64_t end_time = picket_read_boot_time() + SPIN_NANOSECONDS;
-        while (LOAD(request->state) == REQUEST_PENDING && picket_read_boot_time() < end_time) {
+        int64_t end_time = read_boot_time() + SPIN_NANOSECONDS;
+        while (LOAD(request->state) == REQUEST_PENDING && read_boot_time() < end_time) {
         }
     }
     COMPARE_AND_SWAP(request->state, &(uint32_t){REQUEST_PENDING}, REQUEST_AWAITED);
@@ -74,4 +74,17 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
         picket_log(vfs, request.log_code, text);
     }
     return request.code;
+}
+
+// Reports whether the glue may answer a call from the state in shared.h.
+bool picket_may_bypass_go(const picket_file *file) {
+    return !picket_is_forked(NULL) && !file->state->needs_go &&
+           !LOAD(file->state->database->is_failed) &&
+           (file->wal == NULL || !file->wal->state->is_unconfirmed);
+}
+
+// Is picket_may_bypass_go for a call that needs the lease.
+bool picket_has_lease(const picket_file *file) {
+    return picket_may_bypass_go(file) &&
+           read_boot_time() < LOAD(*file->state->database->lease_deadline);
 }

@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	lockNone      lockLevel = C.ABI_LOCK_NONE
-	lockShared    lockLevel = C.ABI_LOCK_SHARED
-	lockReserved  lockLevel = C.ABI_LOCK_RESERVED
-	lockPending   lockLevel = C.ABI_LOCK_PENDING
-	lockExclusive lockLevel = C.ABI_LOCK_EXCLUSIVE
+	lockExclusive = C.ABI_LOCK_EXCLUSIVE
 
-	indexSlotCount = C.ABI_SHM_NLOCK
+	interiorIndexPageType = C.INTERIOR_INDEX_PAGE
+	interiorTablePageType = C.INTERIOR_TABLE_PAGE
+	minPageSize           = C.MIN_PAGE_SIZE
+
+	writeSlot      slotSet = 1 << C.WRITE_SLOT
+	checkpointSlot slotSet = 1 << C.CHECKPOINT_SLOT
+	indexSlotCount         = C.ABI_SHM_NLOCK
 
 	commitNow      commitMode = C.COMMIT_NOW
 	commitDeferred commitMode = C.COMMIT_DEFERRED
@@ -126,18 +128,11 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.discardTransaction()
 		return nil
 	}),
-	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
-	C.OP_LOCK:          handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.lock(lockLevel(r.call.argument)) }),
-	C.OP_UNLOCK:        handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.unlock(lockLevel(r.call.argument)) }),
-	C.OP_GET_LOCK_LEVEL: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error {
-		setOutput(r, C.int(f.level))
-		return nil
-	}),
-	C.OP_CHECK_RESERVED_LOCK: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error {
-		setOutput(r, C.int(0))
-		if f.database.locks.isReserved() {
-			setOutput(r, C.int(1))
-		}
+	C.OP_CHECK_FAILURE:   handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
+	C.OP_CHECK_LEASE:     handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.database.CheckLease() }),
+	C.OP_END_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
+	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+		f.reportReads()
 		return nil
 	}),
 	C.OP_RUN_PRAGMA: handleFile(C.ABI_ERROR, func(f *file, r *request) error {
@@ -153,13 +148,18 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return nil
 	}),
 
-	C.OP_OPEN_WAL: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+	C.OP_OPEN_WAL: handleFile(C.ABI_IOERR, func(f *file, r *request) error {
+		if err := f.applyQueue(); err != nil {
+			return err
+		}
 		f.wal = f.database.wal.openHandle()
+		setOutput(r, uintptr(unsafe.Pointer(&f.wal.state)))
 		return nil
 	}),
 	C.OP_CLOSE_WAL: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		wal := f.wal
 		f.wal = nil
+		f.dropQueue()
 		wal.close()
 		return nil
 	}),
@@ -171,7 +171,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return fmt.Errorf("%w: a write of %d bytes at WAL offset %d", errCallOrder, r.call.size, r.getOffset())
 	}),
 	C.OP_SET_BACKFILLING: handleFile(C.ABI_IOERR, func(f *file, r *request) error {
-		f.wal.isBackfilling = r.getFlag()
+		f.wal.state.is_backfilling = C.bool(r.getFlag())
 		return nil
 	}),
 	C.OP_MAP_INDEX: handleFile(C.ABI_IOERR_SHMMAP, func(f *file, r *request) error {
@@ -196,7 +196,8 @@ func openFile(r *request) error {
 		r.code = C.int(GetOpenResultCode(err))
 		r.logError(r.code, err)
 	default:
-		setOutput(r, openFiles.addValue(&file{database: database}))
+		f := &file{database: database}
+		setOutput(r, f.pinState(openFiles.addValue(f)))
 	}
 	return nil
 }
@@ -216,7 +217,9 @@ func confirmRollbackCommit(f *file, r *request) error {
 }
 
 func writeWAL(f *file, r *request) error {
-	switch {
+	switch err := f.drainQueue(); {
+	case err != nil:
+		return err
 	case r.getOffset() == 0:
 		return f.wal.restartLog(r.getData())
 	case r.call.frame_header == nil:

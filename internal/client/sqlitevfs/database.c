@@ -1,5 +1,6 @@
 // The sqlite3_io_methods of a main database file.
 #include <pthread.h>
+#include <stdlib.h>
 #include <string.h>
 #include <strings.h>
 
@@ -58,21 +59,37 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
-    return CALL_FILE(file, OP_CLOSE);
+    picket_unlock_database(base, ABI_LOCK_NONE);
+    void *queue = file->state->queue;
+    int code = CALL_FILE(file, OP_CLOSE);
+    free(queue);
+    return code;
 }
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
-    return CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
+    return picket_try_read_database(file, data, size, offset)
+               ? ABI_OK
+               : CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
 }
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
+    if (file->wal != NULL) {
+        picket_wal_handle_state *handle = file->wal->state;
+        return handle->is_backfilling && handle->is_frame_folded
+                   ? ABI_OK
+                   : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset);
+    }
     // SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
-    bool is_unjournaled = file->wal == NULL && offset > 0 && picket_is_unjournaled(file);
-    file->has_writes = file->wal == NULL;
-    int code = CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
-                         .argument = is_unjournaled);
+    bool is_unjournaled = offset > 0 && picket_is_unjournaled(file);
+    file->has_writes = true;
+    picket_mark_written(file, offset, offset + size);
+    bool is_queued = !is_unjournaled && file->state->level == ABI_LOCK_EXCLUSIVE &&
+                     picket_try_queue_write(file, NULL, data, size, offset);
+    int code = is_queued ? ABI_OK
+                         : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
+                                     .argument = is_unjournaled);
     // A VFS that has withheld SQLITE_FCNTL_PDB would withhold the commit too.
     return code == ABI_OK && file->connection == NULL ? picket_check_synced(base) : code;
 }
@@ -80,6 +97,7 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
     file->has_writes = file->wal == NULL;
+    picket_mark_written(file, size, INT64_MAX);
     return CALL_FILE(file, OP_TRUNCATE, .offset = size);
 }
 
@@ -87,23 +105,11 @@ static int sync_database(abi_file *base, int flags) { return picket_check_synced
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
-    return CALL_FILE(file, OP_GET_SIZE, .output = size);
-}
-
-static int lock_database(abi_file *base, int level) {
-    picket_file *file = (picket_file *)base;
-    return CALL_FILE(file, OP_LOCK, .argument = level);
-}
-
-static int unlock_database(abi_file *base, int level) {
-    picket_file *file = (picket_file *)base;
-    file->is_undoable = false;
-    return CALL_FILE(file, OP_UNLOCK, .argument = level);
-}
-
-static int check_reserved_lock(abi_file *base, int *is_reserved) {
-    picket_file *file = (picket_file *)base;
-    return CALL_FILE(file, OP_CHECK_RESERVED_LOCK, .output = is_reserved);
+    if (file->state->has_transaction || !picket_may_bypass_go(file)) {
+        return CALL_FILE(file, OP_GET_SIZE, .output = size);
+    }
+    *size = LOAD(*file->state->database->volume.size);
+    return ABI_OK;
 }
 
 // arguments are the result, the name and the value of a PRAGMA statement.
@@ -144,6 +150,7 @@ static int sync_transaction(picket_file *file, bool has_super_journal) {
         mode = COMMIT_NOW;
     }
     int code = CALL_FILE(file, OP_COMMIT, .argument = mode);
+    picket_trim_queue(file);
     file->has_writes = false;
     file->is_deferred = code == ABI_OK && mode == COMMIT_DEFERRED;
     file->is_undoable = code == ABI_OK && has_super_journal;
@@ -158,7 +165,11 @@ static int confirm_commit(picket_file *file) {
     bool is_deferred = file->is_deferred, has_writes = file->has_writes;
     file->has_writes = file->is_deferred = file->is_undoable = false;
     if (file->wal != NULL) {
-        return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = file->wal->needs_second_half);
+        if (file->wal->needs_second_half || file->state->needs_go) {
+            return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = file->wal->needs_second_half);
+        }
+        file->wal->state->is_unconfirmed = false;
+        return ABI_OK;
     }
     return is_deferred || has_writes ? CALL_FILE(file, OP_CONFIRM_COMMIT, .argument = is_deferred)
                                      : ABI_OK;
@@ -185,7 +196,8 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         *(picket_file **)argument = file;
         return ABI_OK;
     case ABI_FCNTL_LOCKSTATE:
-        return CALL_FILE(file, OP_GET_LOCK_LEVEL, .output = argument);
+        *(int *)argument = file->state->level;
+        return ABI_OK;
     case ABI_FCNTL_CHUNK_SIZE: // A volume allocates no space in advance.
         return ABI_OK;
     case ABI_FCNTL_TEMPFILENAME:
@@ -212,14 +224,11 @@ static int control_database(abi_file *base, int opcode, void *argument) {
 
 static int map_index(abi_file *base, int region, int size, int extends, void volatile **address) {
     picket_file *file = (picket_file *)base;
-    return CALL_FILE(file, OP_MAP_INDEX, .offset = region, .size = size, .output = address);
-}
-
-static int lock_index(abi_file *base, int first_slot, int slot_count, int flags) {
-    picket_file *file = (picket_file *)base;
-    file->is_deferred = false; // The release of the write lock stores a deferred commit.
-    return CALL_FILE(file, OP_LOCK_INDEX, .offset = first_slot, .size = slot_count,
-                     .argument = flags);
+    int code = CALL_FILE(file, OP_MAP_INDEX, .offset = region, .size = size, .output = address);
+    if (code == ABI_OK && region == 0) {
+        file->wal->index = *address;
+    }
+    return code;
 }
 
 static void order_index_accesses(abi_file *base) { __atomic_thread_fence(__ATOMIC_SEQ_CST); }
@@ -235,14 +244,14 @@ static const abi_io_methods methods = {
     .xTruncate = truncate_database,
     .xSync = sync_database,
     .xFileSize = get_database_size,
-    .xLock = lock_database,
-    .xUnlock = unlock_database,
-    .xCheckReservedLock = check_reserved_lock,
+    .xLock = picket_lock_database,
+    .xUnlock = picket_unlock_database,
+    .xCheckReservedLock = picket_check_reserved_lock,
     .xFileControl = control_database,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,
     .xShmMap = map_index,
-    .xShmLock = lock_index,
+    .xShmLock = picket_lock_index,
     .xShmBarrier = order_index_accesses,
     .xShmUnmap = unmap_index,
     PICKET_UNMAPPED_FILE_METHODS,
@@ -252,7 +261,7 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
     *file = (picket_file){.vfs = vfs,
                           .journal_name = vfs->sqlite.filename_journal(request->name),
                           .is_powersafe = true};
-    int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->handle);
+    int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->state);
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
         pthread_mutex_lock(&open_files_mutex);

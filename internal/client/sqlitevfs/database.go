@@ -7,11 +7,16 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
+
+// leaseCheckInterval is how long the glue relies on a check of the lease. It is far below the lease's allowance for clock drift.
+const leaseCheckInterval = time.Millisecond
 
 var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
 
@@ -35,7 +40,10 @@ type Database struct {
 	// commitMutex orders commits, and closing after them.
 	commitMutex sync.Mutex
 
-	locks fileLocks
+	// leaseCheckDeadline is the boot time until which the latest check of the lease is valid.
+	leaseCheckDeadline atomic.Int64
+
+	state databaseState
 	wal   sharedWAL
 }
 
@@ -55,6 +63,9 @@ func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, opti
 	}()
 	defer panics.Capture(&d.openError)
 	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
+	if d.openError == nil {
+		d.publishVolume()
+	}
 	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
 		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
 	}
@@ -117,6 +128,7 @@ func (d *Database) setFailure(err error) {
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)
 	}
+	getAtomic(&d.state.is_failed).Store(1)
 }
 
 // recordError makes d fail if err is permanent, and returns err with the database's name.
@@ -139,8 +151,11 @@ func (d *Database) CheckLease() error {
 	if err := d.GetFailure(); err != nil {
 		return err
 	}
+	checkTime := clock.ReadBootTime()
 	err := d.volume.CheckLease()
-	if errors.Is(err, quorum.ErrFailed) {
+	if err == nil {
+		d.leaseCheckDeadline.Store(int64(checkTime + leaseCheckInterval))
+	} else if errors.Is(err, quorum.ErrFailed) {
 		d.setFailure(err)
 	}
 	return err

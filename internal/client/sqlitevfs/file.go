@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
@@ -14,10 +15,6 @@ import (
 
 // rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
 const rollbackInterval = 50 * time.Millisecond
-
-// leaseCheckInterval is how long a check of the lease, which costs a system call, covers the reads
-// and writes that follow it. The start of a transaction and its commit always check.
-const leaseCheckInterval = time.Millisecond
 
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
@@ -39,16 +36,14 @@ type commitMode int
 // SQLITE_FCNTL_SYNC commits it, including the one that ends a rollback.
 type file struct {
 	database    *Database
-	level       lockLevel
+	state       fileState
+	pinner      runtime.Pinner
 	transaction *volume.Transaction // Nil unless there are uncommitted writes.
 	wal         *walHandle          // Nil in the rollback modes.
-	// hasUnsyncedPages lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an
-	// error or discarded its page cache.
-	hasUnsyncedPages bool
+	queueError  error               // See applyQueue.
 
-	lastError      error
-	lastErrorTime  time.Time
-	leaseCheckTime time.Time
+	lastError     error
+	lastErrorTime time.Time
 
 	readFailureCount uint64
 }
@@ -59,19 +54,10 @@ func (f *file) checkLease() error {
 	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
 		return errRecentOutage
 	}
-	if err := f.checkFailure(); err != nil || time.Since(f.leaseCheckTime) < leaseCheckInterval {
+	if err := f.checkFailure(); err != nil {
 		return err
 	}
-	return f.checkLeaseNow()
-}
-
-func (f *file) checkLeaseNow() error {
-	now := time.Now()
-	err := f.database.CheckLease()
-	if err == nil {
-		f.leaseCheckTime = now
-	}
-	return err
+	return f.database.CheckLease()
 }
 
 // checkFailure does not block.
@@ -85,20 +71,27 @@ func (f *file) checkFailure() error {
 }
 
 func (f *file) close() error {
-	return errors.Join(f.unlock(lockNone), f.database.Release())
+	f.pinner.Unpin()
+	return f.database.Release()
 }
 
 func (f *file) read(data []byte, offset int64) (err error) {
 	if err := f.checkLease(); err != nil {
 		return err
 	}
+	if f.wal == nil {
+		if err := f.applyQueue(); err != nil {
+			return err
+		}
+	}
+	f.reportReads()
 	switch {
 	case f.transaction != nil:
 		err = readPadded(f.transaction, data, offset)
 	case f.wal != nil:
 		err = f.wal.readBase(data, offset)
 	default:
-		f.hasUnsyncedPages = false // In exclusive mode, this read is the only sign of a discarded cache.
+		f.state.has_unsynced_pages = false // In exclusive mode, this read is the only sign of a discarded cache.
 		err = readPadded(f.database.volume, data, offset)
 	}
 	f.announceChildren(data)
@@ -109,12 +102,18 @@ func (f *file) read(data []byte, offset int64) (err error) {
 // Nor does it check the lease when SQLite recomputes checksums, which follows the
 // commit point: after an error there, SQLite would roll back what the volume has.
 func (f *file) readWAL(data []byte, offset int64) error {
-	if f.wal.isBackfilling || !f.wal.isPageOffset(offset) {
+	if f.wal.isUncommitted(offset + int64(len(data))) {
+		if err := f.applyQueue(); err != nil {
+			return err
+		}
+	}
+	if bool(f.wal.state.is_backfilling) || !f.wal.isPageOffset(offset) {
 		return f.wal.read(data, offset)
 	}
 	if err := f.checkLease(); err != nil {
 		return err
 	}
+	f.reportReads()
 	err := f.wal.read(data, offset)
 	f.announceChildren(data)
 	return err
@@ -128,23 +127,38 @@ func (f *file) countReadFailure(err error) error {
 	return err
 }
 
+// getSize cannot fail, because a rollback needs it before it reaches the write that ends a failed queue.
 func (f *file) getSize() int64 {
+	size := f.database.volume.GetSize()
 	if f.transaction != nil {
-		return f.transaction.GetSize()
+		size = f.transaction.GetSize()
 	}
-	return f.database.volume.GetSize()
+	if f.wal == nil {
+		for write := range f.listQueuedWrites {
+			size = max(size, write.offset+int64(len(write.data)))
+		}
+	}
+	return size
 }
 
 func (f *file) write(data []byte, offset int64) error {
 	if f.wal != nil {
 		return f.wal.backfillPage(data, offset)
 	}
-	err := f.beginTransaction()
+	err := f.drainQueue()
 	if err == nil {
-		f.hasUnsyncedPages = true
-		_, err = f.transaction.WriteAt(data, offset)
+		err = f.writeTransaction(data, offset)
 	}
 	return f.discardOnError(err)
+}
+
+func (f *file) writeTransaction(data []byte, offset int64) error {
+	err := f.beginTransaction()
+	if err == nil {
+		f.state.has_unsynced_pages = true
+		_, err = f.transaction.WriteAt(data, offset)
+	}
+	return err
 }
 
 // truncate is also called after the commit point of a shrinking transaction.
@@ -154,7 +168,10 @@ func (f *file) truncate(size int64) error {
 	if f.wal != nil {
 		return f.wal.finishBackfill()
 	}
-	err := f.beginTransaction()
+	err := f.drainQueue()
+	if err == nil {
+		err = f.beginTransaction()
+	}
 	if err == nil {
 		err = f.transaction.Truncate(size)
 	}
@@ -168,7 +185,7 @@ func (f *file) beginTransaction() error {
 	if err := f.checkLease(); err != nil {
 		return err
 	}
-	if f.level != lockExclusive {
+	if f.state.level != lockExclusive {
 		return errUnlocked
 	}
 	f.transaction = f.database.volume.Begin()
@@ -176,17 +193,20 @@ func (f *file) beginTransaction() error {
 }
 
 func (f *file) checkSynced() error {
-	if f.hasUnsyncedPages {
+	if f.state.has_unsynced_pages {
 		return f.discardOnError(errUnstoredCommit)
 	}
 	return nil
 }
 
 func (f *file) commit(mode commitMode) error {
+	if err := f.drainQueue(); err != nil {
+		return f.discardOnError(err)
+	}
 	if f.transaction == nil {
 		return f.checkSynced() // The close of the journal may have discarded the pages.
 	}
-	f.hasUnsyncedPages = false
+	f.state.has_unsynced_pages = false
 	if mode == commitRefused {
 		return f.discardOnError(errTwoDatabases)
 	}
@@ -204,37 +224,27 @@ func (f *file) commit(mode commitMode) error {
 // write, but may be unable to play back the journal.
 func (f *file) discardOnError(err error) error {
 	if err != nil {
-		f.hasUnsyncedPages = false
+		f.state.has_unsynced_pages = false
 		f.discardTransaction()
 	}
 	return err
 }
 
 func (f *file) discardTransaction() {
+	f.dropQueue()
 	if f.transaction != nil {
 		f.transaction.Rollback()
 		f.transaction = nil
 	}
 }
 
-func (f *file) lock(level lockLevel) (err error) {
-	if level == lockShared {
-		if err := f.checkLeaseNow(); err != nil {
-			return err
-		}
-	}
-	f.level, err = f.database.locks.raiseLevel(f.level, level)
-	return err
-}
-
-// unlock goes to lockShared after a complete commit or rollback, and straight to lockNone after an error.
-func (f *file) unlock(level lockLevel) (err error) {
-	if level == lockShared {
+// endTransaction precedes an unlock. SQLite keeps its shared lock after a complete commit or rollback, but not after an error.
+func (f *file) endTransaction(keepsSharedLock bool) (err error) {
+	if keepsSharedLock {
 		err = f.checkSynced()
 	}
-	f.hasUnsyncedPages = false
+	f.state.has_unsynced_pages = false
 	f.discardTransaction()
-	f.level = f.database.locks.lowerLevel(f.level, level)
 	return err
 }
 

@@ -1,5 +1,4 @@
-// Declarations shared by the C glue and callbacks.go. The glue answers what needs no state of the
-// database, because a call into Go costs about 1 us under contention.
+// Declarations shared by the files of the C glue, and by Go.
 #ifndef PICKET_GLUE_H
 #define PICKET_GLUE_H
 
@@ -11,6 +10,7 @@
 #include "call.h"
 #include "default_methods.h"
 #include "open.h"
+#include "shared.h"
 
 #pragma GCC visibility push(hidden)
 
@@ -23,11 +23,18 @@ typedef struct {
 
 typedef struct picket_wal picket_wal;
 
+// A superset of the bytes that a transaction has changed in a rollback mode.
+enum { FILTER_BIT_COUNT = 4096 };
+typedef struct {
+    int64_t start, end;
+    unsigned char blocks[FILTER_BIT_COUNT / 8]; // By block index, modulo FILTER_BIT_COUNT.
+} picket_write_filter;
+
 // One connection's main database file.
 typedef struct picket_file {
     abi_file base;
     picket_vfs *vfs;
-    uintptr_t handle;         // Of the Go file, in openFiles.
+    picket_file_state *state;
     sqlite3 **connection;     // From SQLITE_FCNTL_PDB.
     picket_wal *wal;          // NULL in the rollback modes.
     const char *journal_name; // SQLite's own copy.
@@ -36,6 +43,8 @@ typedef struct picket_file {
     bool is_deferred; // The commit in progress has COMMIT_DEFERRED.
     bool is_undoable; // The commit in progress has a super-journal, and is stored.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
+    int queue_capacity;
+    picket_write_filter written;
 } picket_file;
 
 // Returns a file's picket_file, also through a VFS that wraps this one.
@@ -55,13 +64,12 @@ typedef struct {
     int next_index;
 } picket_writer;
 
-// https://www.sqlite.org/fileformat2.html#wal_file_format
-enum { WAL_HEADER_SIZE = 32, WAL_FRAME_HEADER_SIZE = 24 };
-
 // One connection's WAL file. It holds the first half of a frame until the second arrives.
 struct picket_wal {
     abi_file base;
     picket_file *database;
+    picket_wal_handle_state *state;
+    const volatile uint32_t *index; // The first region of the WAL index, or NULL.
     enum { ORDER_UNKNOWN, ORDER_HEADER_FIRST, ORDER_PAGE_FIRST } order;
     abi_int64 held_offset;     // Of the page of the frame whose half is held, or 0.
     bool needs_second_half;    // False if the half is a page that Go has as a rewrite.
@@ -101,7 +109,29 @@ typedef struct {
 
 // call.c
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
-int64_t picket_read_boot_time(void);
+bool picket_may_bypass_go(const picket_file *file);
+bool picket_has_lease(const picket_file *file);
+
+// cache.c
+picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
+                                      void *data, int size, uint64_t offset);
+bool picket_try_read_database(picket_file *file, void *data, int size, int64_t offset);
+bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offset);
+
+// locks.c
+int picket_lock_database(abi_file *file, int level);
+int picket_unlock_database(abi_file *file, int level);
+int picket_check_reserved_lock(abi_file *file, int *is_reserved);
+int picket_lock_index(abi_file *file, int slot, int slot_count, int flags);
+bool picket_lock_slot(int32_t *holder_count, bool is_exclusive);
+void picket_unlock_slot(int32_t *holder_count);
+
+// queue.c
+bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
+                            int64_t offset);
+void picket_trim_queue(picket_file *file);
+void picket_mark_written(picket_file *file, int64_t start, int64_t end);
+bool picket_may_be_written(picket_file *file, int size, int64_t offset);
 
 // vfs.c
 bool picket_is_forked(picket_vfs *vfs);
@@ -147,7 +177,7 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 // These take an operation and further fields of a picket_call. They evaluate to its result code,
 // or to SQLITE_IOERR in a forked child.
 #define CALL_GO(vfs, ...) picket_call_go(vfs, &(picket_call){.operation = __VA_ARGS__})
-#define CALL_FILE(file, ...) CALL_GO((file)->vfs, __VA_ARGS__, .handle = (file)->handle)
+#define CALL_FILE(file, ...) CALL_GO((file)->vfs, __VA_ARGS__, .handle = (file)->state->handle)
 
 // Accesses to a word that Go accesses with sync/atomic.
 #define LOAD(word) __atomic_load_n(&(word), __ATOMIC_SEQ_CST)

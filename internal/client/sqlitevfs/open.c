@@ -44,7 +44,7 @@ static void set_role(pending_file *file, sqlite3 *connection) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
     if (picket_is_database(main_file)) {
-        file->request.main_handle = &((picket_file *)main_file)->handle;
+        file->request.main_handle = &((picket_file *)main_file)->state->handle;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.
     bool is_attached = picket_is_database(main_file) ||

@@ -34,6 +34,7 @@ func (r *request) serveCall() {
 	}
 	f = openFiles.getValue(uintptr(r.call.handle))
 	r.setError(f, selected.errorCode, selected.serveFile(f, r))
+	f.publishState(r.code != C.ABI_OK)
 }
 
 // setError does nothing if err is nil. f is nil unless r concerns a main database file.

@@ -14,7 +14,9 @@ static int close_wal(abi_file *base) {
 
 static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = ((picket_wal *)base)->database;
-    return CALL_FILE(file, OP_READ_WAL, .output = data, .size = size, .offset = offset);
+    return picket_try_read_frame(file, data, size, offset)
+               ? ABI_OK
+               : CALL_FILE(file, OP_READ_WAL, .output = data, .size = size, .offset = offset);
 }
 
 static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
@@ -37,8 +39,14 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     wal->needs_second_half = false;
     picket_commit_mode mode =
         is_commit_header(header) ? picket_choose_commit_mode(file) : COMMIT_NOW;
-    int code = CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page, .size = size,
-                         .offset = offset, .argument = mode);
+    bool is_queued =
+        !is_commit_header(header) && picket_try_queue_write(file, header, page, size, offset);
+    int code = is_queued ? ABI_OK
+                         : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
+                                     .size = size, .offset = offset, .argument = mode);
+    if (is_commit_header(header)) {
+        picket_trim_queue(file);
+    }
     if (code == ABI_OK) {
         wal->uncommitted_end = is_commit_header(header) ? 0 : offset + size;
         file->is_deferred = mode == COMMIT_DEFERRED;
@@ -133,9 +141,10 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_wal(picket_file *database, picket_wal *wal) {
-    int code = CALL_FILE(database, OP_OPEN_WAL);
+    picket_wal_handle_state *state;
+    int code = CALL_FILE(database, OP_OPEN_WAL, .output = &state);
     if (code == ABI_OK) {
-        *wal = (picket_wal){.base.pMethods = &methods, .database = database};
+        *wal = (picket_wal){.base.pMethods = &methods, .database = database, .state = state};
         database->wal = wal;
         database->is_deferred = false;
     }

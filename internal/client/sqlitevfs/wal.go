@@ -3,6 +3,7 @@ package sqlitevfs
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
@@ -26,10 +27,7 @@ type sharedWAL struct {
 	mutex       sync.Mutex
 	handleCount int
 	index       walIndex
-	// publisher has committed to the volume, but SQLite may not have updated the index yet.
-	publisher *walHandle
-	// blocksOpens is set while publisher's commit has no pre-images.
-	blocksOpens bool
+	shared      walState
 	published   sync.Cond
 	deferred    *deferredCommit
 	// isCheckpointStale is set if the running checkpoint may have read the index header of a revoked commit.
@@ -50,27 +48,21 @@ type sharedWAL struct {
 // walHandle is one connection's use of a sharedWAL.
 type walHandle struct {
 	*sharedWAL
-	heldSlots  slotSet
-	hasWritten bool   // Since it took the write lock.
-	page       []byte // Scratch space for commits.
+	state  walHandleState
+	pinner runtime.Pinner
+	page   []byte // Scratch space for commits.
 	// stream, unless it is nil, has the pages of all uncommitted frames, and frames has none of them.
 	stream *volume.Transaction
 	// firstPage, unless it is nil, replaces the stream's page of the first uncommitted frame.
 	firstPage   []byte
 	hasDeferred bool  // The deferred commit is this handle's.
 	commitError error // Of the last commit, if SQLite has not received it yet.
-	// isUnconfirmed lasts from a commit in locking_mode=EXCLUSIVE to its SQLITE_FCNTL_COMMIT_PHASETWO.
-	isUnconfirmed bool
-
-	// isBackfilling is set during a checkpoint, which alternates between reading a frame and writing it to the base.
-	isBackfilling bool
-	isFrameFolded bool // Of the frame that the checkpoint read last.
 }
 
 func (w *sharedWAL) openHandle() *walHandle {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.blocksOpens {
+	for state := getAtomic(&w.shared.open_state); state.CompareAndSwap(opensBlocked, opensWaiting) || state.Load() == opensWaiting; {
 		w.published.Wait()
 	}
 	if w.handleCount == 0 {
@@ -78,14 +70,17 @@ func (w *sharedWAL) openHandle() *walHandle {
 		w.retainedSize = w.latestSize
 	}
 	w.handleCount++
-	return &walHandle{sharedWAL: w}
+	handle := &walHandle{sharedWAL: w, state: walHandleState{shared: &w.shared}}
+	handle.pinner.Pin(handle)
+	return handle
 }
 
 func (h *walHandle) close() {
+	h.pinner.Unpin()
 	h.endDeferredCommit(errClosed)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.index.unlockSlots(h.heldSlots)
+	h.unlockSlots(h.state.held_slots)
 	h.endWritingLocked()
 	h.handleCount--
 	if h.handleCount == 0 {
@@ -102,18 +97,27 @@ func (h *walHandle) isPageOffset(offset int64) bool {
 	return isPage
 }
 
+// isUncommitted reports whether the byte before end in the WAL file follows the committed frames.
+func (h *walHandle) isUncommitted(end int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return end > walHeaderSize+int64(h.committedCount)*(frameHeaderSize+h.pageSize)
+}
+
 // endWritingLocked precedes the release of the lock that excludes other writers.
 func (h *walHandle) endWritingLocked() {
-	h.hasWritten = false
+	h.state.has_written = false
 	h.discardStream()
-	if h.publisher == h {
-		h.publisher, h.blocksOpens = nil, false
+	if h.state.is_publishing {
+		h.state.is_publishing = false
+		getAtomic(&h.shared.open_state).Store(opensAllowed)
 		h.published.Broadcast()
 	}
 }
 
 func (w *sharedWAL) foldLocked() {
 	w.foldedCount = w.committedCount
+	w.publishCountsLocked()
 	w.retainedSize = w.latestSize
 	w.frames.reset()
 	w.preImages.reset()
@@ -127,7 +131,7 @@ func (w *sharedWAL) foldLocked() {
 // checkpointing. h has no uncommitted frames and no stale snapshot.
 // A reader that is about to take its lock checks the index again afterwards.
 func (h *walHandle) tryFoldLocked() bool {
-	if h.index.isLockedByOthers(h.heldSlots) {
+	if h.isLockedByOthers(h.state.held_slots) {
 		return false
 	}
 	h.foldLocked()
@@ -135,6 +139,7 @@ func (h *walHandle) tryFoldLocked() bool {
 }
 
 func (w *sharedWAL) resetLocked() {
+	w.retractFramesLocked()
 	w.committedCount = 0
 	w.framePages = w.framePages[:0]
 	w.foldLocked()
@@ -208,7 +213,7 @@ func (h *walHandle) storeFrame(page []byte, offset int64, appendedPageIndex *uin
 		return fmt.Errorf("%w: a write of %d bytes at WAL offset %d, with page size %d and %d of %d frames committed",
 			errCallOrder, len(page), offset, h.pageSize, h.committedCount, len(h.framePages))
 	}
-	h.hasWritten = true
+	h.state.has_written = true
 	if appendedPageIndex != nil {
 		h.framePages = append(h.framePages[:frameIndex], *appendedPageIndex)
 	}
@@ -223,8 +228,8 @@ func (h *walHandle) read(data []byte, offset int64) error {
 		}
 	}
 	baseOffset, isFolded, err := h.readFrame(data, offset)
-	h.isFrameFolded = isFolded
-	if !isFolded || h.isBackfilling {
+	h.state.is_frame_folded = sharedBool(isFolded)
+	if !isFolded || bool(h.state.is_backfilling) {
 		return err
 	}
 	// A growing transaction can read the frame of a page that an earlier one truncated. Its content is unused.
@@ -275,10 +280,10 @@ func (w *sharedWAL) readBase(data []byte, offset int64) error {
 
 // backfillPage handles a checkpoint's write to the main file. A page without a pre-image is current already.
 func (h *walHandle) backfillPage(page []byte, offset int64) error {
-	if !h.isBackfilling {
+	if !h.state.is_backfilling {
 		return fmt.Errorf("%w: a write at database offset %d in WAL mode, outside a checkpoint", errCallOrder, offset)
 	}
-	if h.isFrameFolded {
+	if h.state.is_frame_folded {
 		return nil
 	}
 	h.mutex.Lock()

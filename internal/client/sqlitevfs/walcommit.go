@@ -35,11 +35,14 @@ func (h *walHandle) commit(size int64) error {
 	defer h.mutex.Unlock()
 	h.committedCount = len(h.framePages)
 	h.latestSize, h.retainedSize = size, volumeSize
-	h.isUnconfirmed = h.heldSlots&writeSlot == 0
-	if h.stream != nil { // These frames have no contents but the volume's.
+	h.state.is_unconfirmed = h.state.held_slots&writeSlot == 0
+	h.publishCountsLocked()
+	if !isShared {
 		h.stream = nil
 		h.foldLocked()
 	}
+	// The next transaction folds a few frames, which saves a call at the release of the write lock.
+	h.state.has_written = h.getFrameOffset(h.committedCount) > chunkSize
 	return nil
 }
 
@@ -50,7 +53,7 @@ func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
 	}
 	h.storeDeferredCommit()
 	err := h.commitError
-	h.isUnconfirmed, h.commitError = false, nil
+	h.state.is_unconfirmed, h.commitError = false, nil
 	return err
 }
 
@@ -59,7 +62,7 @@ func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
 // lock and restarts no WAL between a commit frame and the confirmation, unless
 // it has abandoned the transaction.
 func (h *walHandle) checkConfirmed() error {
-	if !h.isUnconfirmed {
+	if !h.state.is_unconfirmed {
 		return nil
 	}
 	h.database.setFailure(errAbandonedCommit)
@@ -72,11 +75,12 @@ func (h *walHandle) checkConfirmed() error {
 func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.publisher = h
+	h.state.is_publishing = true
+	h.publishFramesLocked()
 	if h.handleCount > 1 {
 		return true, max(size, h.retainedSize)
 	}
-	h.blocksOpens = true
+	getAtomic(&h.shared.open_state).CompareAndSwap(opensAllowed, opensBlocked)
 	return false, size
 }
 

@@ -20,10 +20,11 @@ func (h *walHandle) deferCommit(size int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.deferred = &deferredCommit{size: size}
+	h.publishLockRulesLocked()
 	if len(h.index.regions) > 0 {
 		h.deferred.indexHeader = slices.Clone(h.index.regions[0][:indexHeadersSize])
 	}
-	h.hasDeferred, h.isUnconfirmed = true, h.heldSlots&writeSlot == 0
+	h.hasDeferred, h.state.is_unconfirmed = true, h.state.held_slots&writeSlot == 0
 }
 
 func (h *walHandle) waitForDeferredCommitLocked() {
@@ -56,8 +57,9 @@ func (h *walHandle) endDeferredCommit(cause error) {
 		h.database.setFailure(fmt.Errorf("%w: SQLite cannot roll back a failed commit in locking_mode=EXCLUSIVE: %w", quorum.ErrFailed, cause))
 	default:
 		copy(h.index.regions[0], h.deferred.indexHeader)
-		h.isUnconfirmed, h.isCheckpointStale = false, h.index.isExclusive(checkpointSlot)
+		h.state.is_unconfirmed, h.isCheckpointStale = false, h.isExclusive(checkpointSlot)
 	}
 	h.deferred, h.hasDeferred = nil, false
+	h.publishLockRulesLocked()
 	h.published.Broadcast()
 }

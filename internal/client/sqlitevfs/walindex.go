@@ -9,8 +9,6 @@ import (
 
 // https://www.sqlite.org/walformat.html#the_wal_index_file_format
 const (
-	writeSlot        slotSet = 1 << 0
-	checkpointSlot   slotSet = 1 << 1
 	restartSlots     slotSet = 0b1111 << 4 // The read slots from 1, which a restart of the WAL locks together.
 	frameCountOffset         = 16
 	indexHeadersSize         = 96 // Of both copies.
@@ -18,18 +16,17 @@ const (
 	exclusiveHolder = -1
 )
 
+// errBusy reports a lock that another connection of this process holds.
+var errBusy = errors.New("the lock is held by another connection")
+
 var errSnapshot = errors.New("sqlite3_snapshot_open is declined: old pages are kept only for open transactions")
 
-// slotSet is a bit set of the WAL index's lock slots.
-type slotSet uint8
+func hasSlot(slots slotSet, slot int) bool { return slots>>slot&1 != 0 }
 
-func (s slotSet) hasSlot(slot int) bool { return s>>slot&1 != 0 }
-
-// walIndex is the memory and the locks that SQLite's connections share in WAL mode.
+// walIndex is the memory that SQLite's connections share in WAL mode.
 type walIndex struct {
-	regions      [][]byte
-	pinner       runtime.Pinner      // SQLite keeps pointers to the regions.
-	holderCounts [indexSlotCount]int // The number of shared locks, or exclusiveHolder.
+	regions [][]byte
+	pinner  runtime.Pinner // SQLite keeps pointers to the regions.
 }
 
 func (x *walIndex) releaseRegions() {
@@ -37,45 +34,40 @@ func (x *walIndex) releaseRegions() {
 	x.regions = nil
 }
 
-func (x *walIndex) lockSlots(slots slotSet, isExclusive bool) bool {
-	for slot, count := range x.holderCounts {
-		if slots.hasSlot(slot) && (count == exclusiveHolder || isExclusive && count > 0) {
+// lockSlots locks all of slots or none. The glue locks and unlocks single slots without the mutex.
+func (w *sharedWAL) lockSlots(slots slotSet, isExclusive bool) bool {
+	for slot := range indexSlotCount {
+		if hasSlot(slots, slot) && !w.lockSlot(slot, isExclusive) {
+			w.unlockSlots(slots & (1<<slot - 1))
 			return false
-		}
-	}
-	for slot := range x.holderCounts {
-		switch {
-		case !slots.hasSlot(slot):
-		case isExclusive:
-			x.holderCounts[slot] = exclusiveHolder
-		default:
-			x.holderCounts[slot]++
 		}
 	}
 	return true
 }
 
-func (x *walIndex) unlockSlots(slots slotSet) {
-	for slot, count := range x.holderCounts {
-		if slots.hasSlot(slot) {
-			x.holderCounts[slot] = max(count-1, 0)
+func (w *sharedWAL) unlockSlots(slots slotSet) {
+	for slot := range indexSlotCount {
+		if hasSlot(slots, slot) {
+			w.unlockSlot(slot)
 		}
 	}
 }
 
 // isExclusive reports whether each of slots has an exclusive lock.
-func (x *walIndex) isExclusive(slots slotSet) bool {
-	for slot, count := range x.holderCounts {
-		if slots.hasSlot(slot) && count != exclusiveHolder {
+func (w *sharedWAL) isExclusive(slots slotSet) bool {
+	for slot := range indexSlotCount {
+		if hasSlot(slots, slot) && w.getHolderCount(slot) != exclusiveHolder {
 			return false
 		}
 	}
 	return true
 }
 
-func (x *walIndex) isLockedByOthers(heldSlots slotSet) bool {
-	for slot, count := range x.holderCounts {
-		if count > 1 || count != 0 && !heldSlots.hasSlot(slot) {
+// isLockedByOthers looks at the write slot first. If that is free, the last commit is
+// published, and any reader of an older snapshot has its lock already.
+func (w *sharedWAL) isLockedByOthers(heldSlots slotSet) bool {
+	for slot := range indexSlotCount {
+		if count := w.getHolderCount(slot); count > 1 || count != 0 && !hasSlot(heldSlots, slot) {
 			return true
 		}
 	}
@@ -110,19 +102,19 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.waitForDeferredCommitLocked()
-	if h.isCheckpointStale && h.heldSlots&checkpointSlot != 0 {
+	if h.isCheckpointStale && h.state.held_slots&checkpointSlot != 0 {
 		return errBusy
 	}
-	if h.heldSlots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
+	if h.state.held_slots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
 		h.endWritingLocked()
 	}
 	if !isExclusive {
-		slots &^= h.heldSlots
+		slots &^= h.state.held_slots
 	}
-	if h.overlapsRestartAndCheckpointLocked(slots) || !h.index.lockSlots(slots, isExclusive) {
+	if h.overlapsRestartAndCheckpointLocked(slots) || !h.lockSlots(slots, isExclusive) {
 		return errBusy
 	}
-	h.heldSlots |= slots
+	h.state.held_slots |= slots
 	return nil
 }
 
@@ -130,7 +122,7 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 // during another's checkpoint. SQLite 3.40 would then count new frames as backfilled, and read stale
 // pages. A writer whose restart is refused appends instead.
 func (h *walHandle) overlapsRestartAndCheckpointLocked(slots slotSet) bool {
-	isHeldByAnother := func(others slotSet) bool { return h.heldSlots&others == 0 && h.index.isExclusive(others) }
+	isHeldByAnother := func(others slotSet) bool { return h.state.held_slots&others == 0 && h.isExclusive(others) }
 	return slots == restartSlots && isHeldByAnother(checkpointSlot) || slots == checkpointSlot && isHeldByAnother(restartSlots)
 }
 
@@ -138,20 +130,21 @@ func (h *walHandle) unlockIndex(slots slotSet) (err error) {
 	h.storeDeferredCommit()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	slots &= h.heldSlots
+	slots &= h.state.held_slots
 	if slots&writeSlot != 0 {
 		err = h.checkPublishedLocked()
 	}
 	// A connection whose snapshot is stale also takes and releases this lock, but writes nothing.
-	if slots&writeSlot != 0 && h.hasWritten {
+	if slots&writeSlot != 0 && (h.state.has_written || h.state.is_publishing) {
 		h.endWritingLocked()
 		h.tryFoldLocked()
 	}
 	if slots&checkpointSlot != 0 {
 		h.isCheckpointStale = false
+		h.publishLockRulesLocked()
 	}
-	h.index.unlockSlots(slots)
-	h.heldSlots &^= slots
+	h.unlockSlots(slots)
+	h.state.held_slots &^= slots
 	return err
 }
 
@@ -165,7 +158,7 @@ func (h *walHandle) checkPublishedLocked() (err error) {
 	case publishedCount > h.committedCount:
 		err = fmt.Errorf("%w: %d WAL frames are published, and %d committed", errUnstoredCommit, publishedCount, h.committedCount)
 		h.commitError = err
-	case publishedCount < h.committedCount && h.publisher == h:
+	case publishedCount < h.committedCount && bool(h.state.is_publishing):
 		err = errAbandonedCommit
 	default:
 		return nil

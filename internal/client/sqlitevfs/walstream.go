@@ -17,7 +17,7 @@ func (h *walHandle) streamFrame(page []byte, offset int64, pageIndex uint32) (is
 	}
 	if frameIndex == h.committedCount {
 		h.discardStream()
-		h.framePages, h.hasWritten = h.framePages[:frameIndex], true
+		h.framePages, h.state.has_written = h.framePages[:frameIndex], true
 		if h.tryFoldLocked() && h.handleCount == 1 {
 			h.stream = h.database.volume.Begin()
 		}

@@ -1,0 +1,132 @@
+// SQLite's locks among the connections of this process to one database.
+#include <stddef.h>
+
+#include "glue.h"
+
+// picket_database_state.locks holds the level of the one connection above ABI_LOCK_SHARED, plus
+// READER for each connection at that level or above.
+enum { READER = 8 };
+enum { FRAME_COUNT_INDEX = 4 }; // Of mxFrame, in the WAL index.
+
+// Returns the level that a request from current obtains. A failed request for ABI_LOCK_EXCLUSIVE
+// can obtain ABI_LOCK_PENDING.
+static int grant_level(uint32_t locks, int current, int requested) {
+    int writer_level = locks % READER;
+    if (requested < current) {
+        return requested;
+    }
+    if (requested == ABI_LOCK_SHARED) {
+        return writer_level >= ABI_LOCK_PENDING ? current : requested;
+    }
+    if (current <= ABI_LOCK_SHARED && writer_level != ABI_LOCK_NONE) {
+        return current;
+    }
+    if (requested == ABI_LOCK_EXCLUSIVE && locks / READER > (current != ABI_LOCK_NONE)) {
+        return current <= ABI_LOCK_SHARED ? current : ABI_LOCK_PENDING;
+    }
+    return requested;
+}
+
+static uint32_t encode_level(int level) {
+    return (level >= ABI_LOCK_SHARED ? READER : 0) + (level > ABI_LOCK_SHARED ? level : 0);
+}
+
+static int change_level(picket_file_state *state, int requested) {
+    uint32_t locks = LOAD(state->database->locks);
+    int level;
+    do {
+        level = grant_level(locks, state->level, requested);
+    } while (!COMPARE_AND_SWAP(state->database->locks, &locks,
+                               locks - encode_level(state->level) + encode_level(level)));
+    state->level = level;
+    return level == requested ? ABI_OK : ABI_BUSY;
+}
+
+int picket_lock_database(abi_file *base, int level) {
+    picket_file *file = (picket_file *)base;
+    int code = picket_is_forked(file->vfs) ? ABI_IOERR : ABI_OK;
+    if (code == ABI_OK && level == ABI_LOCK_SHARED && !picket_has_lease(file)) {
+        code = CALL_FILE(file, OP_CHECK_LEASE);
+    }
+    return code == ABI_OK && level > file->state->level ? change_level(file->state, level) : code;
+}
+
+int picket_unlock_database(abi_file *base, int level) {
+    picket_file *file = (picket_file *)base;
+    picket_file_state *state = file->state;
+    file->is_undoable = false;
+    int code = state->has_transaction || state->has_unsynced_pages
+                   ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
+                   : ABI_OK;
+    if (level < state->level) {
+        change_level(state, level);
+    }
+    return code;
+}
+
+int picket_check_reserved_lock(abi_file *base, int *is_reserved) {
+    *is_reserved = LOAD(((picket_file *)base)->state->database->locks) % READER != ABI_LOCK_NONE;
+    return ABI_OK;
+}
+
+bool picket_lock_slot(int32_t *holder_count, bool is_exclusive) {
+    int32_t count = LOAD(*holder_count);
+    while (is_exclusive ? count == 0 : count >= 0) {
+        if (COMPARE_AND_SWAP(*holder_count, &count, is_exclusive ? -1 : count + 1)) {
+            return true;
+        }
+    }
+    return false;
+}
+
+void picket_unlock_slot(int32_t *holder_count) {
+    __atomic_fetch_add(holder_count, LOAD(*holder_count) < 0 ? 1 : -1, __ATOMIC_SEQ_CST);
+}
+
+// This and try_unlock_index return false to leave the call to walindex.go.
+static bool try_lock_index(picket_file *file, int slot, bool is_exclusive) {
+    picket_wal_handle_state *handle = file->wal->state;
+    bool is_locked = !handle->has_written && !handle->is_publishing &&
+                     !(handle->held_slots >> slot & 1) && !LOAD(handle->shared->locks_need_go) &&
+                     (is_exclusive || picket_has_lease(file)) &&
+                     picket_lock_slot(&handle->shared->holder_counts[slot], is_exclusive);
+    handle->held_slots |= is_locked << slot;
+    return is_locked;
+}
+
+// Succeeds if SQLite has published exactly the stored frames, and no new connection waits for that.
+static bool try_end_writing(picket_wal *wal) {
+    picket_wal_state *shared = wal->state->shared;
+    if (wal->state->has_written || wal->index == NULL ||
+        wal->index[FRAME_COUNT_INDEX] != LOAD(shared->committed_count)) {
+        return false;
+    }
+    uint32_t open_state = OPENS_BLOCKED;
+    COMPARE_AND_SWAP(shared->open_state, &open_state, OPENS_ALLOWED);
+    if (open_state == OPENS_WAITING) {
+        return false;
+    }
+    wal->state->is_publishing = false;
+    return true;
+}
+
+static bool try_unlock_index(picket_wal *wal, int slot) {
+    if (!(wal->state->held_slots >> slot & 1) || (slot == WRITE_SLOT && !try_end_writing(wal))) {
+        return false;
+    }
+    wal->state->held_slots &= ~(1 << slot);
+    picket_unlock_slot(&wal->state->shared->holder_counts[slot]);
+    return true;
+}
+
+int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
+    picket_file *file = (picket_file *)base;
+    file->is_deferred = false; // The release of the write lock stores a deferred commit.
+    if (file->wal != NULL && slot_count == 1 && slot != CHECKPOINT_SLOT &&
+        picket_may_bypass_go(file) &&
+        (flags & ABI_SHM_UNLOCK ? try_unlock_index(file->wal, slot)
+                                : try_lock_index(file, slot, flags & ABI_SHM_EXCLUSIVE))) {
+        return ABI_OK;
+    }
+    return CALL_FILE(file, OP_LOCK_INDEX, .offset = slot, .size = slot_count, .argument = flags);
+}

@@ -1,0 +1,79 @@
+// The write queue of a file. queue.go applies it at the next call that depends on it.
+#include <stdlib.h>
+#include <string.h>
+#include <sys/param.h>
+
+#include "glue.h"
+
+enum { RETAINED_CAPACITY = 64 << 10, MAX_CAPACITY = 512 << 10 };
+
+static bool reserve_capacity(picket_file *file, int size) {
+    if (size <= file->queue_capacity) {
+        return true;
+    }
+    int capacity = size <= RETAINED_CAPACITY ? RETAINED_CAPACITY : MAX_CAPACITY;
+    void *queue = size <= capacity ? realloc(file->state->queue, capacity) : NULL;
+    if (queue != NULL) {
+        file->state->queue = queue;
+        file->queue_capacity = capacity;
+    }
+    return queue != NULL;
+}
+
+// Queues a write to the main file, or a WAL frame unless frame_header is NULL.
+bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
+                            int64_t offset) {
+    picket_file_state *state = file->state;
+    int end = state->queue_size + sizeof(picket_queued_write) + size;
+    if (size % MIN_PAGE_SIZE != 0 || !picket_may_bypass_go(file) || !reserve_capacity(file, end)) {
+        return false;
+    }
+    picket_queued_write *write = (picket_queued_write *)((char *)state->queue + state->queue_size);
+    *write = (picket_queued_write){.offset = offset, .size = size};
+    memcpy(write + 1, data, size);
+    state->queue_size = end;
+    if (frame_header != NULL) {
+        memcpy(write->frame_header, frame_header, sizeof write->frame_header);
+        file->wal->state->has_written = true;
+    } else {
+        state->has_unsynced_pages = true;
+    }
+    return true;
+}
+
+// Frees the queue of a large transaction that has ended.
+void picket_trim_queue(picket_file *file) {
+    if (file->queue_capacity > RETAINED_CAPACITY && file->state->queue_size == 0) {
+        free(file->state->queue);
+        file->state->queue = NULL;
+        file->queue_capacity = 0;
+    }
+}
+
+// Precedes a change of the bytes from start to end in a rollback mode.
+void picket_mark_written(picket_file *file, int64_t start, int64_t end) {
+    picket_write_filter *filter = &file->written;
+    if (!file->state->has_transaction) {
+        *filter = (picket_write_filter){.start = start};
+        file->state->has_transaction = true;
+    }
+    filter->start = MIN(filter->start, start);
+    filter->end = MAX(filter->end, end);
+    uint64_t first = start / BLOCK_SIZE, last = (end - 1) / BLOCK_SIZE;
+    for (uint64_t block = first; block <= last && block < first + FILTER_BIT_COUNT; block++) {
+        setbit(filter->blocks, block % FILTER_BIT_COUNT);
+    }
+}
+
+bool picket_may_be_written(picket_file *file, int size, int64_t offset) {
+    picket_write_filter *filter = &file->written;
+    if (!file->state->has_transaction || offset >= filter->end || offset + size <= filter->start) {
+        return false;
+    }
+    for (int64_t block = offset / BLOCK_SIZE; block * BLOCK_SIZE < offset + size; block++) {
+        if (isset(filter->blocks, block % FILTER_BIT_COUNT)) {
+            return true;
+        }
+    }
+    return false;
+}

@@ -1,0 +1,126 @@
+package sqlitevfs
+
+// #include "glue.h"
+import "C"
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// shared.h describes these types.
+type (
+	databaseState  = C.picket_database_state
+	fileState      = C.picket_file_state
+	walState       = C.picket_wal_state
+	walHandleState = C.picket_wal_handle_state
+	sharedBool     = C.bool
+	// slotSet is a bit set of the WAL index's lock slots.
+	slotSet = C.uint8_t
+)
+
+const (
+	opensAllowed = C.OPENS_ALLOWED
+	opensBlocked = C.OPENS_BLOCKED
+	opensWaiting = C.OPENS_WAITING
+)
+
+func getAtomic(word *C.uint32_t) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(word)) }
+
+func (d *Database) publishVolume() {
+	*(*volume.SharedState)(unsafe.Pointer(&d.state.volume)) = d.volume.GetSharedState()
+	d.state.lease_deadline = (*C.int64_t)(unsafe.Pointer(&d.leaseCheckDeadline))
+}
+
+// pinState returns the address of f.state, which the glue may use until f is closed.
+func (f *file) pinState(handle uintptr) uintptr {
+	f.state.handle, f.state.database = C.uintptr_t(handle), &f.database.state
+	f.pinner.Pin(f)
+	f.pinner.Pin(f.database)
+	f.pinner.Pin(f.database.volume)
+	f.pinner.Pin(f.database.state.lease_deadline)
+	return uintptr(unsafe.Pointer(&f.state))
+}
+
+// publishState ends each call of f. The call after an error goes to Go, which has the rules for it.
+func (f *file) publishState(hasFailed bool) {
+	hasUnfinishedCommit := false
+	if f.wal != nil {
+		hasUnfinishedCommit = f.wal.hasDeferred || f.wal.commitError != nil
+		if !f.wal.state.has_written {
+			f.dropQueue() // SQLite has rolled its frames back.
+		}
+	}
+	f.state.has_transaction = f.transaction != nil || f.wal == nil && f.state.queue_size > 0
+	hasDiscardedPages := f.state.has_unsynced_pages && !f.state.has_transaction
+	f.state.needs_go = hasDiscardedPages || C.bool(hasFailed || hasUnfinishedCommit || f.queueError != nil)
+}
+
+// publishCountsLocked follows each change of the fields that it copies.
+func (w *sharedWAL) publishCountsLocked() {
+	getAtomic(&w.shared.page_size).Store(uint32(w.pageSize))
+	getAtomic(&w.shared.folded_count).Store(uint32(w.foldedCount))
+	getAtomic(&w.shared.committed_count).Store(uint32(w.committedCount))
+}
+
+// publishFramesLocked precedes the commit of the uncommitted frames to the volume.
+func (w *sharedWAL) publishFramesLocked() {
+	for frameIndex := w.committedCount; frameIndex < len(w.framePages); frameIndex++ {
+		pageIndex := w.framePages[frameIndex]
+		getAtomic(&w.shared.class_frame_counts[pageIndex%C.PAGE_CLASS_COUNT]).Store(uint32(frameIndex + 1))
+		if frameIndex < C.SHARED_FRAME_COUNT {
+			getAtomic(&w.shared.frame_pages[frameIndex]).Store(pageIndex)
+		}
+	}
+}
+
+func (w *sharedWAL) retractFramesLocked() {
+	for class := range w.shared.class_frame_counts {
+		getAtomic(&w.shared.class_frame_counts[class]).Store(0)
+	}
+}
+
+// publishLockRulesLocked follows each change of deferred or isCheckpointStale.
+func (w *sharedWAL) publishLockRulesLocked() {
+	var locksNeedGo uint32
+	if w.deferred != nil || w.isCheckpointStale {
+		locksNeedGo = 1
+	}
+	getAtomic(&w.shared.locks_need_go).Store(locksNeedGo)
+}
+
+func (w *sharedWAL) getHolderCount(slot int) int32 {
+	return atomic.LoadInt32((*int32)(&w.shared.holder_counts[slot]))
+}
+
+func (w *sharedWAL) lockSlot(slot int, isExclusive bool) bool {
+	return bool(C.picket_lock_slot(&w.shared.holder_counts[slot], C.bool(isExclusive)))
+}
+
+func (w *sharedWAL) unlockSlot(slot int) { C.picket_unlock_slot(&w.shared.holder_counts[slot]) }
+
+// reportReads passes the glue's history of reads to the volume's read-ahead.
+func (f *file) reportReads() {
+	history := &f.state.history
+	for index := history.interior_count - min(history.interior_count, C.INTERIOR_READ_CAPACITY); index < history.interior_count; index++ {
+		buffer := chunkPool.Get().(*chunk)
+		if page := buffer[:min(history.page_size, chunkSize)]; f.database.volume.PeekAt(page, int64(history.interior_offsets[index%C.INTERIOR_READ_CAPACITY])) {
+			f.announceChildren(page)
+		}
+		chunkPool.Put(buffer)
+	}
+	for _, block := range history.prefetched_blocks[:history.prefetched_count] {
+		f.database.volume.ReportPrefetchedRead(uint64(block))
+	}
+	history.interior_count, history.prefetched_count = 0, 0
+}
+
+// readBlockInC is the glue's lookup in the block cache. A test file cannot call C itself.
+func readBlockInC(index *blockcache.SharedIndex, key blockcache.Key, data []byte) (isFound, isPrefetched bool) {
+	status := C.picket_read_block((*C.picket_cache_index)(unsafe.Pointer(index)), C.uint64_t(key.Namespace),
+		unsafe.Pointer(&data[0]), C.int(len(data)), C.uint64_t(key.Block*C.BLOCK_SIZE))
+	return status != C.BLOCK_MISSING, status == C.BLOCK_PREFETCHED
+}

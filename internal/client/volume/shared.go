@@ -1,0 +1,35 @@
+package volume
+
+import (
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+)
+
+// SharedState lets code outside the Go runtime read a volume's cached blocks, until Close.
+// sqlitevfs/shared.h depends on its layout.
+type SharedState struct {
+	Cache                         *blockcache.SharedIndex
+	CacheNamespace, CacheHitCount *atomic.Uint64
+	Size                          *atomic.Int64
+}
+
+// GetSharedState returns addresses that stay the same for the life of v.
+func (v *Volume) GetSharedState() SharedState {
+	return SharedState{v.cache.GetSharedIndex(), &v.namespace, &v.counters.cacheHits, &v.size}
+}
+
+// PeekAt reports whether it has filled p from the cache alone. It counts as no read.
+func (v *Volume) PeekAt(p []byte, offset int64) bool {
+	for part := range splitSegments(p, offset) {
+		if !v.cache.Inspect(v.getKey(part.block), part.copyFrom) {
+			return false
+		}
+	}
+	return true
+}
+
+// ReportPrefetchedRead continues read-ahead after the first read of a prefetched block through SharedState.
+func (v *Volume) ReportPrefetchedRead(block uint64) {
+	v.advanceReadAhead(blockRange{block, block + 1}, false)
+}
