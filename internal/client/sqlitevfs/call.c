@@ -1,6 +1,7 @@
 // Sends calls into Go: directly from a Go host, and otherwise by a hand-off to handoff.go, so that
 // no thread of the host ever runs Go code. A hand-off is async-signal-safe.
 #include <linux/futex.h>
+#include <sched.h>
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -11,7 +12,15 @@
 #include "glue.h"
 #include "register.h"
 
-enum { SPIN_NANOSECONDS = 20000 };
+enum { MAX_SPIN_NANOSECONDS = 1000000 };
+
+// The recent hand-offs of a thread. Each wake-up would add tens of microseconds to every request
+// of a chain, so both sides spin while the process has no other requests.
+static __thread struct {
+    int64_t completion_time;
+    bool was_gap_short;
+    bool was_slow[OPERATION_COUNT];
+} history;
 
 picket_request_queue picket_requests = {.descriptor = -1};
 
@@ -44,16 +53,26 @@ static bool submit_request(picket_request *request) {
     return is_polled;
 }
 
-static void wait_for_completion(picket_request *request, bool spins) {
-    if (spins) {
-        int64_t end_time = read_boot_time() + SPIN_NANOSECONDS;
-        while (LOAD(request->state) == REQUEST_PENDING && read_boot_time() < end_time) {
-        }
+static void wait_for_completion(picket_request *request, int64_t spin_end_time) {
+    while (LOAD(request->state) == REQUEST_PENDING && read_boot_time() < spin_end_time) {
+        sched_yield();
     }
     COMPARE_AND_SWAP(request->state, &(uint32_t){REQUEST_PENDING}, REQUEST_AWAITED);
     while (LOAD(request->state) == REQUEST_AWAITED) {
         syscall(SYS_futex, &request->state, FUTEX_WAIT_PRIVATE, REQUEST_AWAITED, NULL);
     }
+}
+
+static void hand_off_request(picket_request *request) {
+    int64_t start_time = read_boot_time();
+    bool is_gap_short = start_time - history.completion_time < MAX_GAP_NANOSECONDS;
+    bool *was_slow = &history.was_slow[request->call.operation];
+    request->is_chained = is_gap_short && history.was_gap_short;
+    bool spins = submit_request(request) && request->is_chained && !*was_slow;
+    wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
+    history.completion_time = read_boot_time();
+    history.was_gap_short = is_gap_short;
+    *was_slow = history.completion_time - start_time > MAX_SPIN_NANOSECONDS;
 }
 
 int picket_call_go(picket_vfs *vfs, const picket_call *call) {
@@ -67,7 +86,7 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     if (picket_requests.descriptor < 0) {
         picketServeRequest(&request);
     } else {
-        wait_for_completion(&request, submit_request(&request));
+        hand_off_request(&request);
     }
     const char *end = request.log + request.log_size;
     for (const char *text = request.log; vfs != NULL && text < end; text += strlen(text) + 1) {

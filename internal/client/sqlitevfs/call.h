@@ -2,6 +2,7 @@
 #ifndef PICKET_CALL_H
 #define PICKET_CALL_H
 
+#include <stdbool.h>
 #include <stdint.h>
 
 #include "abi.h"
@@ -63,13 +64,14 @@ typedef struct {
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
-enum { TEXT_CAPACITY = 4096 };
+enum { TEXT_CAPACITY = 4096, MAX_GAP_NANOSECONDS = 200000 };
 
 // A call in progress, on the stack of its thread.
 typedef struct picket_request {
     picket_call call;
     struct picket_request *next; // In the queue.
     uint32_t state;              // A futex word.
+    bool is_chained; // The thread is likely to send its next request within MAX_GAP_NANOSECONDS.
     int code;
     // Messages for sqlite3_log, whose callback must run on the caller's thread. Each ends in a NUL.
     int log_code, log_size;

@@ -6,6 +6,7 @@ import "C"
 
 import (
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,14 +15,13 @@ import (
 	"unsafe"
 )
 
-// pollDuration is how long a worker looks for the next request before it parks.
-const pollDuration = 20 * time.Microsecond
-
 // workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
 // A worker outlives its request, so that the next one finds a grown stack.
 type workerPool struct {
 	newestRequest *atomic.Pointer[request]
 	isPolled      *atomic.Uint32
+	activeCount   atomic.Int32 // Of the requests being served.
+	hasSpareCore  bool
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
@@ -33,6 +33,7 @@ func ServeHandoffs() {
 	pool := &workerPool{
 		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&C.picket_requests.newest_request)),
 		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&C.picket_requests.is_polled)),
+		hasSpareCore:  runtime.GOMAXPROCS(0) > 1,
 	}
 	notifications, err := os.NewFile(uintptr(C.picket_requests.descriptor), "eventfd").SyscallConn()
 	if err != nil {
@@ -81,9 +82,7 @@ func (p *workerPool) startRequest(r *request) {
 func (p *workerPool) runWorker(r *request) {
 	requests := make(chan *request, 1)
 	for {
-		r.serveCall()
-		r.wakeCaller()
-		if r = p.pollQueue(); r == nil {
+		if r = p.serveRequest(r); r == nil {
 			p.mutex.Lock()
 			p.idleWorkers = append(p.idleWorkers, requests)
 			p.mutex.Unlock()
@@ -92,15 +91,17 @@ func (p *workerPool) runWorker(r *request) {
 	}
 }
 
-// pollQueue returns a request that arrives within pollDuration, unless another worker is polling.
-func (p *workerPool) pollQueue() *request {
-	if !p.isPolled.CompareAndSwap(0, 1) {
+// serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
+func (p *workerPool) serveRequest(r *request) *request {
+	p.activeCount.Add(1)
+	r.serveCall()
+	shouldPoll := p.activeCount.Add(-1) == 0 && bool(r.is_chained) && p.hasSpareCore && p.isPolled.CompareAndSwap(0, 1)
+	r.wakeCaller()
+	if !shouldPoll {
 		return nil
 	}
-	for startTime := time.Now(); time.Since(startTime) < pollDuration; {
-		if p.newestRequest.Load() != nil {
-			break
-		}
+	for startTime := time.Now(); p.newestRequest.Load() == nil && time.Since(startTime) < C.MAX_GAP_NANOSECONDS; {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 	}
 	p.isPolled.Store(0)
 	return p.takeRequests()
