@@ -33,7 +33,7 @@ func listMutations() []mutation {
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},
 		{"merge", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
-		}, "TestRuleNoNodeVotesUnmerged", "state after an open on ADE"},
+		}, "TestRuleNoNodeVotesUnmerged", "does not see exactly the acknowledged commits"},
 		{"generation check", harness.Patch{
 			Path: "internal/node/group.go", Function: "checkGeneration", Statement: "return nil",
 		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
