@@ -26,7 +26,7 @@ lease on the members that the winner later reaches.
 
 **A member adopts an owner that it has not heard of.** Only the winner of a majority sends writes or renewals, so
 either one is proof enough. The adoption by a renewal is not flushed: a node that loses it in a crash merges it back
-and assumes a full lease.
+together with [the remaining lease](merge.md#leases-after-a-merge).
 
 **A renewal revives an expired lease.** The starting design ran the whole takeover again after a lapse. A majority
 that still has the owner's epoch proves that nobody else has won one, which takes one round trip and no flush. A higher
@@ -42,7 +42,7 @@ the release and the next fence; what it can accept then is a copy of bytes that 
 the shards that an earlier owner can write. [Loads](import.md) later added the size in an intent record to that bound. The fences run beside the barrier. A reopen after a clean close is three
 round trips, two of them with a flush.
 
-**A contender watches renewal counts, not expiry times.** A restarted node assumes a full lease, so its expiry moves
+**A contender watches renewal counts, not expiry times.** A restarted node may assume a full lease, so its expiry moves
 without any live owner. An open returns `SQLITE_BUSY` when the count has risen on a majority.
 
 That was wrong once renewals had their own lane, which a node reads up to 200 ms late: a dead owner's last renewal could be counted after the contender's first probe.

@@ -42,6 +42,20 @@ merge waits indefinitely for a third source. A group has one maintenance gorouti
 A voter now reconciles after a failed merge. Reconciling first would be shorter, but a reconciliation that outlasts its interval would then starve the merge.
 `TestPromiseTwoDestroyedMembersNeedNoReplacement` found it.
 
+## Leases after a merge
+
+Renewals are not on disk, so every merge used to assume a full lease. During a rolling restart a majority then always held a fresh one, and a dead owner's
+database stayed locked until the restarts ended.
+
+| Option | Outcome |
+|---|---|
+| Store each expiry | Not built. It needs a write for each lapsed lease, and an empty disk has none |
+| Take the longest remaining lease of the sources, if enough of them vote | Chosen. They intersect every majority that renewed under an earlier generation, as they do for records |
+
+The remaining time counts from the listing, not from the end of the merge, so a long copy does not extend it. When two members restart together, each can be among the other's first
+three sources. The node then waits up to 200 ms for the missing voter. `TestPromiseRollingRestartDoesNotDelayTakeover` opens within the lease plus 1 s, and its case
+"two of five" fails without that wait. With too few voters the full lease remains.
+
 ## Silent sources
 
 A restarted node asks the sources of six groups at a time, to pace its handshakes. A group kept its slot for the 3 s timeout in two cases. One was

@@ -48,20 +48,12 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 			break // That source fetches the map sooner than a node that is down answers.
 		}
 	}
-	requiredCount := int(row.SourceCount)
-	if len(others) >= len(row.Members) && hasAllAnswers(collector) && n.locks.GetMergedGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index) {
-		// The new member was swapped out and back in. It has read all other copies, so its own counts.
-		requiredCount--
+	requiredCount := n.countRequiredSources(clusterMap, row, collector, sources)
+	if lacksMember() {
+		requiredCount = max(requiredCount, len(sources)+1)
 	}
 	var awaited []placement.NodeID
 	var err error
-	// All replaced members together stand for one member, however many blank members have answered.
-	isReplaced := func(source fanout.Response) bool {
-		return slices.Contains(placement.ListNodes(row.Replaced), source.Node)
-	}
-	if lacksMember() || len(slices.DeleteFunc(slices.Clone(sources), isReplaced)) < int(row.SourceCount)-1 {
-		requiredCount = max(requiredCount, len(sources)+1)
-	}
 	if len(sources) < requiredCount {
 		awaited = slices.DeleteFunc(others, func(node placement.NodeID) bool { return hasResponse(collector.Successes, node) })
 		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
@@ -71,6 +63,23 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	defer g.mutex.Unlock()
 	g.awaitedNodes = awaited
 	return sources, err
+}
+
+// countRequiredSources returns the size that sources, a selection from collector, must have.
+func (n *Node) countRequiredSources(clusterMap *placement.Map, row *placement.Group, collector *fanout.Collector, sources []fanout.Response) int {
+	// All replaced members together stand for one member, however many blank members have answered.
+	isReplaced := func(source fanout.Response) bool {
+		return slices.Contains(placement.ListNodes(row.Replaced), source.Node)
+	}
+	if len(slices.DeleteFunc(slices.Clone(sources), isReplaced)) < int(row.SourceCount)-1 {
+		return max(int(row.SourceCount), len(sources)+1)
+	}
+	hasOwnCopy := n.locks.GetMergedGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
+	if hasOwnCopy && hasAllAnswers(collector) && len(collector.Successes)+len(collector.Failures) >= len(row.Members) {
+		// The new member was swapped out and back in. It has read all other copies, so its own counts.
+		return int(row.SourceCount) - 1
+	}
+	return int(row.SourceCount)
 }
 
 // addReplacedMembers returns the nodes that a new member asks, and how many of their
