@@ -20,6 +20,9 @@ Nothing on a restored disk can show that it is old. Some other machine has to re
 Shard files have no position. A stale file has a lower generation than the shard log expects, and a read names the version that the checkpoint
 requires. `TestOldShardsAreRepaired` passes on 0.1.0 too.
 
+At first an old shard log disqualified the whole disk. Two of three nodes that had lost only `shards/` then blocked every merge, although their commit logs were provably
+current, and `TestDamagedLogIsRepaired` failed. The node now logs that case and stays a source.
+
 ## Who decides
 
 The first plan had the monitor compare each heartbeat with its record. A delayed heartbeat of an intact node carries an older position, so that would have

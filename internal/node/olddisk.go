@@ -67,7 +67,7 @@ func (n *Node) checkDisk(position wire.DiskPosition) {
 	if !n.diskCheck.hasIncarnation.Load() && !slices.ContainsFunc(clusterMap.Groups, isMerged) {
 		return
 	}
-	if actual := n.getDiskRecord().Position; actual.IsBehind(reported) && !n.diskCheck.isOld.Swap(true) {
+	if actual := n.getDiskRecord().Position; actual.IsCommitLogBehind(reported) && !n.diskCheck.isOld.Swap(true) {
 		n.options.Logger.Error("the data directory is older than what this node has reported; it is no source for other nodes until it has caught up",
 			"position", actual, "reported_position", reported)
 		channels.Notify(n.heartbeatRequest)
@@ -103,6 +103,10 @@ func (n *Node) beginIncarnation(generation uint64) error {
 	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) {
 		return nil
 	}
+	if actual.IsBehind(reported) && !actual.IsCommitLogBehind(reported) {
+		n.options.Logger.Error("the shard log is older than what this node has reported; its shards are repaired from other replicas",
+			"position", actual, "reported_position", reported)
+	}
 	// The map version alone suffices unless the monitors have been restored too.
 	incarnation := clusterMap.Version
 	for _, position := range actual.MergePosition(reported) {
@@ -136,7 +140,7 @@ func (n *Node) excludeOldSources(clusterMap *placement.Map, collector *fanout.Co
 	}
 	n.checkDisk(witnessed[n.options.ID])
 	collector.Successes = slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool {
-		isBehind := func(record wire.DiskRecord) bool { return record.Position.IsBehind(witnessed[response.Node]) }
+		isBehind := func(record wire.DiskRecord) bool { return record.Position.IsCommitLogBehind(witnessed[response.Node]) }
 		// A source that knows of its old disk answers only after an operator has accepted it.
 		isAccepted := clusterMap.GetNode(response.Node).OldDisk.BootID == response.Reply.Clock.BootID
 		if isAccepted || !slices.ContainsFunc(response.Reply.Body.(*wire.LockList).Disks.Unverified, isBehind) {

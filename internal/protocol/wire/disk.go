@@ -37,6 +37,12 @@ func (p DiskPosition) MergePosition(other DiskPosition) DiskPosition {
 // IsBehind reports whether any log has an earlier position than in other.
 func (p DiskPosition) IsBehind(other DiskPosition) bool { return p.MergePosition(other) != p }
 
+// IsCommitLogBehind is IsBehind for the commit log and the chunk log. An old shard log
+// can hide no commit, because the checkpoint names the version that each shard must have.
+func (p DiskPosition) IsCommitLogBehind(other DiskPosition) bool {
+	return p.IsBehind(DiskPosition{other[0], other[1]})
+}
+
 // DiskRecord says that the disk of Node has reached Position. Nodes and monitors store it, so its encoding is a disk format.
 type DiskRecord struct {
 	Node     placement.NodeID
