@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -47,7 +48,7 @@ func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, n
 		}
 	}
 	return n.applyGuarded(&request.Guard, now, func(l *lease) (wal.Sequence, error) {
-		if err := l.database.CheckConflict(request.Epoch, record.Position); err != nil {
+		if err := acceptor.CheckConflict(request.Name, l.database.GetSlot(record.LSN), request.Epoch, record.Position); err != nil {
 			return 0, err
 		}
 		return l.database.PutRecord(request.Epoch, record)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -19,31 +19,14 @@ import (
 // a generation also sees every write that an older generation admitted.
 type group struct {
 	mutex sync.Mutex
-	// mergedGeneration is the generation of this process's latest merge, or 0.
-	mergedGeneration uint64
-	// mergeTime is the node's clock at the end of that merge, and latestTime the highest at which the group was locked.
-	mergeTime, latestTime time.Duration
-	// assumedExpiry ends the full lease that is assumed for every unreleased lock after a merge from too few voters.
-	assumedExpiry time.Duration
-	leases        map[string]*lease
+	acceptor.Member
+	leases map[string]*lease
 	// isBusy is set while the group has a maintenance goroutine.
 	isBusy              bool
 	isReconciliationDue bool
 	awaitedNodes        []placement.NodeID
 	// incompleteLogs are the databases that the next reconciliation merges although they may have owners.
 	incompleteLogs []wire.NameHash
-}
-
-// isVoterLocked reports whether this process has merged the group since it last joined it.
-func (g *group) isVoterLocked(row *placement.Group, node placement.NodeID) bool {
-	member, isMember := row.FindMember(node)
-	return isMember && g.mergedGeneration >= member.Joined
-}
-
-// inheritLease makes the lease of database last at least until expiry. Its holder is unknown, so no contender can end it early.
-func (g *group) inheritLease(database *logstore.Database, expiry time.Duration) {
-	l := g.ensureLease(database)
-	l.expiry, l.holderToken = max(l.expiry, expiry), 0
 }
 
 // voter is a locked group in which the node may answer for one database.
@@ -58,21 +41,12 @@ type voter struct {
 }
 
 // lockVoter locks the group of route if the node may vote in it. The caller unlocks voter.mutex.
-//
-// A generation above the node's own is accepted: a member that stays in the
-// group keeps voting across changes, and route.Joined shows that it has stayed.
 func (n *Node) lockVoter(route *wire.Route) (voter, error) {
 	return n.lockVoterAt(route, n.options.Clock())
 }
 
-// resolveGroup returns the index of the group that route names.
 func (n *Node) resolveGroup(route *wire.Route) (placement.GroupIndex, error) {
-	layout := n.clusterMap.Load().Layout
-	index := layout.ResolveLogGroup(route.Name, route.Group)
-	if uint32(index) >= layout.GroupCount || route.Group != layout.GetLogGroup(route.Name, index) {
-		return 0, fmt.Errorf("%w: log group %d of %q, with %d groups", wire.StatusInvalid, route.Group, route.Name, layout.GroupCount)
-	}
-	return index, nil
+	return acceptor.ResolveGroup(n.clusterMap.Load().Layout, route)
 }
 
 // lockVoterAt is lockVoter for a caller that has just read the node's clock, which costs a system call.
@@ -85,41 +59,29 @@ func (n *Node) lockVoterAt(route *wire.Route, now time.Duration) (voter, error) 
 	g.mutex.Lock()
 	clusterMap := n.clusterMap.Load()
 	row := clusterMap.Groups[index]
-	err = n.checkGeneration(row, route.Generation)
-	if member, _ := row.FindMember(n.options.ID); err == nil && (member.Joined != route.Joined || !g.isVoterLocked(row, n.options.ID)) {
-		err = fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, index, row.Generation)
+	if err = n.checkGeneration(row, route.Generation); err == nil {
+		err = g.CheckVoter(row, n.options.ID, route.Joined)
 	}
 	if err != nil {
 		g.mutex.Unlock()
 		return voter{}, err
 	}
-	g.latestTime = max(g.latestTime, now)
-	return voter{g, n, route.Name, index, route.Group == placement.HomeGroup, g.latestTime, clusterMap.LeaseDuration}, nil
+	return voter{g, n, route.Name, index, route.Group == placement.HomeGroup, g.AdvanceTime(now), clusterMap.LeaseDuration}, nil
 }
 
 // lockHomeVoter is lockVoter for a request that concerns the lock object.
 func (n *Node) lockHomeVoter(route *wire.Route) (voter, error) {
-	if err := checkHomeRoute(route, true); err != nil {
+	if err := acceptor.CheckHomeRoute(route, true); err != nil {
 		return voter{}, err
 	}
 	return n.lockVoter(route)
 }
 
-func checkHomeRoute(route *wire.Route, expectsHome bool) error {
-	if isHome := route.Group == placement.HomeGroup; isHome != expectsHome {
-		return fmt.Errorf("%w: the request does not apply to log group %d of %q", wire.StatusInvalid, route.Group, route.Name)
-	}
-	return nil
-}
-
 func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
-	if generation < row.Generation {
-		return fmt.Errorf("%w: group %d is at %d, not %d", wire.StatusStaleGeneration, row.Index, row.Generation, generation)
-	}
 	if generation > row.Generation {
 		channels.Notify(n.heartbeatRequest)
 	}
-	return nil
+	return acceptor.CheckGeneration(row, generation)
 }
 
 // checkSource returns nil if the node's disk has been complete for the group at some time since

@@ -67,7 +67,7 @@ func (n *Node) isVoter(index placement.GroupIndex) bool {
 	g := &n.groups[index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.isVoterLocked(n.clusterMap.Load().Groups[index], n.options.ID)
+	return g.IsVoter(n.clusterMap.Load().Groups[index], n.options.ID)
 }
 
 // readRequiredCheckpoint returns the stored checkpoint, or the one that the commit of a load implies.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -13,16 +14,11 @@ import (
 // maxHostSize is the limit in bytes of wire.Owner.Host.
 const maxHostSize = 255
 
-// lease is the volatile part of a lock object. Outside the home group, expiry only shows that the owner has written recently.
+// lease joins a stored database with its volatile state.
 type lease struct {
+	acceptor.Lease
 	database *logstore.Database
-	expiry   time.Duration
-	// holderToken is the owner that may replace or end the lease before expiry, or 0. It is not the
-	// lock's: a merge can store the lock of a contender while an owner with a lower epoch is alive.
-	holderToken  uint64
-	renewalCount uint64
-	// emptyState is set once a pass of forgetEmptyLogs has found no data.
-	emptyState *emptyLogState
+	emptyLog acceptor.EmptyLog
 }
 
 // findLease returns the lease of the voter's database, or nil if the node has no lock object for it.
@@ -37,15 +33,21 @@ func (v *voter) findLease() *lease {
 	return v.ensureLease(database)
 }
 
+// peekLease is ensureLease for a caller that changes nothing, so that an idle database needs no entry in g.leases.
+func (g *group) peekLease(database *logstore.Database) *lease {
+	if l := g.leases[database.GetName()]; l != nil {
+		return l
+	}
+	return &lease{Lease: g.NewLease(), database: database}
+}
+
 func (g *group) ensureLease(database *logstore.Database) *lease {
 	if g.leases == nil {
 		g.leases = map[string]*lease{}
 	}
-	name := database.GetName()
-	if g.leases[name] == nil {
-		g.leases[name] = &lease{database: database, expiry: g.assumedExpiry}
-	}
-	return g.leases[name]
+	l := g.peekLease(database)
+	g.leases[database.GetName()] = l
+	return l
 }
 
 func (v *voter) findOrCreateLease() (*lease, error) {
@@ -59,17 +61,10 @@ func (v *voter) findOrCreateLease() (*lease, error) {
 	return v.findLease(), nil
 }
 
-func (l *lease) getRemaining(lock wire.Lock, now time.Duration) time.Duration {
-	if lock.Epoch == 0 || lock.IsReleased {
-		return 0
-	}
-	return max(l.expiry-now, 0)
-}
-
 func (l *lease) getState(now time.Duration) *wire.LockState {
-	state := &wire.LockState{Name: l.database.GetName(), RenewalCount: l.renewalCount}
+	state := &wire.LockState{Name: l.database.GetName(), RenewalCount: l.GetRenewalCount()}
 	state.Lock, state.Checkpoint, state.Last = l.database.GetState()
-	state.RemainingLease = l.getRemaining(state.Lock, now)
+	state.RemainingLease = l.GetRemaining(state.Lock, now)
 	return state
 }
 
@@ -77,29 +72,21 @@ func (l *lease) getState(now time.Duration) *wire.LockState {
 func (v *voter) grantLease(l *lease, lock wire.Lock) (wal.Sequence, error) {
 	sequence, err := l.database.SetLock(lock)
 	if err == nil {
-		l.expiry, l.holderToken = v.now+v.leaseDuration, lock.Owner.Token
+		l.GrantUntil(v.now+v.leaseDuration, lock.Owner.Token)
 	}
 	return sequence, err
 }
 
-// admitOwner returns the lease if claim is current. Only the winner of a
-// majority sends a claim, so a member that missed its Acquire adopts it.
+// admitOwner returns the lease if claim is current.
 func (v *voter) admitOwner(claim *wire.Claim) (*lease, error) {
 	l, err := v.findOrCreateLease()
 	if err != nil {
 		return nil, err
 	}
-	lock := l.database.GetLock()
-	isHolder := claim.Epoch == lock.Epoch && claim.Token == lock.Owner.Token
-	if claim.Epoch < lock.Epoch || isHolder && lock.IsReleased {
-		return nil, fmt.Errorf("%w: epoch %d of %q; the lock has epoch %d, released: %t",
-			wire.StatusStaleEpoch, claim.Epoch, v.name, lock.Epoch, lock.IsReleased)
+	needsGrant, err := l.AdmitClaim(l.database.GetLock(), claim)
+	if needsGrant {
+		_, err = v.grantLease(l, wire.Lock{Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}})
 	}
-	if isHolder {
-		l.holderToken = claim.Token
-		return l, nil
-	}
-	_, err = v.grantLease(l, wire.Lock{Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}})
 	return l, err
 }
 
@@ -128,20 +115,14 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 	if err != nil {
 		return nil, 0, err
 	}
-	lock := l.database.GetLock()
-	isSameOwner := request.Owner.Token == lock.Owner.Token
-	if remaining := l.getRemaining(lock, v.now); remaining > 0 && (!isSameOwner || l.holderToken != request.Owner.Token) {
-		return nil, 0, fmt.Errorf("%w: epoch %d of %q, for another %v", wire.StatusLeaseHeld, lock.Epoch, v.name, remaining)
-	}
-	if request.Epoch < lock.Epoch || request.Epoch == lock.Epoch && !isSameOwner || isSameOwner && lock.IsReleased {
-		return nil, 0, fmt.Errorf("%w: cannot grant epoch %d of %q after epoch %d", wire.StatusStaleEpoch, request.Epoch, v.name, lock.Epoch)
+	if err := l.CheckAcquire(l.database.GetLock(), request, v.now); err != nil {
+		return nil, 0, err
 	}
 	sequence, err := v.grantLease(l, wire.Lock{Epoch: request.Epoch, Owner: request.Owner})
 	return l.getState(v.now), sequence, err
 }
 
-// renewLeases waits for no disk. A renewal also revives an expired lease, since
-// an unchanged epoch shows that this member has granted it to nobody else.
+// renewLeases waits for no disk.
 func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.RenewResult {
 	result := &wire.RenewResult{Statuses: make([]wire.Status, len(request.Claims))}
 	for index := range request.Claims {
@@ -161,8 +142,7 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) error {
 	defer v.mutex.Unlock()
 	l, err := v.admitOwner(claim)
 	if err == nil {
-		l.expiry = v.now + v.leaseDuration
-		l.renewalCount++
+		l.RenewUntil(v.now + v.leaseDuration)
 	}
 	return err
 }
@@ -174,15 +154,7 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 	}
 	defer v.mutex.Unlock()
 	l := v.findLease()
-	if l == nil {
-		return 0, nil
-	}
-	if lock := l.database.GetLock(); lock.Owner.Token == request.Token && lock.Epoch > request.Epoch {
-		// The sender never won this epoch, so an earlier owner may be alive. A released
-		// lock would tell a merging member that there is no lease to assume.
-		if l.holderToken == request.Token {
-			l.expiry = v.now
-		}
+	if l == nil || l.WithdrawGrant(l.database.GetLock(), &request.Claim, v.now) {
 		return 0, nil
 	}
 	return l.releaseLock(request.Token)
@@ -191,7 +163,7 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 // releaseLock ends the lease if token holds it.
 func (l *lease) releaseLock(token uint64) (wal.Sequence, error) {
 	lock := l.database.GetLock()
-	if lock.Owner.Token != token || lock.IsReleased {
+	if !acceptor.CanRelease(lock, token) {
 		return l.database.GetSequence(), nil
 	}
 	lock.IsReleased = true

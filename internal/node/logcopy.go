@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
@@ -18,30 +18,14 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// localIndex is the index of the node's own log among those of a merge. The logs of merge.sources follow it.
-const localIndex = 0
-
 // merge copies databases of one group from the same other members.
 type merge struct {
 	node       *Node
 	groupIndex placement.GroupIndex
 	sources    []transport.Endpoint
-	// intactCount is the number of logs that must remain without the corrupt ones.
-	intactCount int
-	// isBlank says that the local log does not count toward intactCount.
-	isBlank bool
+	copies     catchup.Copies
 	// listTime is the node's clock after the sources reported their remaining leases.
 	listTime time.Duration
-}
-
-// isSufficientWithout reports whether the logs still include every commit without those
-// at corruptIndexes. A corrupt source is the one bad disk, so the local log can stand in for it.
-func (m *merge) isSufficientWithout(corruptIndexes []int) bool {
-	remainingCount := 1 + len(m.sources) - len(corruptIndexes)
-	if m.isBlank && !slices.Contains(corruptIndexes, localIndex) {
-		remainingCount--
-	}
-	return remainingCount >= m.intactCount
 }
 
 // mergeDatabases merges each selected database of the members whose responses to request are firstPages.
@@ -52,7 +36,8 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 	if err != nil {
 		return err
 	}
-	m := merge{node: n, groupIndex: request.Group, intactCount: intactCount, isBlank: n.checkSource(request.Group) != nil, listTime: n.options.Clock()}
+	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
+	m := merge{node: n, groupIndex: request.Group, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
 		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
@@ -94,14 +79,14 @@ func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error 
 	}
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
-		err = union.FetchPayloads(ctx, m.isSufficientWithout)
+		err = union.FetchPayloads(ctx, m.copies.IsSufficientWithout)
 	}
 	if err == nil {
 		err = m.storeUnion(database, union)
 	}
 	var chunks []wire.ChunkID
 	if err == nil {
-		chunks = append(union.ListChunksMissingFrom(localIndex), database.ListCorruptChunks()...)
+		chunks = append(union.ListChunksMissingFrom(catchup.LocalIndex), database.ListCorruptChunks()...)
 		err = m.copyChunks(ctx, database, chunks)
 	}
 	if err == nil && len(chunks) > 0 {
@@ -117,7 +102,7 @@ func (m *merge) mergeLockLocked(g *group, database *logstore.Database, remote *w
 	local := database.GetLock()
 	merged := commitlog.MergeLocks(local, remote.Lock)
 	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
-		g.inheritLease(database, m.listTime+min(remote.RemainingLease, m.node.clusterMap.Load().LeaseDuration))
+		g.ensureLease(database).InheritUntil(m.listTime + min(remote.RemainingLease, m.node.clusterMap.Load().LeaseDuration))
 	}
 	if merged == local {
 		return 0, nil
@@ -169,12 +154,12 @@ func (m *merge) copyChunk(ctx context.Context, database *logstore.Database, id w
 		case err == nil:
 			return database.PutChunk(id, chunk.Payload)
 		case errors.Is(err, wire.StatusCorrupt):
-			corruptIndexes, corruption = append(corruptIndexes, localIndex+1+offset), err
+			corruptIndexes, corruption = append(corruptIndexes, catchup.LocalIndex+1+offset), err
 		case !errors.Is(err, wire.StatusNotFound):
 			failure = err
 		}
 	}
-	if m.isSufficientWithout(corruptIndexes) {
+	if m.copies.IsSufficientWithout(corruptIndexes) {
 		return failure
 	}
 	return errors.Join(failure, corruption)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
@@ -67,14 +66,12 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 		}
 		return nil
 	}
-	if g.mergedGeneration < clusterMap.GetNode(n.options.ID).OldDisk.Version {
-		g.mergedGeneration = 0 // The disk was found to be old after that merge.
+	if g.CatchUpGeneration < clusterMap.GetNode(n.options.ID).OldDisk.Version {
+		g.CatchUpGeneration = 0 // The disk was found to be old after that merge.
 	}
-	// After a removal, every remaining member merges, so that each record is on a quorum of the smaller group.
-	isRemoval := !slices.ContainsFunc(row.Members, func(member placement.Member) bool { return member.Joined == row.ChangeGeneration })
-	if isVoter := g.isVoterLocked(row, n.options.ID); !isVoter || isRemoval && g.mergedGeneration < row.ChangeGeneration {
+	if g.NeedsCatchUp(row, n.options.ID) {
 		// The merge after a removal can wait indefinitely for a lost disk. The voters restore the copies of their logs meanwhile.
-		reconciles := isVoter && g.isReconciliationDue
+		reconciles := g.IsVoter(row, n.options.ID) && g.isReconciliationDue
 		return func() error {
 			err := n.mergeGroup(clusterMap, row)
 			if err != nil && reconciles {
@@ -120,7 +117,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 func (n *Node) dropGroup(index placement.GroupIndex) error {
 	g := &n.groups[index]
 	g.mutex.Lock()
-	g.mergedGeneration, g.leases, g.awaitedNodes = 0, nil, nil
+	g.CatchUpGeneration, g.leases, g.awaitedNodes = 0, nil, nil
 	g.mutex.Unlock()
 	return n.locks.DropGroup(index)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -46,9 +47,10 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	defer g.mutex.Unlock()
 	if !knowsLeases {
 		// After a removal too: the lease may rest on members that have left.
-		g.leases, g.assumedExpiry = nil, n.options.Clock()+clusterMap.LeaseDuration
+		g.leases = nil
+		g.AssumeLeases(n.options.Clock() + clusterMap.LeaseDuration)
 	}
-	g.mergedGeneration, g.mergeTime = row.Generation, n.options.Clock()
+	g.FinishCatchUp(row.Generation, n.options.Clock())
 	channels.Notify(n.heartbeatRequest)
 	return nil
 }
@@ -71,7 +73,7 @@ func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awa
 // up may wait for mergeRequestTimeout. It asks them all the same, but only delays other such groups.
 func (n *Node) acquireSourceSlot(row *placement.Group) chan struct{} {
 	n.sourceSlots <- struct{}{}
-	if countUpNodes(n.clusterMap.Load(), n.listOtherMembers(row)) >= int(row.SourceCount) {
+	if catchup.CountUpNodes(n.clusterMap.Load(), catchup.ListOtherMembers(row, n.options.ID)) >= int(row.SourceCount) {
 		return n.sourceSlots
 	}
 	<-n.sourceSlots

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -47,7 +48,7 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 		if v.isHome {
 			return nil
 		}
-		return v.checkReading(request.Reading, retentionLeaseCount*v.leaseDuration)
+		return v.checkReading(request.Reading, acceptor.GetRetention(v.leaseDuration))
 	}
 	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *logstore.Database) (err error) {
 		if database != nil {
@@ -85,7 +86,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	if err := n.checkSource(request.Group); err != nil {
 		return nil, err
 	}
-	list := &wire.LockList{IsLastPage: true, IsVoter: g.isVoterLocked(n.clusterMap.Load().Groups[request.Group], n.options.ID)}
+	list := &wire.LockList{IsLastPage: true, IsVoter: g.IsVoter(n.clusterMap.Load().Groups[request.Group], n.options.ID)}
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not merged group %d", wire.StatusNotReady, request.Group)
 	}
@@ -102,11 +103,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 			list.IsLastPage = false
 			break
 		}
-		l := g.leases[name]
-		if l == nil {
-			l = &lease{database: database, expiry: g.assumedExpiry}
-		}
-		list.Locks = append(list.Locks, *l.getState(now))
+		list.Locks = append(list.Locks, *g.peekLease(database).getState(now))
 	}
 	return list, nil
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -44,10 +46,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 		if lock.IsReleased {
 			return checkpoint.LSN < last.LSN
 		}
-		if l := g.leases[database.GetName()]; l != nil {
-			return l.expiry <= now
-		}
-		return g.assumedExpiry <= now
+		return g.peekLease(database).IsExpired(now)
 	})
 }
 
@@ -56,7 +55,7 @@ func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIn
 	return errors.Join(
 		n.pollCheckpoints(clusterMap, index),
 		n.mergeOwnerlessLogs(clusterMap, index),
-		n.forgetEmptyLogs(clusterMap.Layout, index, retentionLeaseCount*clusterMap.LeaseDuration),
+		n.forgetEmptyLogs(clusterMap.Layout, index, acceptor.GetRetention(clusterMap.LeaseDuration)),
 	)
 }
 
@@ -65,7 +64,7 @@ func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIn
 // and trims a log whose last checkpoint this node has missed.
 func (n *Node) mergeOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
-	collector := n.listRemoteLocks(clusterMap, &request, n.listOtherMembers(clusterMap.Groups[index]))
+	collector := n.listRemoteLocks(clusterMap, &request, catchup.ListOtherMembers(clusterMap.Groups[index], n.options.ID))
 	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)

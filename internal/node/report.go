@@ -74,8 +74,8 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]
 		g.mutex.Lock()
-		if report.AwaitedNodes = g.awaitedNodes; g.isVoterLocked(row, n.options.ID) {
-			report.MergedGeneration = g.mergedGeneration
+		if report.AwaitedNodes = g.awaitedNodes; g.IsVoter(row, n.options.ID) {
+			report.MergedGeneration = g.CatchUpGeneration
 		}
 		g.mutex.Unlock()
 		isChanging := row.ChangeGeneration != 0 || row.Leaving != 0

@@ -1,13 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -24,7 +24,7 @@ const (
 
 // trimLog needs no epoch, because a checkpoint that a majority holds is final.
 func (n *Node) trimLog(request *wire.TrimLog) error {
-	if err := checkHomeRoute(&request.Route, false); err != nil {
+	if err := acceptor.CheckHomeRoute(&request.Route, false); err != nil {
 		return err
 	}
 	v, err := n.lockVoter(&request.Route)
@@ -77,38 +77,23 @@ func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map,
 	ctx, cancel := context.WithTimeout(ctx, lateProbeTimeout)
 	defer cancel()
 	probes.AwaitAll(ctx)
-	return selectTrimPosition(probes.Successes, home.CountMajority())
-}
-
-func selectTrimPosition(probes []fanout.Response, majority int) wire.Position {
-	positions := make([]wire.Position, len(probes))
-	for index, probe := range probes {
-		positions[index] = probe.Reply.Body.(*wire.LockState).Checkpoint.Position
+	checkpoints := make([]wire.Position, len(probes.Successes))
+	for index, probe := range probes.Successes {
+		checkpoints[index] = probe.Reply.Body.(*wire.LockState).Checkpoint.Position
 	}
-	slices.SortFunc(positions, func(left, right wire.Position) int { return cmp.Compare(right.LSN, left.LSN) })
-	return positions[majority-1]
+	return acceptor.SelectTrimPosition(checkpoints, home.CountMajority())
 }
 
-// emptyLogState is the state of a moved log without data, and the node's clock when it was first observed.
-type emptyLogState struct {
-	epoch, trimLSN uint64
-	time           time.Duration
-}
-
-// forgetEmptyLogs drops the moved logs in a group that have no data, and whose epoch and trim LSN
-// have not changed for retention. checkReading then refuses every sender that they would have stopped.
+// forgetEmptyLogs drops the moved logs in a group that have no data and have not changed for retention.
 func (n *Node) forgetEmptyLogs(layout placement.Layout, index placement.GroupIndex, retention time.Duration) error {
 	databases, g := n.listMovedLogs(layout, index), &n.groups[index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.latestTime = n.options.Clock()
+	now := g.AdvanceTime(n.options.Clock())
 	for _, database := range slices.DeleteFunc(databases, (*logstore.Database).HasData) {
 		l := g.ensureLease(database)
 		lock, checkpoint, _ := database.GetState()
-		if l.emptyState == nil || l.emptyState.epoch != lock.Epoch || l.emptyState.trimLSN != checkpoint.LSN {
-			l.emptyState = &emptyLogState{lock.Epoch, checkpoint.LSN, g.latestTime}
-		}
-		if g.latestTime-l.emptyState.time < retention {
+		if !l.emptyLog.ObserveState(lock.Epoch, checkpoint.LSN, now, retention) {
 			continue
 		}
 		isDropped, err := database.DropIfEmpty()

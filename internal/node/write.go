@@ -4,21 +4,20 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// checkDeadline rejects a write from a lapsed lease, even if this node has missed the new owner's fence.
 func (n *Node) checkDeadline(deadline wire.NodeTime, now time.Duration) error {
-	if deadline.BootID != n.bootID {
-		return fmt.Errorf("%w: it is not on the clock of this process", wire.StatusDeadlineExpired)
+	err := acceptor.CheckDeadline(deadline, wire.NodeTime{BootID: n.bootID, Time: now})
+	// A live owner also sends a deadline from before the node's restart, so that is no fenced write.
+	if err != nil && deadline.BootID == n.bootID {
+		return n.counters.countRejection(err)
 	}
-	if now >= deadline.Time {
-		return n.counters.countRejection(fmt.Errorf("%w: %v ago", wire.StatusDeadlineExpired, now-deadline.Time))
-	}
-	return nil
+	return err
 }
 
 // applyGuarded calls apply atomically with the checks of generation, deadline, epoch and lease.
@@ -43,8 +42,8 @@ func (v *voter) admitWrite(claim *wire.Claim) (*lease, error) {
 		return v.admitEpoch(claim.Epoch, claim.Reading, v.leaseDuration)
 	}
 	l, err := v.admitOwner(claim)
-	if err == nil && v.now >= l.expiry {
-		err = fmt.Errorf("%w: %v ago, for %q", wire.StatusLeaseExpired, v.now-l.expiry, claim.Name)
+	if err == nil {
+		err = l.CheckExpiry(claim.Name, v.now)
 	}
 	return l, err
 }
@@ -57,7 +56,7 @@ func checkPayloadSize(payload []byte) error {
 }
 
 func (n *Node) setCheckpoint(request *wire.SetCheckpoint) (wal.Sequence, error) {
-	if err := checkHomeRoute(&request.Route, true); err != nil {
+	if err := acceptor.CheckHomeRoute(&request.Route, true); err != nil {
 		return 0, err
 	}
 	if count, limit := len(request.Checkpoint.ShardVersions), n.clusterMap.Load().Layout.ShardCount; count > int(limit) {

@@ -35,7 +35,7 @@ func listMoveMutations() []mutation {
 			Path: "internal/client/quorum/own_record.go", Function: "appendLateBarrier", Statement: "return",
 		}, "TestRuleReacquisitionEndsWithBarrier", "a barrier was sent"},
 		{"majority for a trim", harness.Patch{
-			Path: "internal/node/trim.go", Function: "selectTrimPosition", Statement: "majority = 1",
+			Path: "internal/node/acceptor/log.go", Function: "SelectTrimPosition", Statement: "majority = 1",
 		}, "TestRuleTrimNeedsCheckpointOnMajority", "checkpoint on two members"},
 		{"poll for a trim", harness.Patch{
 			Path: "internal/node/trim.go", Function: "pollCheckpoints", Statement: "return nil",
@@ -47,16 +47,16 @@ func listMoveMutations() []mutation {
 			Path: "internal/client/quorum/recovery.go", Function: "rereadHome", Statement: "reader.term = s.client.startLeaseTerm(); return reader, nil",
 		}, "TestRuleNewReadingsRereadHome", "number of records sent below the checkpoint"},
 		{"check of the clock reading", harness.Patch{
-			Path: "internal/node/seal.go", Function: "checkReading", Statement: "return nil",
+			Path: "internal/node/acceptor/clock.go", Function: "CheckReading", Statement: "return nil",
 		}, "TestRuleForgottenEpochAdmitsNoStaleOwner", "after it granted epoch"},
 		{"confirmation of the clock reading", harness.Patch{
 			Path: "internal/client/quorum/lease.go", Function: "buildGuard", Statement: "s.term.Load().readings = s.client.copyClockReadings()",
 		}, "TestRuleForgottenEpochAdmitsNoStaleOwner", "after it granted epoch"},
 		{"age limit of an append's reading", harness.Patch{
-			Path: "internal/node/seal.go", Function: "checkReading", Statement: "maxAge = retentionLeaseCount * v.leaseDuration",
+			Path: "internal/node/seal.go", Function: "checkReading", Statement: "maxAge = acceptor.GetRetention(v.leaseDuration)",
 		}, "TestPromiseLogGroupRejectsLapsedLease", "commit after the lease"},
 		{"comparison of a reading with the merge", harness.Patch{
-			Path: "internal/node/seal.go", Function: "checkReading", Statement: "v.mergeTime = 0",
+			Path: "internal/node/acceptor/clock.go", Function: "CheckReading", Statement: "m.catchUpTime = 0",
 		}, "TestRuleReadingMustFollowMerge", "from before the merge"},
 		{"retention", harness.Patch{
 			Path: "internal/node/trim.go", Function: "forgetEmptyLogs", Statement: "retention = 0",

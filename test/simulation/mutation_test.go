@@ -18,11 +18,11 @@ type mutation struct {
 func listMutations() []mutation {
 	return []mutation{
 		{"epoch check", harness.Patch{
-			Path: "internal/node/lease.go", Function: "admitOwner",
-			Statement: "if l := v.findLease(); l != nil && claim.Epoch < l.database.GetLock().Epoch { return l, nil }",
+			Path: "internal/node/acceptor/lease.go", Function: "AdmitClaim",
+			Statement: "if claim.Epoch < lock.Epoch { return false, nil }",
 		}, "TestPromiseEpochFencesOwner", "after it granted epoch"},
 		{"deadline check", harness.Patch{
-			Path: "internal/node/write.go", Function: "checkDeadline", Statement: "return nil",
+			Path: "internal/node/acceptor/clock.go", Function: "CheckDeadline", Statement: "return nil",
 		}, "TestPromiseNodesRejectLapsedLease", "after the lease had lapsed"},
 		{"barrier", harness.Patch{
 			Path: "internal/client/quorum/recovery.go", Function: "appendBarrier",
@@ -35,7 +35,7 @@ func listMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
 		}, "TestRuleNoNodeVotesUnmerged", "does not see exactly the acknowledged commits"},
 		{"generation check", harness.Patch{
-			Path: "internal/node/group.go", Function: "checkGeneration", Statement: "return nil",
+			Path: "internal/node/acceptor/route.go", Function: "CheckGeneration", Statement: "return nil",
 		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
 		{"shard version check of reads", harness.Patch{
 			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MinVersion = 0",

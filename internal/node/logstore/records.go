@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -41,16 +42,15 @@ func (r *indexedRecord) getHeader() wire.LogEntry {
 	return wire.LogEntry{Epoch: r.epoch, Record: wire.Record{Position: position, PreviousChecksum: r.previousChecksum, OriginEpoch: r.originEpoch}}
 }
 
-// CheckConflict wraps wire.StatusConflict if PutRecord would keep something other than the record at position.
-func (d *Database) CheckConflict(epoch uint64, position wire.Position) error {
+// GetSlot returns what the log holds for lsn.
+func (d *Database) GetSlot(lsn uint64) acceptor.Slot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	index, isFound := d.findRecordLocked(position.LSN)
-	if isFound && d.records[index].epoch >= epoch && d.records[index].checksum != position.Checksum ||
-		position.LSN <= d.checkpoint.LSN && position != d.checkpoint.Position {
-		return fmt.Errorf("%w: LSN %d of %q under epoch %d", wire.StatusConflict, position.LSN, d.name, epoch)
+	slot := acceptor.Slot{Trimmed: d.checkpoint.Position}
+	if index, isFound := d.findRecordLocked(lsn); isFound {
+		slot.HasRecord, slot.Epoch, slot.Checksum = true, d.records[index].epoch, d.records[index].checksum
 	}
-	return nil
+	return slot
 }
 
 // PutRecord is a mutator that copies record. For each LSN the entry with the

@@ -1,0 +1,63 @@
+// Package acceptor holds the rules by which a member of a group accepts or refuses a request.
+//
+// It has no I/O, clock or mutex. The caller passes in the cluster map, the time and the stored state,
+// and holds the group's mutex from a check until it has stored what the check allowed.
+package acceptor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Member is the volatile state of one process in one group. The zero value does not vote.
+type Member struct {
+	// CatchUpGeneration is the generation of the process's latest catch-up, or 0.
+	CatchUpGeneration uint64
+	// catchUpTime is the node's clock at the end of that catch-up, and latestTime the highest that a rule has used.
+	catchUpTime, latestTime time.Duration
+	// assumedExpiry ends the full lease that is assumed for every unreleased lock after a catch-up from too few voters.
+	assumedExpiry time.Duration
+}
+
+// FinishCatchUp records that the member has all that its group acknowledged before generation.
+func (m *Member) FinishCatchUp(generation uint64, now time.Duration) {
+	m.CatchUpGeneration, m.catchUpTime = generation, now
+}
+
+// AssumeLeases sets the expiry of the leases that NewLease returns.
+func (m *Member) AssumeLeases(expiry time.Duration) { m.assumedExpiry = expiry }
+
+// NewLease returns the lease of a database about which the process has had no request.
+func (m *Member) NewLease() Lease { return Lease{expiry: m.assumedExpiry} }
+
+// AdvanceTime returns the highest now so far. A request reads the clock before it
+// gets the mutex, and must not be checked at an earlier time than its predecessor.
+func (m *Member) AdvanceTime(now time.Duration) time.Duration {
+	m.latestTime = max(m.latestTime, now)
+	return m.latestTime
+}
+
+// IsVoter reports whether the process has caught up since node last joined the group.
+func (m *Member) IsVoter(row *placement.Group, node placement.NodeID) bool {
+	member, isMember := row.FindMember(node)
+	return isMember && m.CatchUpGeneration >= member.Joined
+}
+
+// NeedsCatchUp reports whether node, which is a member of row, must catch up. After a
+// removal even a voter must, so that each record is on a quorum of the smaller group.
+func (m *Member) NeedsCatchUp(row *placement.Group, node placement.NodeID) bool {
+	isRemoval := !slices.ContainsFunc(row.Members, func(member placement.Member) bool { return member.Joined == row.ChangeGeneration })
+	return !m.IsVoter(row, node) || isRemoval && m.CatchUpGeneration < row.ChangeGeneration
+}
+
+// CheckVoter returns nil if node votes under the membership that began at generation joined.
+func (m *Member) CheckVoter(row *placement.Group, node placement.NodeID, joined uint64) error {
+	if member, _ := row.FindMember(node); member.Joined != joined || !m.IsVoter(row, node) {
+		return fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, row.Index, row.Generation)
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+package catchup
+
+import "slices"
+
+// LocalIndex is the index of the node's own log among the copies that it reads. The sources' logs follow it.
+const LocalIndex = 0
+
+// Copies describes the logs from which a node builds the union for one database.
+type Copies struct {
+	SourceCount int
+	// IntactCount is the number of logs that must remain without the corrupt ones.
+	IntactCount int
+	// IsLocalBlank says that the local log does not count toward IntactCount.
+	IsLocalBlank bool
+}
+
+// IsSufficientWithout reports whether the logs still include every commit without those
+// at corruptIndexes. A corrupt source is the one bad disk, so the local log can replace it.
+func (c Copies) IsSufficientWithout(corruptIndexes []int) bool {
+	remainingCount := 1 + c.SourceCount - len(corruptIndexes)
+	if c.IsLocalBlank && !slices.Contains(corruptIndexes, LocalIndex) {
+		remainingCount--
+	}
+	return remainingCount >= c.IntactCount
+}
