@@ -115,13 +115,17 @@ func TestRevokedCertificatesAreRefused(t *testing.T) {
 	require.Contains(t, output, "Renewed shop.")
 	require.Contains(t, readFile(t, cluster.GetNode(0).GetPath(".log")), "is revoked")
 	application.MustExecute(insertRows(11, 11))
-	application.ExpectOutput(selectRows, formatRows(11))
+	restartServers(t, cluster)
+	application.MustExecute(insertRows(12, 12))
+	application.ExpectOutput(selectRows, formatRows(12))
 	application.MustClose()
 
 	// Two servers miss the next revocations, and the others must find them on their disks.
 	cluster.GetNode(0).Kill()
 	cluster.GetMonitor(2).Kill()
-	require.Contains(t, runClusterCommand(cluster, "revoke", "admin"), "6 of 8 servers")
+	output = runClusterCommand(cluster, "revoke", "admin")
+	require.Contains(t, output, "6 of 8 servers")
+	require.Contains(t, output, "Renewed admin.")
 	require.NotContains(t, runClusterCommand(cluster, "revoke", "client", "--keep-current"), "Renewed")
 	runClusterCommand(cluster, "renew")
 	authorityPath := filepath.Join(cluster.Directory, "certificates", "authority.crt")
@@ -131,10 +135,16 @@ func TestRevokedCertificatesAreRefused(t *testing.T) {
 	writeFile(t, authorityPath, certificate) // Otherwise `cluster up` would deliver them.
 	cluster.Start()
 	for _, configPath := range revokedPaths {
-		expectRefused(t, cluster.ConnectNetwork(configPath), endpoints...)
+		expectPicketError(t, cluster, "certificate is not trusted", "status", "--config", configPath)
+		network := cluster.ConnectNetwork(configPath)
+		for _, endpoint := range endpoints {
+			require.ErrorIs(t, exchangeRequest(t, network, endpoint), transport.ErrUntrusted)
+		}
 	}
-	for _, configPath := range validPaths {
+	for index, configPath := range validPaths {
 		connectToServers(t, cluster, configPath)
+		options := harness.ClientOptions{Interface: harness.Driver, Database: fmt.Sprint("shop /", index), ConfigPath: configPath}
+		cluster.StartClientWithOptions(options).MustExecute(createTable)
 	}
 	cluster.Stop()
 	expectPicketError(t, cluster, "no server has confirmed", "cluster", "revoke", "--dir", cluster.Directory, "shop")

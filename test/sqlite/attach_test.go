@@ -105,10 +105,10 @@ func checkTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setu
 	c.expectOutput("SELECT count(*) FROM item, entry", "6")
 	c.close()
 	if setups[0].vfs == "picket" {
-		openConnection(t, cluster, name).expectOutput(countItems, "2")
+		expectStored(cluster, name, countItems, "2")
 	}
 	if setups[1].vfs == "picket" {
-		openConnection(t, cluster, name+"-other").expectOutput(countOtherItems, "3")
+		expectStored(cluster, name+"-other", countOtherItems, "3")
 	}
 }
 

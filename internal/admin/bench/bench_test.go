@@ -71,10 +71,13 @@ func TestSchedulesKeepTheMeanRate(t *testing.T) {
 		schedules, random := append(createSchedules(options, 0), createSchedules(options, 1)...), rand.New(rand.NewPCG(1, 2))
 		for index, expectedRate := range []float64{360, 180, 120, 180, 90, 60} {
 			var start, longGapCount float64
-			for range burstCount {
+			for burstIndex := range burstCount {
 				previous := start
 				if start = schedules[index].drawStartSeconds(random); start-previous > 2*4/expectedRate {
 					longGapCount++
+				}
+				if !isPoisson && burstIndex == 1 {
+					require.InDelta(t, expectedRate, 4/(start-previous), 1e-6)
 				}
 				for range 3 {
 					if next := schedules[index].drawStartSeconds(random); next != start {
