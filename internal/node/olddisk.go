@@ -51,7 +51,7 @@ func (n *Node) listLogs() [len(wire.DiskPosition{})]*wal.Log {
 func (n *Node) getDiskRecord() wire.DiskRecord {
 	record := wire.DiskRecord{Node: n.options.ID}
 	for index, log := range n.listLogs() {
-		record.Position[index] = log.GetPosition()
+		record.Position[index] = wire.LogPosition(log.GetPosition())
 	}
 	return record
 }

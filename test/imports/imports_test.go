@@ -17,8 +17,8 @@ const (
 var layers = [][]string{
 	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "client/spillfile", "platform/spin"},
 	{"platform/disk", "protocol/placement", "admin/sqlitefile"},
-	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "protocol/wire"},
-	{"node/acceptor", "node/catchup", "node/wal", "transport"},
+	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "protocol/wire", "node/wal"},
+	{"node/acceptor", "node/catchup", "node/walwire", "transport"},
 	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/repair", "node/shardstore/shardtest"},
 	{"admin/deployment", "node", "client/quorum", "admin/status"},

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -99,11 +100,11 @@ func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error)
 			return nil, wal.Location{}, wire.StatusNotFound
 		}
 		data, err := d.store.chunkLog.Read(chunk.location)
-		if errors.Is(err, wire.StatusCorrupt) {
+		if errors.Is(err, wal.ErrCorrupt) {
 			d.removeCorruptChunk(id, chunk.location, err)
 		}
 		if !errors.Is(err, wal.ErrReleased) {
-			return data, chunk.location, err
+			return data, chunk.location, walwire.WrapError(err)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (s *Store) evacuateCommitSegment(segment uint64) error {
 	for data, err := range s.commitLog.ReadEntries(locations) {
 		move := moves[0]
 		moves = moves[1:]
-		if errors.Is(err, wire.StatusCorrupt) {
+		if errors.Is(err, wal.ErrCorrupt) {
 			move.database.markRecordLost(move.lsn, move.location, err)
 		} else if err != nil && !errors.Is(err, wal.ErrReleased) {
 			return err

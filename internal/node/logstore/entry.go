@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -62,16 +63,16 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	switch e.kind {
 	case kindState:
 		codec.CodeInteger(c, &e.databaseID)
-		e.lock.CodeFields(c)
-		e.checkpoint.CodeFields(c)
+		(*storedLock)(&e.lock).codeFields(c)
+		(*storedCheckpoint)(&e.checkpoint).codeFields(c)
 	case kindRecord, kindLostRecord:
-		e.logEntry.CodeFields(c)
+		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindMerged:
 		codec.CodeInteger(c, &e.generation)
 	case kindDropGroup, kindResetMerged, kindDropDatabase:
 	case kindChunk:
 		codec.CodeInteger(c, &e.databaseID)
-		e.chunkID.CodeFields(c)
+		(*storedChunkID)(&e.chunkID).codeFields(c)
 		codec.CodeBytes(c, &e.chunk)
 	default:
 		c.Reject("unknown entry kind %d", e.kind)
@@ -99,5 +100,6 @@ func (s *Store) appendEntry(e entry, appendBytes appendFunc) (wal.Location, wal.
 	scratch.entry = e
 	scratch.buffer = codec.AppendValue(scratch.buffer[:0], &scratch.entry)
 	scratch.entry = entry{}
-	return appendBytes(scratch.buffer)
+	location, sequence, err := appendBytes(scratch.buffer)
+	return location, sequence, walwire.WrapError(err)
 }

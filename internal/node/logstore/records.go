@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -149,7 +150,7 @@ func (d *Database) ReadLog(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.
 		}
 		// Otherwise a checkpoint or compaction has overtaken the snapshot.
 		if !errors.Is(err, wal.ErrReleased) {
-			return nil, fmt.Errorf("read the log of database %q from LSN %d: %w", d.name, firstLSN, err)
+			return nil, fmt.Errorf("read the log of database %q from LSN %d: %w", d.name, firstLSN, walwire.WrapError(err))
 		}
 	}
 }
@@ -192,7 +193,7 @@ func (d *Database) readPayloads(entries []wire.LogEntry, locations []wal.Locatio
 	index := 0
 	for data, err := range d.store.commitLog.ReadEntries(locations) {
 		record := &entries[index].Record
-		if errors.Is(err, wire.StatusCorrupt) {
+		if errors.Is(err, wal.ErrCorrupt) {
 			d.markRecordLost(record.LSN, locations[index], err)
 		}
 		if err != nil {

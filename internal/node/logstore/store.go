@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -75,7 +76,7 @@ func (s *Store) WaitDurable(sequence wal.Sequence) error { return s.commitLog.Wa
 // WaitForSpace blocks while a mutator with payloadSize bytes would fail with wire.StatusOverloaded.
 func (s *Store) WaitForSpace(payloadSize int) error {
 	const maxEntryOverhead = wire.MaxNameSize + 128
-	return s.commitLog.WaitForSpace(payloadSize + maxEntryOverhead)
+	return walwire.WrapError(s.commitLog.WaitForSpace(payloadSize + maxEntryOverhead))
 }
 
 // GetFlushLatency returns the recent mean time of a flush of the commit log.
@@ -86,7 +87,7 @@ func (s *Store) GetCounters() []wire.Counter {
 	s.mutex.RLock()
 	databaseCount := s.databaseCount
 	s.mutex.RUnlock()
-	return slices.Concat(s.commitLog.GetCounters("commit_log"), s.chunkLog.GetCounters("chunk_log"), []wire.Counter{
+	return slices.Concat(walwire.GetCounters(s.commitLog, "commit_log"), walwire.GetCounters(s.chunkLog, "chunk_log"), []wire.Counter{
 		{Name: "lock_objects", Value: uint64(databaseCount)},
 		{Name: "corrupt_log_entries", Value: s.corruptEntryCount.Load()},
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -45,7 +46,12 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion {
 		c.Reject("shard log entry has format version %d, expected %d", formatVersion, entryFormatVersion)
 	}
-	e.ShardState.CodeFields(c)
+	codec.CodeString(c, &e.Name)
+	codec.CodeInteger(c, &e.Shard)
+	codec.CodeInteger(c, &e.Epoch)
+	codec.CodeInteger(c, &e.Version)
+	codec.CodeInteger(c, &e.Begun)
+	codec.CodeInteger(c, &e.BlockCount)
 	codec.CodeInteger(c, &e.Serial)
 	codec.CodeInteger(c, &e.FoldedSerial)
 	codec.CodeInteger(c, &e.FoldedVersion)
@@ -70,7 +76,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	const maxFieldsSize = 128
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
 	location, sequence, err := appendEntry(encoding)
-	for errors.Is(err, wire.StatusOverloaded) {
+	for errors.Is(err, wal.ErrOverloaded) {
 		if err = s.log.WaitForSpace(len(encoding)); err == nil {
 			location, sequence, err = appendEntry(encoding)
 		}
@@ -79,7 +85,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		err = s.log.WaitDurable(sequence)
 	}
 	if err != nil {
-		return fmt.Errorf("log %d bytes for %v: %w", len(encoding), shard.key, err)
+		return fmt.Errorf("log %d bytes for %v: %w", len(encoding), shard.key, walwire.WrapError(err))
 	}
 	if added != nil {
 		// Deltas is the last field. Unlike the request's buffer, encoding has no other user.

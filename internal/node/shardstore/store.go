@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -151,7 +152,7 @@ func (s *Store) Close() error {
 
 // GetCounters returns the store's measurements.
 func (s *Store) GetCounters() []wire.Counter {
-	return append(s.log.GetCounters("shard_log"),
+	return append(walwire.GetCounters(s.log, "shard_log"),
 		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
 		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
 		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},

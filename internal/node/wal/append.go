@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // maxPendingSize bounds the bytes that wait for the next flush.
@@ -25,8 +24,8 @@ const (
 
 // Append copies entry to memory and never blocks. The entry is durable once a
 // later flush has reached the returned sequence. The error wraps
-// wire.StatusOverloaded if flushing, preparing or reclaiming segments lags
-// behind, and wire.StatusDiskFull if only the reserve is left.
+// ErrOverloaded if flushing, preparing or reclaiming segments lags
+// behind, and ErrFull if only the reserve is left.
 func (l *Log) Append(entry []byte) (Location, Sequence, error) {
 	return l.appendEntry(entry, priorityNormal)
 }
@@ -41,13 +40,13 @@ func (l *Log) AppendCopy(entry []byte) (Location, Sequence, error) {
 	return l.appendEntry(entry, priorityCopy)
 }
 
-// AppendBlocking is Append, but waits instead of failing with wire.StatusOverloaded.
+// AppendBlocking is Append, but waits instead of failing with ErrOverloaded.
 func (l *Log) AppendBlocking(entry []byte) (Location, Sequence, error) {
 	for {
 		if err := l.WaitForSpace(len(entry)); err != nil {
 			return Location{}, 0, err
 		}
-		if location, sequence, err := l.Append(entry); !errors.Is(err, wire.StatusOverloaded) {
+		if location, sequence, err := l.Append(entry); !errors.Is(err, ErrOverloaded) {
 			return location, sequence, err
 		}
 	}
@@ -55,7 +54,7 @@ func (l *Log) AppendBlocking(entry []byte) (Location, Sequence, error) {
 
 func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, error) {
 	if len(entry) > MaxEntrySize {
-		return Location{}, 0, fmt.Errorf("%w: log entry has %d bytes, expected at most %d", wire.StatusInvalid, len(entry), MaxEntrySize)
+		return Location{}, 0, fmt.Errorf("%w: %d bytes, expected at most %d", ErrEntryTooLarge, len(entry), MaxEntrySize)
 	}
 	entryHeader := header{size: uint32(len(entry)), payloadHash: xxh3.Hash(entry)}
 
@@ -119,7 +118,7 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	}
 	if level != priorityReserved && len(l.pending.data)+size > maxPendingSize {
 		channels.Notify(l.flushSignal)
-		return fmt.Errorf("%w: %d log bytes are waiting for a flush", wire.StatusOverloaded, len(l.pending.data))
+		return fmt.Errorf("%w: %d log bytes are waiting for a flush", ErrOverloaded, len(l.pending.data))
 	}
 	requiredSize := headerSize + uint64(size)
 	requiredEnd, preparedEnd := l.pending.getEnd()+requiredSize+l.getReserveSize(level), l.getPreparedEndLocked()
@@ -130,12 +129,12 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	switch {
 	case !l.isDiskFull:
 		channels.Notify(l.maintenanceSignal)
-		return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", wire.StatusOverloaded, size)
+		return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", ErrOverloaded, size)
 	case l.isReclaimingLocked(requiredEnd-preparedEnd, level):
 		// Waking maintenance here would make it wake WaitForSpace, in a busy loop.
-		return fmt.Errorf("%w: the log is reclaiming space for an entry of %d bytes", wire.StatusOverloaded, size)
+		return fmt.Errorf("%w: it is reclaiming space for an entry of %d bytes", ErrOverloaded, size)
 	default:
-		return fmt.Errorf("%w: the log cannot grow for an entry of %d bytes", wire.StatusDiskFull, size)
+		return fmt.Errorf("%w for an entry of %d bytes", ErrFull, size)
 	}
 }
 
@@ -153,13 +152,13 @@ func (l *Log) isReclaimingLocked(missingSize uint64, level priority) bool {
 }
 
 // WaitForSpace blocks while Append of size bytes would fail with
-// wire.StatusOverloaded, and returns any other error that it would fail with.
+// ErrOverloaded, and returns any other error that it would fail with.
 // It reserves nothing, so a concurrent append can take the space.
 func (l *Log) WaitForSpace(size int) error {
 	for {
 		l.mutex.Lock()
 		err := l.checkSpaceLocked(min(size, MaxEntrySize), priorityNormal)
-		if !errors.Is(err, wire.StatusOverloaded) {
+		if !errors.Is(err, ErrOverloaded) {
 			l.mutex.Unlock()
 			return err
 		}

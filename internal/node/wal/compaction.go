@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Compaction starts when the dead bytes exceed both terms together. Most entries
@@ -129,7 +128,7 @@ func (l *Log) compactOldestSegment(evacuate func(segment uint64) error) bool {
 		l.failedEvacuationCount = 0
 	}
 	l.mutex.Unlock()
-	if err != nil && !isStopped && !errors.Is(err, wire.StatusOverloaded) && !errors.Is(err, wire.StatusDiskFull) {
+	if err != nil && !isStopped && !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrFull) {
 		l.options.Logger.Warn("compaction failed", "segment", oldest, "error", err)
 	}
 	return isEvacuated

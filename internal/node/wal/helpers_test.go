@@ -16,7 +16,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -107,7 +106,7 @@ func (b *table) tryCommitVersion(key uint32, size int) error {
 		return err
 	}
 	sequence, err := b.appendVersion(key, size, b.Append)
-	if errors.Is(err, wire.StatusOverloaded) {
+	if errors.Is(err, ErrOverloaded) {
 		return b.tryCommitVersion(key, size)
 	} else if err != nil {
 		return err

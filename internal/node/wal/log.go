@@ -16,8 +16,6 @@ import (
 	"log/slog"
 	"sync"
 	"time"
-
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 var (
@@ -25,6 +23,14 @@ var (
 	ErrClosed = errors.New("log is closed")
 	// ErrReleased reports a read of a freed entry whose segment has been released.
 	ErrReleased = errors.New("log entry has been released")
+	// ErrOverloaded reports an append that can succeed after WaitForSpace.
+	ErrOverloaded = errors.New("log is busy")
+	// ErrFull reports an append for which the disk has no space.
+	ErrFull = errors.New("log cannot grow")
+	// ErrEntryTooLarge reports an entry above MaxEntrySize.
+	ErrEntryTooLarge = errors.New("log entry is too large")
+	// ErrCorrupt reports an entry that the disk does not return intact.
+	ErrCorrupt = errors.New("log entry is unreadable")
 )
 
 // Options configures a Log.
@@ -93,7 +99,7 @@ type Log struct {
 	manifests   manifestFiles
 	endAtShrink uint64
 	// manifestPosition is the position of the next manifest.
-	manifestPosition wire.LogPosition
+	manifestPosition Position
 
 	incarnationRequests chan incarnationRequest
 	flushSignal         chan struct{}
@@ -112,7 +118,7 @@ type Log struct {
 	// The positions of the oldest entry, after the last entry, and after the last durable entry.
 	start, end, durableEnd uint64
 	// position is that of the saved manifest.
-	position wire.LogPosition
+	position Position
 	// pending receives appends while flushing, if it is not nil, is being written.
 	pending, flushing *batch
 	freeBatches       []*batch
@@ -158,19 +164,6 @@ func (l *Log) GetStatistics() Statistics {
 		statistics.FlushLatency = 0
 	}
 	return statistics
-}
-
-// GetCounters returns the statistics under names that start with prefix and an underscore.
-func (l *Log) GetCounters(prefix string) []wire.Counter {
-	statistics := l.GetStatistics()
-	return []wire.Counter{
-		{Name: prefix + "_live_bytes", Value: statistics.LiveBytes},
-		{Name: prefix + "_used_bytes", Value: statistics.UsedBytes},
-		{Name: prefix + "_written_bytes", Value: statistics.WrittenBytes},
-		{Name: prefix + "_copied_bytes", Value: statistics.CopiedBytes},
-		{Name: prefix + "_flushes", Value: statistics.FlushCount},
-		{Name: prefix + "_refused_appends", Value: statistics.RefusalCount},
-	}
 }
 
 // Close flushes the log and closes its files. It returns the error that stopped the log, if there was one.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 type recordingWaiter struct {
@@ -151,7 +150,7 @@ func TestInvalidArgumentsAreRejected(t *testing.T) {
 		t.Error("Open accepted an unaligned SegmentSize")
 	}
 	log := openTable(t, fileSystem, Options{})
-	if _, _, err := log.Append(make([]byte, MaxEntrySize+1)); !errors.Is(err, wire.StatusInvalid) {
+	if _, _, err := log.Append(make([]byte, MaxEntrySize+1)); !errors.Is(err, ErrEntryTooLarge) {
 		t.Errorf("Append of an oversized entry: %v, expected StatusInvalid", err)
 	}
 	require.NoError(t, log.Close())
@@ -197,7 +196,7 @@ func TestUnflushedBytesAreBounded(t *testing.T) {
 		for ; err == nil; _, _, err = log.Append(entry) {
 			acceptedSize += entrySize
 		}
-		if !errors.Is(err, wire.StatusOverloaded) || acceptedSize > maxPendingSize {
+		if !errors.Is(err, ErrOverloaded) || acceptedSize > maxPendingSize {
 			t.Fatalf("error %v after %d bytes, expected StatusOverloaded within %d", err, acceptedSize, maxPendingSize)
 		}
 		_, _, reservedErr := log.AppendReserved(entry)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
 
 const (
@@ -114,7 +114,7 @@ func (l *Log) maintainSegments() error {
 			return err
 		}
 		if missingCount > 0 && len(l.pool.files) == 0 {
-			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !wire.IsDiskFullError(err) {
+			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !durable.IsDiskFullError(err) {
 				return err
 			}
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Manifest layout, little-endian:
@@ -54,7 +53,7 @@ type manifest struct {
 	runs      []run
 	isDamaged bool
 	// position has an End of 0 until an Open has found where its incarnation ended.
-	position wire.LogPosition
+	position Position
 	// isVersion1 is set while a manifest of that format version is decoded.
 	isVersion1 bool
 }
@@ -68,7 +67,8 @@ func (m *manifest) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &m.runs)
 	codec.CodeBool(c, &m.isDamaged)
 	if !m.isVersion1 {
-		m.position.CodeFields(c)
+		codec.CodeInteger(c, &m.position.Incarnation)
+		codec.CodeInteger(c, &m.position.End)
 	}
 }
 

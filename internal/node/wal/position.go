@@ -1,6 +1,11 @@
 package wal
 
-import "github.com/pumice-fleetworks/picket/internal/protocol/wire"
+// Position is the durable end of a log.
+type Position struct {
+	// Incarnation is the latest argument of BeginIncarnation. It is 0, and End too, before the first call.
+	Incarnation uint64
+	End         uint64
+}
 
 // incarnationRequest asks the maintenance goroutine, which owns the manifest, to execute BeginIncarnation.
 type incarnationRequest struct {
@@ -12,14 +17,14 @@ type incarnationRequest struct {
 //
 // From Open until BeginIncarnation it stays where the previous incarnation ended, also across restarts.
 // So appends cannot make an old copy of the log look current before the caller has compared its position.
-func (l *Log) GetPosition() wire.LogPosition {
+func (l *Log) GetPosition() Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return completePosition(l.position, l.durableEnd)
 }
 
 // completePosition returns position with end as its End if its incarnation has not ended.
-func completePosition(position wire.LogPosition, end uint64) wire.LogPosition {
+func completePosition(position Position, end uint64) Position {
 	if position.Incarnation != 0 && position.End == 0 {
 		position.End = end
 	}
@@ -38,7 +43,7 @@ func (l *Log) BeginIncarnation(incarnation uint64) error {
 }
 
 func (l *Log) saveIncarnation(incarnation uint64) error {
-	l.manifestPosition = wire.LogPosition{Incarnation: incarnation}
+	l.manifestPosition = Position{Incarnation: incarnation}
 	if err := l.saveManifest(nil); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func TestPositionSurvivesPowerLossAtEveryOperation(t *testing.T) {
 			}
 		})
 		reported, recovered := log.GetPosition(), openTable(t, fileSystem, Options{}).GetPosition()
-		require.False(t, wire.DiskPosition{recovered}.IsBehind(wire.DiskPosition{reported}), "position %+v after %+v", recovered, reported)
+		require.False(t, wire.DiskPosition{wire.LogPosition(recovered)}.IsBehind(wire.DiskPosition{wire.LogPosition(reported)}), "position %+v after %+v", recovered, reported)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"iter"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -51,7 +50,7 @@ func readExtents(extents []extent) error {
 }
 
 // Read returns the entry at location, flushed or not. The error wraps
-// wire.StatusCorrupt if the disk fails to return it intact. If the entry has been freed, it
+// ErrCorrupt if the disk fails to return it intact. If the entry has been freed, it
 // may wrap ErrReleased.
 func (l *Log) Read(location Location) ([]byte, error) {
 	data, err := l.readBytes(location, headerSize+uint64(location.Size))
@@ -120,7 +119,7 @@ func (l *Log) verifyEntry(location Location, data []byte) ([]byte, error) {
 	}
 	payload := data[headerSize:][:location.Size:location.Size]
 	if entryHeader, isPlausible := decodeHeader(data, runNumber, position); !isPlausible || !entryHeader.matchesPayload(payload) {
-		return nil, fmt.Errorf("%w: entry %+v of log %s has a wrong checksum", wire.StatusCorrupt, location, l.pool.directory)
+		return nil, fmt.Errorf("%w: entry %+v of log %s has a wrong checksum", ErrCorrupt, location, l.pool.directory)
 	}
 	return payload, nil
 }
@@ -156,7 +155,7 @@ func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
 		return nil, err
 	}
 	if readErr != nil {
-		return nil, fmt.Errorf("%w: read entry %+v of log %s: %w", wire.StatusCorrupt, location, l.pool.directory, readErr)
+		return nil, fmt.Errorf("%w: read entry %+v of log %s: %w", ErrCorrupt, location, l.pool.directory, readErr)
 	}
 	return data, nil
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // runWorkload opens the log, checks it against acknowledged, and commits batches until an error. It updates acknowledged.
@@ -135,7 +134,7 @@ func TestReadDetectsABitFlip(t *testing.T) {
 	log.commitKeys(t, 1, 100)
 	path, offset := log.getFileOffset(0)
 	require.NoError(t, fileSystem.FlipBit(path, offset+50))
-	if _, err := log.Read(log.locations[0]); !errors.Is(err, wire.StatusCorrupt) {
+	if _, err := log.Read(log.locations[0]); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Read: %v, expected StatusCorrupt", err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 func checkDiskUse(t *testing.T, fileSystem *memdisk.FileSystem, maxSegmentCount uint64) {
@@ -90,7 +89,7 @@ func TestBulkLogWritesItsBytesOnce(t *testing.T) {
 func fillDisk(t *testing.T, log *table) (keyCount uint32) {
 	t.Helper()
 	for ; ; keyCount++ {
-		if err := log.tryCommitVersion(keyCount, 1500); errors.Is(err, wire.StatusDiskFull) {
+		if err := log.tryCommitVersion(keyCount, 1500); errors.Is(err, ErrFull) {
 			return keyCount
 		} else if err != nil {
 			t.Fatal(err)
@@ -139,9 +138,9 @@ func TestFullDiskIsOverloadOnlyWhileSpaceIsBeingReclaimed(t *testing.T) {
 		// The results of Append during the evacuation, and of WaitForSpace.
 		expectedAppendErr, expectedWaitErr error
 	}{
-		"compaction succeeds":     {true, nil, wire.StatusOverloaded, nil},
-		"compaction fails":        {true, syscall.EIO, wire.StatusOverloaded, wire.StatusDiskFull},
-		"the owner does not wait": {false, nil, wire.StatusDiskFull, wire.StatusDiskFull},
+		"compaction succeeds":     {true, nil, ErrOverloaded, nil},
+		"compaction fails":        {true, syscall.EIO, ErrOverloaded, ErrFull},
+		"the owner does not wait": {false, nil, ErrFull, ErrFull},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -156,7 +155,7 @@ func TestFullDiskIsOverloadOnlyWhileSpaceIsBeingReclaimed(t *testing.T) {
 				waitUntilIdle()
 				entry := createEntry(keyCount, 1, 2*testSegmentSize)
 				_, _, err := log.Append(entry)
-				require.ErrorIs(t, err, wire.StatusDiskFull, "nothing is reclaimable")
+				require.ErrorIs(t, err, ErrFull, "nothing is reclaimable")
 
 				for key := keyCount / 2; key < keyCount; key++ {
 					log.freeKey(key)
@@ -184,7 +183,7 @@ func TestFullDiskIsOverloadWhileDeadSegmentsAreReleased(t *testing.T) {
 		synctest.Wait()
 		entry := createEntry(keyCount, 1, 2*testSegmentSize)
 		_, _, err := log.Append(entry)
-		require.ErrorIs(t, err, wire.StatusOverloaded)
+		require.ErrorIs(t, err, ErrOverloaded)
 		require.NoError(t, log.WaitForSpace(len(entry)))
 	})
 }

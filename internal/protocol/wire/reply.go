@@ -3,9 +3,9 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
@@ -157,5 +157,5 @@ func GetBody[T Message](reply *Reply) (T, error) {
 
 // IsDiskFullError reports whether err is StatusDiskFull, or the error of a full file system or an exhausted quota.
 func IsDiskFullError(err error) bool {
-	return errors.Is(err, StatusDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return errors.Is(err, StatusDiskFull) || durable.IsDiskFullError(err)
 }
