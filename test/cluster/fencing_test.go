@@ -15,7 +15,7 @@ const fencedDatabase = "fenced"
 
 var rejectionCounters = []string{"rejected_stale_epoch", "rejected_lease_expired", "rejected_deadline_expired"}
 
-var leaseCheckPatch = harness.Patch{Path: "internal/client/quorum/lease.go", Function: "hasValidLease", Statement: "return true"}
+var leaseCheckPatch = harness.Patch{Path: "internal/client/lease/state.go", Function: "hasValidTerm", Statement: "return true"}
 
 func isMessage[T wire.Message](message wire.Message) bool {
 	_, matches := message.(T)

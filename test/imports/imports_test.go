@@ -15,12 +15,15 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "client/spillfile", "platform/spin"},
+	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "client/spillfile", "client/timing", "platform/spin"},
 	{"platform/disk", "protocol/placement", "admin/sqlitefile"},
 	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/catchup", "node/walwire", "transport"},
 	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
-	{"protocol/commitlog", "platform/config", "node/repair", "node/shardstore/shardtest"},
+	{"protocol/commitlog", "platform/config", "node/repair", "node/shardstore/shardtest", "client/cluster"},
+	{"client/lease"},
+	{"client/logreader", "client/shardclient"},
+	{"client/logwriter"},
 	{"admin/deployment", "node", "client/quorum", "admin/status"},
 	{"admin/localcluster", "platform/metrics", "monitor", "client/volume"},
 	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/sqlitevfs"},

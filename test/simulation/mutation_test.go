@@ -25,8 +25,8 @@ func listMutations() []mutation {
 			Path: "internal/node/acceptor/clock.go", Function: "CheckDeadline", Statement: "return nil",
 		}, "TestPromiseNodesRejectLapsedLease", "after the lease had lapsed"},
 		{"barrier", harness.Patch{
-			Path: "internal/client/quorum/recovery.go", Function: "appendBarrier",
-			Statement: "if len(recovery.Records) > 0 { return s.rewriteLastRecord(recovery) }",
+			Path: "internal/client/logwriter/barrier.go", Function: "AppendBarrier",
+			Statement: "if len(recovery.Records) > 0 { return w.rewriteLastRecord(recovery) }",
 		}, "TestRuleOpenEndsWithBarrier", "state after an open on ABC"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
@@ -50,8 +50,8 @@ func listMutations() []mutation {
 			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
 		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
 		{"rewrite of the last record", harness.Patch{
-			Path: "internal/client/quorum/log_writer.go", Function: "replicateRecord",
-			Statement: "if record.OriginEpoch != w.session.epoch.Load() { w.session.setCommitted(record.Position, false); return nil }",
+			Path: "internal/client/logwriter/writer.go", Function: "replicateRecord",
+			Statement: "if record.OriginEpoch != w.lease.GetEpoch() { w.setCommitted(record.Position, false); return nil }",
 		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
 		{"merge of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
@@ -60,7 +60,7 @@ func listMutations() []mutation {
 			Path: "internal/client/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},
 		{"fence of a load's shards", harness.Patch{
-			Path: "internal/client/quorum/recovery.go", Function: "countUsedShards", Statement: "return s.layout.CountShards(recovery.Checkpoint.Size)",
+			Path: "internal/client/quorum/takeover.go", Function: "countUsedShards", Statement: "return s.lease.Layout.CountShards(recovery.Checkpoint.Size)",
 		}, "TestRuleTakeoverFencesLoad", "number of fences"},
 		{"shard versions of a load", harness.Patch{
 			Path: "internal/protocol/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
@@ -72,7 +72,7 @@ func listMutations() []mutation {
 			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
 		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},
 		{"check of the prefetched log", harness.Patch{
-			Path: "internal/client/quorum/log_reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
+			Path: "internal/client/logreader/reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -20,15 +23,15 @@ const listConcurrency = 64
 // DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
 func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockState, error) {
 	var merged wire.LockState
-	if err := errors.Join(wire.ValidateName(name), c.ensureMap(ctx)); err != nil {
+	if err := errors.Join(wire.ValidateName(name), c.cluster.EnsureMap(ctx)); err != nil {
 		return merged, err
 	}
-	err := c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		for groups := []placement.LogGroup{placement.HomeGroup}; ; groups = append(groups, merged.Last.Next) {
-			address := logAddress{name, groups[len(groups)-1]}
-			collector := c.probeMembers(view, address)
-			err := collector.AwaitSuccesses(ctx, view.getLogGroup(address).CountMajority())
-			merged = mergeGroupState(merged, mergeStates(listStates(collector.Successes)), address.group)
+			address := cluster.LogAddress{Name: name, Group: groups[len(groups)-1]}
+			collector := c.cluster.ProbeMembers(view, address)
+			err := collector.AwaitSuccesses(ctx, view.GetLogGroup(address).CountMajority())
+			merged = mergeGroupState(merged, lease.MergeStates(lease.ListStates(collector.Successes)), address.Group)
 			if err != nil || slices.Contains(groups, merged.Last.Next) {
 				return err
 			}
@@ -54,13 +57,13 @@ func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wir
 // ListLockStates returns the state of every name that the client's certificate may open, in name order.
 // That includes the names that have been opened, but whose database does not exist.
 func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
-	states, err := readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) ([]wire.LockState, error) {
+	states, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]wire.LockState, error) {
 		request := wire.ListLocks{Group: group.Index}
-		collector := c.sendToNodes(view, placement.ListNodes(group.Members), &request)
+		collector := c.cluster.SendToNodes(view, placement.ListNodes(group.Members), &request)
 		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
 			return nil, err
 		}
-		states, err := commitlog.ListStates(ctx, c.options.Network, view.Map, request, collector.Successes)
+		states, err := commitlog.ListStates(ctx, c.cluster.Network, view.Map, request, collector.Successes)
 		for index, state := range states {
 			states[index] = mergeGroupState(wire.LockState{}, state, view.Layout.GetLogGroup(state.Name, group.Index))
 		}
@@ -72,25 +75,10 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
 // loadCheckpoint is the checkpoint that a load in the log implies, or nil.
 func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wire.Checkpoint, err error) {
-	s := c.newSession(name)
-	var log *Recovery
-	err = c.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
-		term := c.startLeaseTerm()
-		probes := s.probeLock(view)
-		err := probes.AwaitSuccesses(ctx, view.getLockGroup(name).CountMajority())
-		if err == nil {
-			log, err = s.newUnsealedReader(term, probes.Successes).readLog(ctx, chooseEpoch(probes)-1)
-		}
-		if errors.Is(err, commitlog.ErrBrokenChain) {
-			return permanentError{err}
-		} else if probes.HasFailure(wire.StatusLeaseHeld) {
-			return nil
-		}
-		return err
-	})
+	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false))
 	if log != nil {
 		if index := slices.IndexFunc(log.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }); index >= 0 {
-			loadCheckpoint = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, s.layout))
+			loadCheckpoint = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, c.cluster.GetView().Layout))
 		}
 	}
 	return loadCheckpoint, err
@@ -99,12 +87,12 @@ func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wi
 // ListShardStates returns the state of each shard on each of its holders. They must all answer,
 // except for a leaving node that is down. It needs an admin certificate.
 func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
-	return readGroups(ctx, c, func(ctx context.Context, view *clusterView, group *placement.Group) (states []wire.ShardState, err error) {
+	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) (states []wire.ShardState, err error) {
 		holders := group.ListShardHolders()
 		if group.Leaving != 0 && !view.GetNode(group.Leaving).IsUp {
 			holders = holders[:placement.ReplicaCount]
 		}
-		collector := c.sendToNodes(view, holders, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
+		collector := c.cluster.SendToNodes(view, holders, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
 		collector.Check = fanout.RequireBody[*wire.ShardList]
 		err = collector.AwaitSuccesses(ctx, collector.CountPending())
 		for _, success := range collector.Successes {
@@ -115,16 +103,16 @@ func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error)
 }
 
 // readGroups returns the concatenated results of read for all groups. It repeats a call that fails.
-func readGroups[T any](ctx context.Context, c *Client, read func(context.Context, *clusterView, *placement.Group) ([]T, error)) ([]T, error) {
-	if err := c.ensureMap(ctx); err != nil {
+func readGroups[T any](ctx context.Context, c *Client, read func(context.Context, *cluster.View, *placement.Group) ([]T, error)) ([]T, error) {
+	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, err
 	}
-	results := make([][]T, c.view.Load().Layout.GroupCount)
+	results := make([][]T, c.cluster.GetView().Layout.GroupCount)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(listConcurrency)
 	for index := range results {
 		readers.Go(func() error {
-			return c.retryOperation(ctx, func(ctx context.Context, view *clusterView) (err error) {
+			return c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) (err error) {
 				if results[index], err = read(ctx, view, view.Groups[index]); err != nil {
 					return fmt.Errorf("list group %d: %w", index, err)
 				}

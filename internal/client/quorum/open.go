@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // OpenOptions configure Client.Open.
@@ -29,7 +32,7 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	if err := wire.ValidateName(name); err != nil {
 		return nil, nil, err
 	}
-	if err := c.ensureMap(ctx); err != nil {
+	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, nil, err
 	}
 	session, recovery, err := c.contendForLease(ctx, name, options)
@@ -41,7 +44,7 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 
 // GetDefaultLockTimeout returns the longest wait of an open without a LockTimeout. The client must have a map.
 func (c *Client) GetDefaultLockTimeout() time.Duration {
-	return c.view.Load().LeaseDuration + operationTimeout
+	return c.cluster.GetView().LeaseDuration + timing.OperationTimeout
 }
 
 func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
@@ -49,25 +52,24 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
-	watcher := newOwnerWatcher()
+	watcher := c.leases.NewWatcher()
+	var prefetchedLog *Recovery
 	var recoveryDeadline time.Time
 	hasSeenCorruption := false
 	for {
-		session := c.newSession(name)
-		session.awaitsAllGrants = hasSeenCorruption
-		watcher.holders = nil
-		reader, err := session.takeLease(ctx, options.Creates, watcher)
+		session := c.newSession(name, hasSeenCorruption)
+		grant, err := session.lease.Acquire(ctx, options.Creates, watcher)
 		switch {
 		case err == nil:
 			if recoveryDeadline.IsZero() {
-				recoveryDeadline = time.Now().Add(operationTimeout)
+				recoveryDeadline = time.Now().Add(timing.OperationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, reader, watcher.prefetchedLog, options)
+			recovery, err := session.recoverDatabase(ctx, grant, prefetchedLog, options)
 			if err == nil {
 				return session, recovery, nil
 			}
-			session.endSession()
-			session.releaseGrants(ctx)
+			session.lease.Close()
+			session.lease.ReleaseGrants(ctx)
 			hasSeenCorruption = hasSeenCorruption || errors.Is(err, wire.StatusCorrupt)
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
 				return nil, nil, err
@@ -78,57 +80,19 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			}
 		case !errors.Is(err, ErrLocked), time.Now().After(deadline):
 			return nil, nil, err
-		case options.LockTimeout == nil && watcher.countRenewed() >= c.view.Load().getLockGroup(name).CountMajority():
+		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
 		// Once one member has seen a renewal, the others are about to.
-		if len(watcher.holders) == 0 || options.LockTimeout == nil && watcher.countRenewed() > 0 {
-			err = clock.Sleep(ctx, watcher.getNextDelay(c))
+		if !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0 {
+			err = clock.Sleep(ctx, watcher.GetNextDelay())
 		} else {
-			err = watcher.awaitChange(ctx, session, deadline)
+			err = watcher.AwaitChange(ctx, session.lease, deadline, func(ctx context.Context, responses []fanout.Response) {
+				prefetchedLog = logreader.PrefetchLog(ctx, session.lease, responses)
+			})
 		}
 		if err != nil {
 			return nil, nil, err
 		}
 	}
-}
-
-func (c *Client) newSession(name string) *Session {
-	layout := c.view.Load().Layout
-	s := &Session{
-		client: c, name: name, layout: layout, groupIndex: layout.GetLockGroup(name),
-		owner:              wire.Owner{Token: c.options.GenerateToken(), Host: c.options.Host, ProcessID: c.options.ProcessID},
-		checkpointRequests: make(chan struct{}, 1),
-	}
-	s.term.Store(&leaseTerm{})
-	s.writer = newLogWriter(s)
-	return s
-}
-
-// takeLease returns a reader with the grants of a majority, or ErrLocked if another owner or contender has the lease.
-func (s *Session) takeLease(ctx context.Context, creates bool, watcher *ownerWatcher) (reader *logReader, err error) {
-	err = s.client.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
-		majority := view.Groups[s.groupIndex].CountMajority()
-		probes := s.probeLock(view)
-		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
-			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
-		}
-		epoch := max(chooseEpoch(probes), s.epoch.Load()+1)
-		if epoch == 1 && !creates {
-			return permanentError{ErrNotFound}
-		}
-		s.epoch.Store(epoch)
-		var err error
-		if reader, err = s.acquireEpoch(ctx, view, epoch); errors.Is(err, wire.StatusLeaseHeld) {
-			return permanentError{fmt.Errorf("%w: %w", ErrLocked, err)}
-		} else if err != nil {
-			return err
-		}
-		s.extendLease(reader.term)
-		return nil
-	})
-	if err != nil && s.epoch.Swap(0) > 0 {
-		s.releaseGrants(ctx)
-	}
-	return reader, err
 }

@@ -2,54 +2,15 @@ package quorum
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/client/logwriter"
+	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-// Session is the ownership of one database, from a successful Open to Close.
-type Session struct {
-	client     *Client
-	name       string
-	owner      wire.Owner
-	layout     placement.Layout
-	groupIndex placement.GroupIndex
-	// awaitsAllGrants lets recovery read more than the first majority, of which one member is corrupt.
-	awaitsAllGrants bool
-
-	epoch atomic.Uint64
-	term  atomic.Pointer[leaseTerm]
-	// checkpointLSN is that of the latest checkpoint that the session has sent.
-	checkpointLSN atomic.Uint64
-	failure       atomic.Pointer[error]
-	isReacquiring atomic.Bool
-	// foreignGrantEnd is when the contender's grant that last prevented a reacquisition expires, or nil.
-	foreignGrantEnd    atomic.Pointer[time.Time]
-	needsRenewal       atomic.Bool
-	hedgeCount         atomic.Uint64
-	twoCopyCommitCount atomic.Uint64
-
-	writer                *logWriter
-	checkpointRequests    chan struct{}
-	checkpointRequestTime time.Time
-
-	mutex sync.Mutex
-	// committed is the last record that has its quorum, and inFlight the last one sent.
-	committed, inFlight wire.Position
-	// reported is the last record of which the caller knows. Only empty records of the session's own follow it.
-	reported wire.Position
-	// spans locates the LSNs above the stored checkpoint, in ascending order.
-	spans []logSpan
-	// leaseChanged is closed when the lease or the failure changes. It is nil while nobody waits.
-	leaseChanged chan struct{}
-}
 
 // SessionStatus describes a session to its user.
 type SessionStatus struct {
@@ -64,89 +25,97 @@ type SessionStatus struct {
 	TwoCopyCommitCount uint64
 }
 
-// Commit is the content of a record.
-type Commit struct {
-	// Size is the file size in bytes after the commit.
-	Size uint64
-	// Exists is false for the commit that deletes the database.
-	Exists  bool
-	Payload []byte
+type (
+	// Commit is the content of a record.
+	Commit = logwriter.Commit
+	// Recovery is the state of a database that a new owner finds.
+	Recovery = logreader.Recovery
+	// BlockRead selects consecutive blocks of one stripe.
+	BlockRead = shardclient.BlockRead
+	// CorruptBlockError is returned by the verify function of ReadBlocks for a block whose checksum is wrong.
+	CorruptBlockError = shardclient.CorruptBlockError
+)
+
+// Session is the ownership of one database, from a successful Open to Close.
+// Each method that only delegates has its full contract at the method that it calls.
+type Session struct {
+	lease  *lease.Lease
+	writer *logwriter.Writer
+	shards *shardclient.Client
+}
+
+func (c *Client) newSession(name string, awaitsAllStates bool) *Session {
+	ownerLease := c.leases.NewLease(name, awaitsAllStates)
+	return &Session{lease: ownerLease, writer: c.streams.NewWriter(ownerLease), shards: shardclient.New(ownerLease)}
 }
 
 // GetName returns the database name.
-func (s *Session) GetName() string { return s.name }
+func (s *Session) GetName() string { return s.lease.Name }
 
 // GetLayout returns the cluster's layout.
-func (s *Session) GetLayout() placement.Layout { return s.layout }
+func (s *Session) GetLayout() placement.Layout { return s.lease.Layout }
 
 // GetStatus returns the session's current state.
 func (s *Session) GetStatus() SessionStatus {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	log := s.writer.GetStatus()
 	return SessionStatus{
-		Owner: s.owner, Epoch: s.epoch.Load(), LSN: s.reported.LSN, LogGroup: s.layout.ResolveLogGroup(s.name, s.committed.Next),
-		HedgeCount: s.hedgeCount.Load(), TwoCopyCommitCount: s.twoCopyCommitCount.Load(),
+		Owner: s.lease.Owner, Epoch: s.lease.GetEpoch(), LSN: log.LSN, LogGroup: log.LogGroup,
+		HedgeCount: log.HedgeCount, TwoCopyCommitCount: log.TwoCopyCommitCount,
 	}
 }
+
+// CheckLease returns nil while no other owner can have opened the database.
+func (s *Session) CheckLease() error { return s.lease.CheckLease() }
+
+// Append makes commit the next record, and returns once three members have it on disk.
+func (s *Session) Append(commit Commit) (wire.Position, error) { return s.writer.Append(commit) }
+
+// WriteChunk stores payload on three members for the next Append to index.
+func (s *Session) WriteChunk(payload []byte) (wire.ChunkID, error) {
+	return s.writer.WriteChunk(payload)
+}
+
+// ReadChunk returns the verified content of a chunk.
+func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
+	return logreader.ReadChunk(ctx, s.lease, s.writer, id)
+}
+
+// ReadBlocks passes one replica's answer after another to verify, until it returns nil.
+func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+	return s.shards.ReadBlocks(ctx, read, verify)
+}
+
+// StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
+func (s *Session) StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) *shardclient.Batch {
+	return s.shards.StartBatch(shard, base, target)
+}
+
+// SetCheckpoint records on a majority that the stripes hold every commit up to checkpoint.
+func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) error {
+	return s.writer.SetCheckpoint(ctx, checkpoint)
+}
+
+// GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint.
+func (s *Session) GetCheckpointRequests() <-chan struct{} { return s.writer.GetCheckpointRequests() }
+
+// MoveLogHome prepares for Close, and returns the position that replaces head.
+func (s *Session) MoveLogHome(head wire.Position) wire.Position { return s.writer.MoveLogHome(head) }
 
 // Close releases the lease, after storing final if it is not nil. The session ends even on an error.
 func (s *Session) Close(ctx context.Context, final *wire.Checkpoint) error {
-	isUsable := s.getFailure() == nil && s.hasValidLease()
-	s.endSession()
+	isUsable := s.lease.IsValid()
+	s.lease.Close()
 	if !isUsable {
-		s.releaseGrants(ctx)
+		s.lease.ReleaseGrants(ctx)
 		return nil
 	}
-	return s.client.retryOperation(ctx, func(ctx context.Context, view *clusterView) error {
+	return s.lease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		// The checkpoint only shortens the next recovery, so one attempt is enough.
 		if checkpoint := final; checkpoint != nil {
-			if final = nil; s.sendCheckpoint(ctx, view, *checkpoint, true) == nil {
+			if final = nil; s.writer.SendCheckpoint(ctx, view, *checkpoint, true) == nil {
 				return nil
 			}
 		}
-		return s.sendRelease(ctx, view)
+		return s.lease.SendRelease(ctx, view)
 	})
-}
-
-// releaseTimeout bounds a release that only saves the next owner a wait.
-const releaseTimeout = 200 * time.Millisecond
-
-// releaseGrants makes one attempt to release whatever grants the session holds.
-func (s *Session) releaseGrants(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	if err := s.sendRelease(ctx, s.client.view.Load()); err != nil {
-		s.client.options.Logger.Debug("lease is left to expire", "database", s.name, "error", err)
-	}
-}
-
-func (s *Session) sendRelease(ctx context.Context, view *clusterView) error {
-	collector := s.client.sendToMembers(view, getHomeAddress(s.name), transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Release{Claim: wire.Claim{Route: route, Epoch: s.epoch.Load(), Token: s.owner.Token}}
-	})
-	return collector.AwaitSuccesses(ctx, view.Groups[s.groupIndex].CountMajority())
-}
-
-func (s *Session) endSession() { s.setFailure(errors.New("the session is closed")) }
-
-// setFailure is recordFailure for a cause that only later calls report.
-func (s *Session) setFailure(cause error) { _ = s.recordFailure(cause) }
-
-// recordFailure ends the session and its renewals. It returns the error of the first failure.
-func (s *Session) recordFailure(cause error) error {
-	err := fmt.Errorf("%w: %q: %w", ErrFailed, s.name, cause)
-	if s.failure.CompareAndSwap(nil, &err) {
-		s.client.mutex.Lock()
-		s.client.sessions = slices.DeleteFunc(s.client.sessions, func(other *Session) bool { return other == s })
-		s.client.mutex.Unlock()
-		s.announceLeaseChange()
-	}
-	return s.getFailure()
-}
-
-func (s *Session) getFailure() error {
-	if failure := s.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
 }

@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+const (
+	// A read is not hedged before hedgeLatencyFactor times the median latency of small reads. On an
+	// overloaded machine or a slow network, every read would otherwise go to all three replicas.
+	hedgeLatencyFactor = 3
+	// The estimate of the median moves by 1/medianStepDivisor with each read, between minMedianReadLatency and timing.MaxMedianReadLatency.
+	medianStepDivisor    = 16
+	minMedianReadLatency = timing.ReadHedgeDelay / hedgeLatencyFactor
+)
+
+// medianLatency follows the median of its samples. An outlier moves it no further than any other sample.
+type medianLatency struct{ excess atomic.Int64 }
+
+func (m *medianLatency) getEstimate() time.Duration {
+	return minMedianReadLatency + time.Duration(m.excess.Load())
+}
+
+// addSample may lose a concurrent sample. It writes nothing while reads are fast.
+func (m *medianLatency) addSample(latency time.Duration) {
+	estimate := m.getEstimate()
+	step := time.Duration(cmp.Compare(latency, estimate)) * estimate / medianStepDivisor
+	if next := min(max(estimate+step, minMedianReadLatency), timing.MaxMedianReadLatency); next != estimate {
+		m.excess.Store(int64(next - minMedianReadLatency))
+	}
+}
+
+// HedgedRead is a request that any one of nodes can answer.
+type HedgedRead struct {
+	Nodes        []placement.NodeID
+	Lane         transport.Lane
+	HedgeDelay   time.Duration
+	IsPrefetch   bool
+	BuildRequest func(placement.NodeID) wire.Message
+	Check        func(*fanout.Response) error
+	// IsSuperseded reports whether a failure shows that a later checkpoint has replaced the data.
+	IsSuperseded func(fanout.Response) bool
+}
+
+// ReadFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
+func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) error {
+	now, startTime := c.Clock(), time.Now()
+	getRank := func(node placement.NodeID) time.Duration {
+		p := view.GetPeer(node)
+		return max(time.Duration(p.readAvoidanceEnd.Load())-now, 0) + p.Appends.GetPenalty()/timing.PollInterval*timing.PollInterval
+	}
+	slices.SortStableFunc(read.Nodes, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	collector := fanout.NewCollector(len(read.Nodes))
+	collector.Check = read.Check
+	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
+	var signal transport.Signal
+	if read.IsPrefetch {
+		signal = transport.NewChannelSignal()
+	} else {
+		signal = transport.NewSignal(c.Network)
+	}
+	read.HedgeDelay = max(read.HedgeDelay, hedgeLatencyFactor*c.readLatency.getEstimate())
+	isDecided := func() bool {
+		return len(collector.Successes) > 0 || slices.ContainsFunc(collector.Failures, read.IsSuperseded)
+	}
+	for index, node := range read.Nodes {
+		completion := collector.AddRequest(node)
+		c.SendRequest(view, node, read.Lane, read.BuildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			completion.Complete(reply, err)
+			signal.Notify()
+		}))
+		if index == 0 {
+			transport.AwaitReplies(view.endpoints[node-1:node], read.Lane, signal, read.HedgeDelay)
+		} else {
+			signal.Wait(read.HedgeDelay)
+		}
+		if collector.ReceiveReadyResponses(); isDecided() || ctx.Err() != nil {
+			break
+		}
+	}
+	for !isDecided() && collector.CountPending() > 0 {
+		if collector.ReceiveResponse(ctx) != nil {
+			break
+		}
+	}
+	if len(collector.Successes) > 0 {
+		if read.Lane == transport.LaneRead {
+			c.readLatency.addSample(time.Since(startTime))
+		}
+		for _, node := range read.Nodes[:slices.Index(read.Nodes, collector.Successes[0].Node)] {
+			view.GetPeer(node).readAvoidanceEnd.Store(int64(c.Clock() + timing.ReadAvoidanceDuration))
+		}
+		return nil
+	}
+	isFinal := func(failure fanout.Response) bool {
+		return errors.Is(failure.Err, wire.StatusCorrupt) || errors.Is(failure.Err, wire.StatusNotFound)
+	}
+	// If ctx has ended, some nodes may not have been asked.
+	hasOnlyFinalFailures := len(collector.Failures) == len(read.Nodes) &&
+		!slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
+	err := &fanout.ShortfallError{RequiredCount: 1, Failures: collector.Failures}
+	if hasOnlyFinalFailures || isDecided() {
+		return permanentError{err}
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// FetchMap returns the map of the first seed that answers, or a newer one that the client already has.
+func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
+	defer cancel()
+	collector := fanout.NewCollector(len(c.Seeds))
+	collector.Check = func(response *fanout.Response) error { return c.installMap(&response.Reply) }
+	request := &wire.GetMap{Since: c.getMapVersion()}
+	interval := timing.FirstSeedInterval
+	for _, seed := range c.Seeds {
+		c.Network.Send(seed, transport.LaneControl, request, collector.AddRequest(0))
+		if receiveWithin(ctx, collector, interval); len(collector.Successes) > 0 {
+			break
+		}
+		if collector.CountPending() > 0 {
+			interval = min(2*interval, timing.MaxSeedInterval)
+		}
+	}
+	if collector.AwaitSuccesses(ctx, 1) == nil {
+		return c.view.Load().Map, nil
+	}
+	cause := context.Cause(ctx)
+	for _, failure := range collector.Failures {
+		if errors.Is(failure.Err, transport.ErrUntrusted) {
+			return nil, failure.Err
+		} else if cause == nil {
+			cause = failure.Err
+		}
+	}
+	return nil, fmt.Errorf("%w: none of the %d configured servers returned the cluster map: %w", ErrUnavailable, len(c.Seeds), cause)
+}
+
+// receiveWithin waits up to timeout for one more response.
+func receiveWithin(ctx context.Context, collector *fanout.Collector, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = collector.ReceiveResponse(ctx) // A timeout only means that the caller sends its next request.
+}
+
+// EnsureMap fetches the cluster map unless the client has one. Calls are
+// serialized, so that a new process that opens many databases fetches it once.
+func (c *Client) EnsureMap(ctx context.Context) error {
+	if c.view.Load() != nil {
+		return nil
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
+	defer cancel()
+	if err := c.firstMapLock.Acquire(waitCtx, 1); err != nil {
+		return fmt.Errorf("%w: waiting for the cluster map from the %d configured servers: %w", ErrUnavailable, len(c.Seeds), err)
+	}
+	defer c.firstMapLock.Release(1)
+	if c.view.Load() != nil {
+		return nil
+	}
+	_, err := c.FetchMap(ctx)
+	return err
+}
+
+// mapRequestBackoff spaces the map requests that have not yielded a newer map. Client.mutex guards it.
+type mapRequestBackoff struct {
+	lastTime time.Time
+	interval time.Duration
+}
+
+// admitRequest reports whether a request may be sent at now, and if so records it.
+func (b *mapRequestBackoff) admitRequest(now time.Time) bool {
+	elapsed := now.Sub(b.lastTime)
+	if elapsed < b.interval {
+		return false
+	}
+	b.lastTime, b.interval = now, min(2*b.interval, timing.MaxRetryDelay)
+	if elapsed > 2*timing.MaxRetryDelay {
+		b.interval = timing.FirstMapRequestInterval
+	}
+	return true
+}
+
+// requestMap fetches, in the background, the newer map that node has announced.
+func (c *Client) requestMap(node placement.NodeID) { c.sendMapRequest(node, &c.newerMapBackoff) }
+
+// RequestMapFromAnyNode finds a newer map even if all of a group's known members are gone.
+func (c *Client) RequestMapFromAnyNode() {
+	c.sendMapRequest(placement.NodeID(c.GenerateRandom()%uint64(len(c.view.Load().Nodes))+1), &c.anyNodeBackoff)
+}
+
+func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackoff) {
+	c.mutex.Lock()
+	isAdmitted := backoff.admitRequest(time.Now())
+	c.mutex.Unlock()
+	if !isAdmitted {
+		return
+	}
+	view := c.view.Load()
+	c.Network.Send(view.endpoints[node-1], transport.LaneControl, &wire.GetMap{Since: view.Version},
+		transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil {
+				_ = c.installMap(reply) // An operation that still needs a newer map asks again.
+			}
+		}))
+}

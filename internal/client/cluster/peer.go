@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Peer is what the client has observed of one node.
+type Peer struct {
+	// Rank is random, and orders the healthy members of every group. A client's
+	// records then share few connections and flushes, and many clients spread evenly.
+	Rank uint64
+	// IsPreferred ranks the node first, because the log writers have chosen it for its low load.
+	IsPreferred atomic.Bool
+	reading     atomic.Pointer[ClockReading]
+	// recordRate is the latest wire.Reply.RecordRate.
+	recordRate atomic.Uint32
+	// isUnreachable is set while the latest request has ended with a transport error.
+	isUnreachable atomic.Bool
+	Appends       AppendHealth
+	// MissesAppends is set in a three-node cluster while commits do not wait for the node.
+	MissesAppends atomic.Bool
+	// MissesBatches is set while checkpoints wait only briefly for the node.
+	MissesBatches atomic.Bool
+	// readAvoidanceEnd is the client time until which reads prefer other replicas.
+	readAvoidanceEnd atomic.Int64
+}
+
+// GetRank returns Rank, or 0 for a preferred node.
+func (p *Peer) GetRank() uint64 {
+	if p.IsPreferred.Load() {
+		return 0
+	}
+	return p.Rank
+}
+
+// SetFlag avoids writing to a shared cache line when the value is unchanged.
+func SetFlag(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
+}
+
+// ObserveReply learns the node's reachability, load and map version from the outcome of a request.
+func (c *Client) ObserveReply(node placement.NodeID, reply *wire.Reply, err error) {
+	view := c.view.Load()
+	SetFlag(&view.GetPeer(node).isUnreachable, err != nil)
+	if err != nil {
+		return
+	}
+	if view.GetPeer(node).recordRate.Store(reply.RecordRate); reply.MapVersion > view.Version {
+		c.requestMap(node)
+	}
+}

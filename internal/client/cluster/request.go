@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// MaxCommitLanePayloadSize is the size in bytes above which a record would delay
+// other databases' commits, and so takes the bulk lane.
+const MaxCommitLanePayloadSize = 64 << 10
+
+// SendRequest sends request to node, and observes the outcome before completion does.
+func (c *Client) SendRequest(view *View, node placement.NodeID, lane transport.Lane, request wire.Message, completion transport.Completion) {
+	c.Network.Send(view.endpoints[node-1], lane, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		if c.ObserveReply(node, reply, err); err == nil {
+			c.ObserveClock(node, reply)
+		}
+		completion.Complete(reply, err)
+	}))
+}
+
+// LogAddress names one database's state in one group.
+type LogAddress struct {
+	Name  string
+	Group placement.LogGroup
+}
+
+// GetHomeAddress returns the address of the lock of the database called name.
+func GetHomeAddress(name string) LogAddress { return LogAddress{name, placement.HomeGroup} }
+
+// GetRoute returns the route of a request to member, which belongs to group.
+func (a LogAddress) GetRoute(group *placement.Group, member placement.Member) wire.Route {
+	return wire.Route{Name: a.Name, Generation: group.Generation, Joined: member.Joined, Group: a.Group}
+}
+
+// SendToMembers sends a request to every member of the group of address. All
+// requests carry one generation, so any majority of the replies is a quorum.
+func (c *Client) SendToMembers(view *View, address LogAddress, lane transport.Lane, buildRequest func(wire.Route, placement.NodeID) wire.Message) *fanout.Collector {
+	group := view.GetLogGroup(address)
+	collector := fanout.NewCollector(len(group.Members))
+	for _, member := range group.Members {
+		c.SendRequest(view, member.Node, lane, buildRequest(address.GetRoute(group, member), member.Node), collector.AddRequest(member.Node))
+	}
+	return collector
+}
+
+// ProbeMembers reads the members' states without side effects.
+func (c *Client) ProbeMembers(view *View, address LogAddress) *fanout.Collector {
+	collector := c.SendToMembers(view, address, transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+		return &wire.Probe{Route: route}
+	})
+	collector.Check = fanout.RequireBody[*wire.LockState]
+	return collector
+}
+
+// PostRequest is SendRequest for a caller that ignores the outcome.
+func (c *Client) PostRequest(view *View, node placement.NodeID, lane transport.Lane, request wire.Message) {
+	c.SendRequest(view, node, lane, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+}
+
+// SendToNodes sends request to each of nodes on the control lane.
+func (c *Client) SendToNodes(view *View, nodes []placement.NodeID, request wire.Message) *fanout.Collector {
+	collector := fanout.NewCollector(len(nodes))
+	for _, node := range nodes {
+		c.SendRequest(view, node, transport.LaneControl, request, collector.AddRequest(node))
+	}
+	return collector
+}
+
+// PingNodes sends a request without effect to each of nodes.
+func (c *Client) PingNodes(view *View, nodes []placement.NodeID) *fanout.Collector {
+	return c.SendToNodes(view, nodes, &wire.GetMap{Since: view.Version})
+}

@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// permanentError ends RetryOperation with the wrapped error.
+type permanentError struct{ error }
+
+// ErrUnavailable reports that there is no reachable majority or no valid lease.
+var ErrUnavailable = errors.New("cluster is unavailable")
+
+// MarkPermanent wraps the error of an attempt, so that RetryOperation returns err at once.
+func MarkPermanent(err error) error { return permanentError{err} }
+
+// IsRejected reports whether err would recur on every attempt.
+func IsRejected(err error) bool {
+	return errors.Is(err, transport.ErrUntrusted) || errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.StatusInvalid) ||
+		errors.Is(err, wire.StatusConflict)
+}
+
+// RetryOperation calls attempt with the current view until it succeeds or timing.OperationTimeout passes.
+func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Context, *View) error) error {
+	ctx, cancel := WithLazyTimeout(ctx, timing.OperationTimeout)
+	defer cancel()
+	attemptTimeout := timing.FirstAttemptTimeout
+	for delay := timing.FirstRetryDelay; ; delay = min(2*delay, timing.MaxRetryDelay) {
+		view := c.view.Load()
+		attemptCtx, cancelAttempt := WithLazyTimeout(ctx, attemptTimeout)
+		err := attempt(attemptCtx, view)
+		if attemptCtx.Err() != nil {
+			attemptTimeout *= 2
+		}
+		cancelAttempt()
+		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent {
+			return permanent.error
+		}
+		if err == nil || IsRejected(err) {
+			return err
+		}
+		if delay > timing.FirstRetryDelay {
+			c.RequestMapFromAnyNode()
+		}
+		if !c.waitForRetry(ctx, view, delay) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+}
+
+// waitForRetry waits for about delay or for a view newer than view. It returns false if ctx or the client ends.
+func (c *Client) waitForRetry(ctx context.Context, view *View, delay time.Duration) bool {
+	timer := time.NewTimer(c.AddJitter(delay))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-view.superseded:
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	}
+	return ctx.Err() == nil && c.ctx.Err() == nil
+}

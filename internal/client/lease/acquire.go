@@ -1,0 +1,81 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// Grant is the answer of a majority of the home group.
+type Grant struct {
+	// Epoch is durable on the members that sent Responses. It is 0 if they have only answered a probe.
+	Epoch uint64
+	// Term precedes the request.
+	Term      Term
+	Responses []fanout.Response
+}
+
+// Acquire takes a new epoch. It wraps ErrLocked if another owner or contender has the lease, and tells watcher what it saw.
+func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (grant Grant, err error) {
+	watcher.holders = nil
+	err = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		majority := view.Groups[l.HomeGroup].CountMajority()
+		probes := l.ProbeLock(view)
+		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
+			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
+		}
+		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1)
+		if epoch == 1 && !creates {
+			return cluster.MarkPermanent(ErrNotFound)
+		}
+		l.updateState(func(s *state) { s.epoch, s.isAcquiring = epoch, true })
+		var err error
+		if grant, err = l.ConfirmEpoch(ctx, view); errors.Is(err, wire.StatusLeaseHeld) {
+			return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrLocked, err))
+		}
+		return err
+	})
+	if err != nil && l.updateState(func(s *state) { s.epoch = 0 }).epoch > 0 {
+		l.ReleaseGrants(ctx)
+	}
+	return grant, err
+}
+
+// ConfirmEpoch asks the home group to grant the current epoch, and extends the lease if it does.
+func (l *Lease) ConfirmEpoch(ctx context.Context, view *cluster.View) (Grant, error) {
+	grant, err := l.requestEpoch(ctx, view, l.GetEpoch())
+	if err == nil {
+		l.updateState(func(s *state) { s.extendTerm(grant.Term) })
+	}
+	return grant, err
+}
+
+// FinishAcquisition allows reacquisitions. Until the end of the log is known, a refused epoch ends the takeover instead.
+func (l *Lease) FinishAcquisition() { l.updateState(func(s *state) { s.isAcquiring = false }) }
+
+func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint64) (grant Grant, err error) {
+	grant = Grant{Epoch: epoch, Term: StartTerm(l.Client)}
+	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner}
+	})
+	grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector)
+	return grant, err
+}
+
+// AwaitStates returns the responses of collector once a majority of group has answered with a lock state.
+func (l *Lease) AwaitStates(ctx context.Context, group *placement.Group, collector *fanout.Collector) ([]fanout.Response, error) {
+	collector.Check = fanout.RequireBody[*wire.LockState]
+	if l.awaitsAllStates {
+		collector.AwaitAll(ctx)
+	}
+	if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+		return nil, err
+	}
+	return collector.Successes, nil
+}

@@ -1,0 +1,79 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// RetryTransfer is RetryWithLease for an attempt that moves size bytes to or from nodes.
+func (l *Lease) RetryTransfer(ctx context.Context, nodes []placement.NodeID, size int, attempt func(context.Context, *cluster.View) error) error {
+	return l.Client.StripeTransfers.RunTransfer(ctx, nodes, size, func() error {
+		return l.RetryWithLease(ctx, func(_ context.Context, view *cluster.View) error {
+			attemptCtx, cancel := cluster.WithLazyTimeout(ctx, timing.TransferResendTimeout)
+			defer cancel()
+			return attempt(attemptCtx, view)
+		})
+	})
+}
+
+// CheckLease returns nil while no other owner can have opened the database.
+// After a lapse it waits up to timing.LeaseWaitTimeout for a renewal. If the grant of a
+// contender that has not written prevents that, it waits up to one lease longer.
+func (l *Lease) CheckLease() error {
+	if err := l.GetFailure(); err != nil || l.hasValidTerm() {
+		return err
+	}
+	err := l.awaitLease(timing.LeaseWaitTimeout)
+	if grantEnd := l.state.Load().foreignGrantEnd; !grantEnd.IsZero() && errors.Is(err, cluster.ErrUnavailable) {
+		if remaining := time.Until(grantEnd) + timing.LeaseWaitTimeout; remaining > 0 {
+			return l.awaitLease(min(remaining, l.Client.GetView().LeaseDuration))
+		}
+	}
+	return err
+}
+
+func (l *Lease) awaitLease(duration time.Duration) error {
+	timeout := time.NewTimer(duration)
+	defer timeout.Stop()
+	l.RequestRenewal()
+	for {
+		changed := l.watchState()
+		if err := l.GetFailure(); err != nil || l.hasValidTerm() {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-timeout.C:
+			return fmt.Errorf("%w: the lease of %q has lapsed, and no majority of group %d renewed it within %v",
+				cluster.ErrUnavailable, l.Name, l.HomeGroup, duration)
+		}
+	}
+}
+
+// HandleRefusal starts whatever makes a node accept the owner's writes again.
+func (l *Lease) HandleRefusal(err error) {
+	if errors.Is(err, wire.StatusStaleEpoch) {
+		l.startReacquisition()
+	} else if errors.Is(err, wire.StatusLeaseExpired) || errors.Is(err, wire.StatusStaleReading) {
+		l.RequestRenewal()
+	}
+}
+
+// RetryWithLease is RetryOperation for an operation that needs the lease.
+func (l *Lease) RetryWithLease(ctx context.Context, attempt func(context.Context, *cluster.View) error) error {
+	return l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		if err := l.CheckLease(); err != nil {
+			return cluster.MarkPermanent(err)
+		}
+		err := attempt(ctx, view)
+		l.HandleRefusal(err)
+		return err
+	})
+}

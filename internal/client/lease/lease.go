@@ -1,0 +1,89 @@
+// Package lease acquires, renews, regains and releases the ownership of databases, and
+// watches the lease of another owner while an open waits for it.
+package lease
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+var (
+	// ErrLocked reports that another owner holds the lease.
+	ErrLocked = errors.New("database is locked by another owner")
+	// ErrNotFound reports a database that does not exist.
+	ErrNotFound = errors.New("database does not exist")
+	// ErrFailed is wrapped by the failure that ends a lease.
+	ErrFailed = errors.New("database must be reopened")
+)
+
+// Log is what a lease needs from the commit log that it protects.
+type Log interface {
+	// GetPositions returns the last record that has its quorum, and the last one sent.
+	GetPositions() (committed, inFlight wire.Position)
+	// SealEnd seals, at the epoch of grant, each group in which a record can follow the owner's.
+	// It returns the states of those groups and of the home group.
+	SealEnd(ctx context.Context, grant Grant) ([]*wire.LockState, error)
+	// AppendLateBarrier is called after each successful reacquisition.
+	AppendLateBarrier()
+	// CheckGroupHealth prepares a move out of a degraded group. Only the renewal goroutine calls it.
+	CheckGroupHealth()
+}
+
+// Lease is the ownership of one database. It is safe for concurrent use, and its exported fields are read-only.
+type Lease struct {
+	Client    *cluster.Client
+	Name      string
+	Owner     wire.Owner
+	Layout    placement.Layout
+	HomeGroup placement.GroupIndex
+
+	manager *Manager
+	log     Log
+	// awaitsAllStates lets recovery read more than the first majority, of which one member is corrupt.
+	awaitsAllStates bool
+	// state is read without a lock. Only updateState replaces it.
+	state atomic.Pointer[state]
+
+	// mutex serializes updateState, and guards changed.
+	mutex sync.Mutex
+	// changed is closed when the lease is extended or fails. It is nil while nobody waits.
+	changed chan struct{}
+}
+
+// NewLease returns a lease that is not acquired yet. SetLog must precede StartRenewals.
+// With awaitsAllStates, AwaitStates waits for every member instead of the first majority.
+func (m *Manager) NewLease(name string, awaitsAllStates bool) *Lease {
+	client := m.client
+	layout := client.GetView().Layout
+	l := &Lease{
+		Client: client, Name: name, Layout: layout, HomeGroup: layout.GetLockGroup(name),
+		Owner:   wire.Owner{Token: client.GenerateToken(), Host: client.Host, ProcessID: client.ProcessID},
+		manager: m, awaitsAllStates: awaitsAllStates,
+	}
+	l.state.Store(&state{})
+	return l
+}
+
+// SetLog names the log that the lease protects.
+func (l *Lease) SetLog(log Log) { l.log = log }
+
+// GetLog returns the argument of SetLog.
+func (l *Lease) GetLog() Log { return l.log }
+
+// BuildGuard returns the proof of ownership for a write to receiver under epoch.
+func (l *Lease) BuildGuard(route wire.Route, epoch uint64, view *cluster.View, receiver placement.NodeID) wire.Guard {
+	term := l.GetTerm()
+	route.Reading = term.Readings.GetReading(receiver).Node
+	return wire.Guard{Claim: l.BuildClaim(route, epoch), Deadline: view.GetPeer(receiver).ConvertDeadline(term.deadline)}
+}
+
+// BuildClaim returns the identity of the owner under epoch.
+func (l *Lease) BuildClaim(route wire.Route, epoch uint64) wire.Claim {
+	return wire.Claim{Route: route, Epoch: epoch, Token: l.Owner.Token}
+}

@@ -1,0 +1,52 @@
+package lease
+
+import (
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// ProbeLock reads the members' states. A member that would refuse the owner a
+// new epoch counts as a failure, with its state in the reply.
+func (l *Lease) ProbeLock(view *cluster.View) *fanout.Collector {
+	collector := l.Client.ProbeMembers(view, cluster.GetHomeAddress(l.Name))
+	collector.Check = func(response *fanout.Response) error {
+		state, err := wire.GetBody[*wire.LockState](&response.Reply)
+		if err == nil && state.RemainingLease > 0 && state.Lock.Owner.Token != l.Owner.Token {
+			return wire.StatusLeaseHeld
+		}
+		return err
+	}
+	return collector
+}
+
+// ListStates returns the lock states that responses carry.
+func ListStates(responses ...[]fanout.Response) []*wire.LockState {
+	var states []*wire.LockState
+	for _, list := range responses {
+		for _, response := range list {
+			if state, isState := response.Reply.Body.(*wire.LockState); isState {
+				states = append(states, state)
+			}
+		}
+	}
+	return states
+}
+
+// ChooseEpoch returns an epoch above every one that probes has seen.
+func ChooseEpoch(probes *fanout.Collector) uint64 {
+	var highestEpoch uint64
+	for _, state := range ListStates(probes.Successes, probes.Failures) {
+		highestEpoch = max(highestEpoch, state.Lock.Epoch)
+	}
+	return highestEpoch + 1
+}
+
+// MergeStates returns the most recent of each part of states.
+func MergeStates(states []*wire.LockState) (merged wire.LockState) {
+	for _, state := range states {
+		merged = commitlog.MergeStates(merged, *state)
+	}
+	return merged
+}

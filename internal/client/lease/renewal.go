@@ -1,0 +1,174 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// minIdleLeaseCount is the number of leases from which a round sends a message to most nodes.
+const minIdleLeaseCount = 16
+
+// StartRenewals renews the lease until it fails or is closed.
+func (l *Lease) StartRenewals() { l.manager.addLease(l) }
+
+// RequestRenewal renews the lease ahead of the schedule.
+func (l *Lease) RequestRenewal() {
+	if !l.state.Load().needsRenewal {
+		l.updateState(func(s *state) { s.needsRenewal = true })
+	}
+	channels.Notify(l.manager.renewalRequest)
+}
+
+// renewalSchedule decides when a round renews all leases.
+type renewalSchedule struct {
+	// roundTime is zero before the first round.
+	roundTime time.Time
+	interval  time.Duration
+	// lsnSum is the sum of the leases' LSNs at roundTime.
+	lsnSum uint64
+}
+
+// startRound records a round at now, and chooses the time until the next.
+func (r *renewalSchedule) startRound(now time.Time, leases []*Lease, leaseDuration time.Duration) {
+	var lsnSum uint64
+	for _, lease := range leases {
+		committed, _ := lease.log.GetPositions()
+		lsnSum += committed.LSN
+	}
+	r.interval = leaseDuration / timing.RenewalsPerLease
+	if lsnSum == r.lsnSum && len(leases) >= minIdleLeaseCount {
+		r.interval = leaseDuration / timing.IdleRenewalsPerLease
+	}
+	r.roundTime, r.lsnSum = now, lsnSum
+}
+
+// runRenewals renews all leases at the same time, so that each node gets one message per interval.
+func (m *Manager) runRenewals() {
+	var schedule renewalSchedule
+	for {
+		var nextAttempt <-chan time.Time
+		if leases := m.listLeases(); len(leases) > 0 {
+			view := m.client.GetView()
+			roundTimeout := view.LeaseDuration / timing.RoundTimeoutsPerLease
+			isRetry := time.Since(schedule.roundTime) < schedule.interval
+			switch {
+			case isRetry:
+				limit := m.client.Clock() + view.LeaseDuration - schedule.interval - roundTimeout
+				leases = slices.DeleteFunc(leases, func(l *Lease) bool {
+					return !l.state.Load().needsRenewal && l.GetTerm().deadline > limit
+				})
+			case schedule.roundTime.IsZero():
+				// A random phase keeps processes that start together from renewing together.
+				phase := time.Duration(m.client.GenerateRandom() % uint64(view.LeaseDuration/timing.RenewalsPerLease))
+				schedule.startRound(time.Now().Add(-phase), leases, view.LeaseDuration)
+			default:
+				schedule.startRound(time.Now(), leases, view.LeaseDuration)
+			}
+			m.renewLeases(view, leases, isRetry)
+			m.selector.UpdateTargets(view, m.listLeases())
+			nextAttempt = time.After(view.LeaseDuration / timing.AttemptsPerLease)
+			_ = clock.Sleep(m.client.GetContext(), timing.MinRenewalInterval) // The select below handles the end of the client.
+		}
+		select {
+		case <-nextAttempt:
+		case <-m.renewalRequest:
+		case <-m.client.GetContext().Done():
+			return
+		}
+	}
+}
+
+// renewal counts the grants of one attempt to renew one lease.
+type renewal struct {
+	lease        *Lease
+	epoch        uint64
+	missingCount atomic.Int32
+}
+
+// renewalBatch is the renewals that go to one node.
+type renewalBatch struct {
+	request  wire.Renew
+	renewals []*renewal
+}
+
+func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool) {
+	defer panics.Recover(func(err error) {
+		for _, lease := range leases {
+			lease.setFailure(err)
+		}
+	})
+	if len(leases) == 0 {
+		return
+	}
+	if isRetry {
+		m.client.RequestMapFromAnyNode()
+	}
+	// A delayed reply must arrive well before the round is repeated.
+	lane := transport.LaneControl
+	if !isRetry && view.LeaseDuration/timing.RoundTimeoutsPerLease >= 4*transport.RenewalBatchDelay {
+		lane = transport.LaneRenewal
+	}
+	batches := map[placement.NodeID]*renewalBatch{}
+	// The members of each log's group get a request even without a claim, because the next renewal confirms the clock in their replies.
+	addBatches := func(group *placement.Group) {
+		for _, member := range group.Members {
+			if batches[member.Node] == nil {
+				batches[member.Node] = &renewalBatch{}
+			}
+		}
+	}
+	for _, index := range m.selector.ListGroups() {
+		addBatches(view.Groups[index])
+	}
+	for _, lease := range leases {
+		group := view.Groups[lease.HomeGroup]
+		attempt := &renewal{lease: lease, epoch: lease.GetEpoch()}
+		attempt.missingCount.Store(int32(group.CountMajority()))
+		addBatches(group)
+		committed, _ := lease.log.GetPositions()
+		addBatches(view.GetLogGroup(cluster.LogAddress{Name: lease.Name, Group: committed.Next}))
+		for _, member := range group.Members {
+			batch := batches[member.Node]
+			claim := lease.BuildClaim(cluster.GetHomeAddress(lease.Name).GetRoute(group, member), attempt.epoch)
+			batch.request.Claims, batch.renewals = append(batch.request.Claims, claim), append(batch.renewals, attempt)
+		}
+	}
+	term := StartTerm(m.client)
+	for _, node := range slices.Sorted(maps.Keys(batches)) {
+		batch := batches[node]
+		m.client.SendRequest(view, node, lane, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil {
+				batch.countGrants(reply, term)
+			}
+		}))
+	}
+}
+
+func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
+	result, err := wire.GetBody[*wire.RenewResult](reply)
+	if err != nil || len(result.Statuses) != len(b.renewals) {
+		return
+	}
+	for index, attempt := range b.renewals {
+		switch status := result.Statuses[index]; {
+		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
+			attempt.lease.updateState(func(s *state) { s.extendTerm(term) })
+		case status == wire.StatusStaleEpoch && attempt.epoch == attempt.lease.GetEpoch():
+			if attempt.missingCount.Load() > 0 {
+				attempt.lease.updateState(func(s *state) { s.suspendTerm(term) })
+			}
+			attempt.lease.startReacquisition()
+		}
+	}
+}

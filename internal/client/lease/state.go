@@ -1,0 +1,103 @@
+package lease
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+)
+
+// state is everything about a lease that changes. A published state is immutable.
+type state struct {
+	epoch uint64
+	term  Term
+	// failure wraps ErrFailed once the lease has ended, and never changes after that.
+	failure error
+	// isAcquiring is set during a takeover or a reacquisition, and keeps another one from starting.
+	isAcquiring bool
+	// needsRenewal asks for a renewal ahead of the schedule.
+	needsRenewal bool
+	// foreignGrantEnd is when the contender's grant that last prevented a reacquisition expires, or zero.
+	foreignGrantEnd time.Time
+}
+
+// Term is what the sender of a lease request gains if a majority of the home group grants it.
+type Term struct {
+	// sendTime and deadline are on the client's clock.
+	sendTime, deadline time.Duration
+	// Readings are those of wire.Route.Reading.
+	Readings cluster.ClockReadings
+}
+
+// StartTerm must precede the request.
+func StartTerm(client *cluster.Client) Term {
+	now := client.Clock()
+	return Term{now, now + cluster.SubtractDrift(client.GetView().LeaseDuration), client.CopyClockReadings()}
+}
+
+// extendTerm records that a majority has granted the request of term.
+func (s *state) extendTerm(term Term) { s.term, s.needsRenewal = term, false }
+
+// suspendTerm ends the term, because a member has refused the epoch in the request of refused. If this
+// machine's clock has stood still, another owner may have opened the database. A majority's grant restores the lease.
+func (s *state) suspendTerm(refused Term) {
+	if s.term.sendTime <= refused.sendTime {
+		s.term.deadline = min(s.term.deadline, refused.sendTime)
+	}
+}
+
+// updateState publishes a copy of the state with change applied, and returns the state that it replaced.
+func (l *Lease) updateState(change func(*state)) (previous *state) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous = l.state.Load()
+	next := *previous
+	change(&next)
+	l.state.Store(&next)
+	if l.changed != nil && (next.failure != nil || next.term.deadline > previous.term.deadline) {
+		close(l.changed)
+		l.changed = nil
+	}
+	return previous
+}
+
+func (l *Lease) watchState() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.changed == nil {
+		l.changed = make(chan struct{})
+	}
+	return l.changed
+}
+
+// GetEpoch returns the epoch under which the owner writes now.
+func (l *Lease) GetEpoch() uint64 { return l.state.Load().epoch }
+
+// GetTerm returns the latest term, which the caller must not modify.
+func (l *Lease) GetTerm() *Term { return &l.state.Load().term }
+
+// GetFailure returns the error that has ended the lease, or nil.
+func (l *Lease) GetFailure() error { return l.state.Load().failure }
+
+// IsValid reports whether the lease has neither failed nor lapsed.
+func (l *Lease) IsValid() bool { return l.GetFailure() == nil && l.hasValidTerm() }
+
+func (l *Lease) hasValidTerm() bool { return l.Client.Clock() < l.GetTerm().deadline }
+
+// RecordFailure ends the lease and its renewals. It returns the error of the first failure.
+func (l *Lease) RecordFailure(cause error) error {
+	err := fmt.Errorf("%w: %q: %w", ErrFailed, l.Name, cause)
+	if previous := l.updateState(func(s *state) { s.failure = cmp.Or(s.failure, err) }); previous.failure != nil {
+		return previous.failure
+	}
+	l.manager.removeLease(l)
+	return err
+}
+
+// setFailure is RecordFailure for a cause that only later calls report.
+func (l *Lease) setFailure(cause error) { _ = l.RecordFailure(cause) }
+
+// Close ends the lease and its renewals. It releases no grant.
+func (l *Lease) Close() { l.setFailure(errors.New("the session is closed")) }

@@ -1,0 +1,163 @@
+// Package logreader seals and reads the commit log of a database in every group that it has moved to, and reads its chunks.
+package logreader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// Reader is one attempt to read a database's log, from the checkpoint in its home group through every group that it has moved to.
+type Reader struct {
+	lease *lease.Lease
+	// term precedes the request to the home group.
+	term lease.Term
+	// sealEpoch is the epoch at which the reader seals each group. With 0 it has no side effects.
+	sealEpoch uint64
+	// groups starts with the home group.
+	groups []groupResponses
+}
+
+// groupResponses holds the lock states of a majority of one group.
+type groupResponses struct {
+	group     placement.LogGroup
+	responses []fanout.Response
+}
+
+// NewReader returns a reader that starts from grant. It seals each group at the epoch of grant, unless that is 0.
+func NewReader(ownerLease *lease.Lease, grant lease.Grant) *Reader {
+	return &Reader{lease: ownerLease, term: grant.Term, sealEpoch: grant.Epoch, groups: []groupResponses{{placement.HomeGroup, grant.Responses}}}
+}
+
+// SealEnd implements lease.Log.SealEnd for the log of the reader's lease. Until a group is sealed,
+// commits under the previous epoch can continue, and move the log again.
+func (r *Reader) SealEnd(ctx context.Context) ([]*wire.LockState, error) {
+	for groupCount := 0; groupCount < len(r.groups); {
+		groupCount = len(r.groups)
+		committed, inFlight := r.lease.GetLog().GetPositions()
+		for _, group := range []placement.LogGroup{committed.Next, inFlight.Next} {
+			if _, err := r.fetchResponses(ctx, group); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r.listAllStates(), nil
+}
+
+// fetchResponses returns the states of a majority of group, which it seals or probes at most once.
+func (r *Reader) fetchResponses(ctx context.Context, group placement.LogGroup) ([]fanout.Response, error) {
+	if index := slices.IndexFunc(r.groups, func(known groupResponses) bool { return known.group == group }); index >= 0 {
+		return r.groups[index].responses, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
+	defer cancel()
+	client := r.lease.Client
+	view := client.GetView()
+	address := cluster.LogAddress{Name: r.lease.Name, Group: group}
+	responses, err := r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.LaneControl, r.buildSeal))
+	if err == nil {
+		r.groups = append(r.groups, groupResponses{group, responses})
+	}
+	return responses, err
+}
+
+func (r *Reader) buildSeal(route wire.Route, receiver placement.NodeID) wire.Message {
+	if r.sealEpoch == 0 {
+		return &wire.Probe{Route: route}
+	}
+	route.Reading = r.term.Readings.GetReading(receiver).Node
+	return &wire.Seal{Route: route, Epoch: r.sealEpoch}
+}
+
+// listAllStates returns the states from all groups that the reader has asked.
+func (r *Reader) listAllStates() (states []*wire.LockState) {
+	for _, known := range r.groups {
+		states = append(states, lease.ListStates(known.responses)...)
+	}
+	return states
+}
+
+func (r *Reader) listHomeStates() []*wire.LockState { return lease.ListStates(r.groups[0].responses) }
+
+func (r *Reader) isOnHomeMajority(checkpoint wire.Checkpoint) bool {
+	holders := slices.DeleteFunc(r.listHomeStates(), func(state *wire.LockState) bool { return state.Checkpoint.LSN < checkpoint.LSN })
+	return len(holders) >= r.lease.Client.GetView().GetLockGroup(r.lease.Name).CountMajority()
+}
+
+// readLog returns the records above the checkpoint. It fails if one has an epoch above maxEpoch.
+func (r *Reader) readLog(ctx context.Context, maxEpoch uint64) (*Recovery, error) {
+	home, err := r.readGroup(ctx, placement.HomeGroup, 1)
+	if err != nil {
+		return nil, err
+	}
+	records, err := commitlog.FollowChain(home, maxEpoch, func(group placement.LogGroup) (*commitlog.Union, error) {
+		return r.readGroup(ctx, group, home.Checkpoint.LSN+1)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Recovery{Checkpoint: home.Checkpoint, Records: records}, nil
+}
+
+// readGroup combines the logs of a majority of logGroup from firstLSN on.
+func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, firstLSN uint64) (*commitlog.Union, error) {
+	responses, err := r.fetchResponses(ctx, logGroup)
+	if err != nil {
+		return nil, err
+	}
+	if merged := lease.MergeStates(lease.ListStates(responses)); merged.Last.LSN <= merged.Checkpoint.LSN {
+		return &commitlog.Union{Checkpoint: merged.Checkpoint}, nil
+	}
+	client, address := r.lease.Client, cluster.LogAddress{Name: r.lease.Name, Group: logGroup}
+	view := client.GetView()
+	group := view.GetLogGroup(address)
+	sources := make([]commitlog.Source, len(responses))
+	for index, response := range responses {
+		member, _ := group.FindMember(response.Node) // A node that has left the group refuses the zero Member.
+		sources[index] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+			ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
+			defer cancel()
+			request.Route = address.GetRoute(group, member)
+			request.Reading = r.term.Readings.GetReading(response.Node).Node
+			return transport.Fetch[*wire.LogPage](ctx, client.Network, view.GetEndpoint(response.Node), transport.LaneBulk, &request)
+		}
+	}
+	union, err := commitlog.ReadUnion(ctx, sources, firstLSN)
+	if err != nil {
+		return nil, err
+	}
+	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
+		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
+	}
+	return union, union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })
+}
+
+// reuseLog returns what readLog would if prefetched has it, and otherwise nil. The last record's
+// checksum covers the whole chain, so it suffices that the members with the highest LSN agree on it.
+func (r *Reader) reuseLog(ctx context.Context, prefetched *Recovery) (*Recovery, error) {
+	checkpoint := lease.MergeStates(r.listHomeStates()).Checkpoint
+	if prefetched == nil || checkpoint.Position != prefetched.Checkpoint.Position {
+		return nil, nil
+	}
+	positions := prefetched.ListPositions()
+	for _, position := range positions {
+		if _, err := r.fetchResponses(ctx, position.Next); err != nil {
+			return nil, err
+		}
+	}
+	states, last := r.listAllStates(), positions[len(positions)-1]
+	hasConflictingRecord := slices.ContainsFunc(states, func(state *wire.LockState) bool { return state.Last.LSN == last.LSN && state.Last != last })
+	if merged := lease.MergeStates(states); hasConflictingRecord || merged.Last != last || merged.Checkpoint.LSN > checkpoint.LSN {
+		return nil, nil
+	}
+	return &Recovery{Checkpoint: checkpoint, Records: slices.Clip(prefetched.Records)}, nil
+}

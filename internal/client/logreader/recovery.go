@@ -1,0 +1,72 @@
+package logreader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Recovery is the state of a database that a new owner finds.
+type Recovery struct {
+	Checkpoint wire.Checkpoint
+	// Records holds every record above Checkpoint. The last one is the new owner's barrier.
+	Records []wire.Record
+	// NeedsCheckpoint obliges the owner to store a checkpoint even if it commits nothing: one lost disk may undo
+	// Checkpoint, or a group other than the home group waits to free the barrier.
+	NeedsCheckpoint bool
+}
+
+// ListPositions returns the position of Checkpoint and of each record.
+func (r *Recovery) ListPositions() []wire.Position {
+	positions := []wire.Position{r.Checkpoint.Position}
+	for _, record := range r.Records {
+		positions = append(positions, record.Position)
+	}
+	return positions
+}
+
+// maxSealAttemptCount allows for one attempt in each group of a long chain whose members' clocks are all unknown.
+const maxSealAttemptCount = 64
+
+// SealLog seals and reads each group of the log. If a group refuses the clock readings or has been trimmed
+// further, it starts again at the home group, because the group may have forgotten the records after the old checkpoint.
+func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, prefetchedLog *Recovery) (*Recovery, error) {
+	reader := NewReader(ownerLease, grant)
+	var knownTrimLSN uint64
+	for attemptCount, start := 1, time.Now(); ; attemptCount++ {
+		recovery, err := reader.reuseLog(ctx, prefetchedLog)
+		if recovery == nil && err == nil {
+			recovery, err = reader.readLog(ctx, reader.sealEpoch)
+		}
+		trimmed, isTrimmed := errors.AsType[*commitlog.TrimmedError](err)
+		switch {
+		case err == nil:
+			recovery.NeedsCheckpoint = recovery.Checkpoint.Next != placement.HomeGroup || !reader.isOnHomeMajority(recovery.Checkpoint)
+			return recovery, nil
+		case isTrimmed && trimmed.CheckpointLSN < knownTrimLSN:
+			return nil, fmt.Errorf("%w: %w", commitlog.ErrBrokenChain, err)
+		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > timing.OperationTimeout:
+			return nil, err
+		case isTrimmed:
+			knownTrimLSN = trimmed.TrimLSN
+		}
+		if reader, err = reader.rereadHome(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// rereadHome repeats the reader's Acquire, which confirms newer clock readings and returns the latest checkpoint.
+func (r *Reader) rereadHome(ctx context.Context) (*Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
+	defer cancel()
+	grant, err := r.lease.ConfirmEpoch(ctx, r.lease.Client.GetView())
+	return NewReader(r.lease, grant), err
+}

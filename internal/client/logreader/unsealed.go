@@ -1,0 +1,44 @@
+package logreader
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// ReadUnownedLog reads the log without acquiring ownerLease. It returns nil, and no error, if the database has an owner.
+func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease) (log *Recovery, err error) {
+	err = ownerLease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		term := lease.StartTerm(ownerLease.Client)
+		probes := ownerLease.ProbeLock(view)
+		err := probes.AwaitSuccesses(ctx, view.Groups[ownerLease.HomeGroup].CountMajority())
+		if err == nil {
+			log, err = NewReader(ownerLease, lease.Grant{Term: term, Responses: probes.Successes}).readLog(ctx, lease.ChooseEpoch(probes)-1)
+		}
+		if errors.Is(err, commitlog.ErrBrokenChain) {
+			return cluster.MarkPermanent(err)
+		} else if probes.HasFailure(wire.StatusLeaseHeld) {
+			return nil
+		}
+		return err
+	})
+	return log, err
+}
+
+// PrefetchLog returns nil after an error. Only reuseLog makes the result trustworthy, so the clock readings need no confirmation.
+func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanout.Response) *Recovery {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		grant := lease.Grant{Term: lease.StartTerm(ownerLease.Client), Responses: responses}
+		if log, err := NewReader(ownerLease, grant).readLog(ctx, math.MaxUint64); !errors.Is(err, wire.StatusStaleReading) {
+			return log
+		}
+	}
+	return nil
+}

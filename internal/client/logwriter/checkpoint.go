@@ -1,0 +1,67 @@
+package logwriter
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// GetCheckpointLSN implements logreader.ChunkLocator.
+func (w *Writer) GetCheckpointLSN() uint64 { return w.checkpointLSN.Load() }
+
+// GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint, so that the log can leave a degraded group.
+func (w *Writer) GetCheckpointRequests() <-chan struct{} { return w.checkpointRequests }
+
+// CheckGroupHealth implements lease.Log. It requests at most one checkpoint per lease, because a move can be impossible for long.
+func (w *Writer) CheckGroupHealth() {
+	if w.isLogGroupDegraded() && time.Since(w.checkpointRequestTime) > w.client.GetView().LeaseDuration {
+		w.checkpointRequestTime = time.Now()
+		channels.Notify(w.checkpointRequests)
+	}
+}
+
+// SetCheckpoint records on a majority that the stripes hold every commit up to checkpoint.
+func (w *Writer) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) error {
+	if w.isLogGroupDegraded() {
+		w.leaveGroup()
+	}
+	return w.lease.RetryWithLease(ctx, func(ctx context.Context, view *cluster.View) error {
+		return w.SendCheckpoint(ctx, view, checkpoint, false)
+	})
+}
+
+// SendCheckpoint is one attempt of SetCheckpoint. With releasesLease, the members also release the lease.
+func (w *Writer) SendCheckpoint(ctx context.Context, view *cluster.View, checkpoint wire.Checkpoint, releasesLease bool) error {
+	checkpoint.Position = w.skipOwnRecords(checkpoint.Position)
+	w.checkpointLSN.Store(max(checkpoint.LSN, w.checkpointLSN.Load()))
+	epoch := w.lease.GetEpoch()
+	// On the commit lane the request shares a flush with records, instead of making them wait for its own.
+	lane := transport.LaneCommit
+	if releasesLease {
+		lane = transport.LaneControl
+	}
+	collector := w.client.SendToMembers(view, cluster.GetHomeAddress(w.lease.Name), lane, func(route wire.Route, receiver placement.NodeID) wire.Message {
+		return &wire.SetCheckpoint{Guard: w.lease.BuildGuard(route, epoch, view, receiver), Checkpoint: checkpoint, ReleasesLease: releasesLease}
+	})
+	if err := collector.AwaitSuccesses(ctx, view.Groups[w.lease.HomeGroup].CountMajority()); err != nil {
+		return err
+	}
+	w.sendTrims(view, lane, checkpoint.Position)
+	return nil
+}
+
+// sendTrims waits for no reply. A member that misses its request asks the home group.
+func (w *Writer) sendTrims(view *cluster.View, lane transport.Lane, position wire.Position) {
+	for _, group := range w.trimSpans(position.LSN) {
+		if group != placement.HomeGroup {
+			w.client.SendToMembers(view, cluster.LogAddress{Name: w.lease.Name, Group: group}, lane, func(route wire.Route, _ placement.NodeID) wire.Message {
+				return &wire.TrimLog{Route: route, Position: position}
+			})
+		}
+	}
+}

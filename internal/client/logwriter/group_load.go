@@ -1,0 +1,63 @@
+package logwriter
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// computeSearchProbability makes the processes on an overloaded node shed about its excess between them, instead of all leaving at once.
+func computeSearchProbability(view *cluster.View, target *logTarget, rate float64) float64 {
+	const degradedProbability = 0.25
+	if group := view.Groups[target.group]; view.CountUsableMembers(group) < len(group.Members) {
+		return degradedProbability
+	}
+	var maxLoad float64
+	for _, node := range target.nodes {
+		maxLoad = max(maxLoad, view.GetLoad(node))
+	}
+	excess := maxLoad - max(view.ComputeMeanLoad(), rate)*(1+loadTolerance)
+	if rate < minBalancedRate || excess <= 0 {
+		return 0
+	}
+	return excess / maxLoad
+}
+
+// chooseTarget returns the candidate with the most usable members, and then with the least load from
+// other processes on its three best. It keeps current, to which the process sends rate records per second, unless that is clearly worse.
+func chooseTarget(view *cluster.View, current logTarget, rate float64) logTarget {
+	getForeignLoad := func(node placement.NodeID) float64 {
+		switch {
+		case !view.IsUsable(node):
+			return math.MaxUint32
+		case slices.Contains(current.nodes, node):
+			return max(view.GetLoad(node)-rate, 0)
+		}
+		return view.GetLoad(node)
+	}
+	sumLoads := func(nodes []placement.NodeID) (sum float64) {
+		for _, node := range nodes {
+			sum += getForeignLoad(node)
+		}
+		return sum
+	}
+	best, bestCount, bestLoad := logTarget{group: current.group, nodes: current.nodes}, -1, 0.0
+	if current.nodes != nil {
+		bestCount = view.CountUsableMembers(view.Groups[current.group])
+		bestLoad = sumLoads(current.nodes) - max(loadTolerance*view.ComputeMeanLoad(), rate/4)
+	}
+	for _, index := range current.candidates {
+		nodes := placement.ListNodes(view.Groups[index].Members)
+		slices.SortFunc(nodes, func(left, right placement.NodeID) int {
+			return cmp.Or(cmp.Compare(getForeignLoad(left), getForeignLoad(right)), cmp.Compare(view.GetPeer(left).Rank, view.GetPeer(right).Rank))
+		})
+		nodes = nodes[:placement.ReplicaCount]
+		if count, load := view.CountUsableMembers(view.Groups[index]), sumLoads(nodes); count > bestCount || count == bestCount && load < bestLoad {
+			best, bestCount, bestLoad = logTarget{group: index, nodes: nodes}, count, load
+		}
+	}
+	return best
+}

@@ -1,0 +1,93 @@
+package logwriter
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// latencySmoothing is the inverse weight of one write in stream.typicalLatencies.
+const latencySmoothing = 8
+
+// hasQuorumLocked reports whether the write is durable. Only a group without a standby settles for two copies.
+func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
+	if r.acknowledgementCount >= placement.ReplicaCount {
+		return true
+	}
+	if len(r.copies) > placement.ReplicaCount || r.acknowledgementCount < r.group.CountMajority() {
+		return false
+	}
+	index := slices.IndexFunc(r.copies, func(c memberCopy) bool { return c.state != copyAcknowledged })
+	return r.copies[index].peer.MissesAppends.Load() || elapsed > r.latestLatency+timing.TwoCopyTimeout
+}
+
+// checkProgressLocked returns an error if the round cannot or must not continue.
+func (r *round) checkProgressLocked(elapsed time.Duration) error {
+	isSuperseded := r.stream.client.GetView().Groups[r.group.Index].Generation != r.group.Generation
+	for index := range r.progress {
+		part := &r.progress[index]
+		if err := part.writer.lease.GetFailure(); err != nil {
+			return err
+		}
+		isSuperseded = isSuperseded || part.writer.lease.GetEpoch() != part.epoch
+	}
+	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount}
+	rejectionCount := 0
+	for _, c := range r.copies {
+		if c.err == nil || c.state == copyAcknowledged {
+			continue
+		}
+		shortfall.Failures = append(shortfall.Failures, fanout.Response{Node: c.member.Node, Err: c.err})
+		if cluster.IsRejected(c.err) || errors.Is(c.err, wire.StatusDiskFull) && elapsed > timing.FirstAttemptTimeout {
+			rejectionCount++
+		}
+	}
+	if len(r.copies)-rejectionCount < r.group.CountMajority() || r.start.Add(elapsed).After(r.deadline) {
+		return shortfall
+	}
+	if isSuperseded {
+		return errRoundSuperseded
+	}
+	return nil
+}
+
+// finishRound makes later writes avoid each member that a standby has overtaken.
+func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isFinished = true
+	hasPendingCopy = slices.ContainsFunc(r.copies, func(c memberCopy) bool { return c.state == copyPending })
+	if !hasQuorum {
+		return hasPendingCopy
+	}
+	typicalLatency := &r.stream.typicalLatencies[r.lane]
+	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
+	isTwoCopy := r.acknowledgementCount < placement.ReplicaCount
+	for index, part := range r.progress {
+		r.parts[index].hasQuorum = r.isPartDurableLocked(part)
+		if isTwoCopy && r.parts[index].hasQuorum {
+			part.writer.twoCopyCommitCount.Add(1)
+		}
+	}
+	for index := range r.copies {
+		c := &r.copies[index]
+		if isTwoCopy && c.state != copyAcknowledged {
+			cluster.SetFlag(&c.peer.MissesAppends, true)
+		}
+		if c.state == copyPending && c.isHedged && !c.isProbe {
+			c.peer.Appends.RecordLateness(time.Since(r.start) - c.sendTime)
+		}
+	}
+	return hasPendingCopy
+}
+
+// isPartDurableLocked requires that the write has its quorum.
+func (r *round) isPartDurableLocked(part partProgress) bool {
+	return part.refusalCount == 0 || r.acknowledgementCount-part.refusalCount >= placement.ReplicaCount
+}

@@ -1,0 +1,98 @@
+package logwriter
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// finishOwnRecord returns nil if the last record that was sent has its quorum.
+func (w *Writer) finishOwnRecord(timeout time.Duration) error {
+	if w.unfinished == nil {
+		return nil
+	}
+	if err := w.replicateRecord(*w.unfinished, timeout); err != nil {
+		return fmt.Errorf("%w: write the empty record at LSN %d: %w", cluster.ErrUnavailable, w.unfinished.LSN, err)
+	}
+	w.unfinished = nil
+	return nil
+}
+
+// appendOwnRecord requires a successful finishOwnRecord.
+func (w *Writer) appendOwnRecord(next placement.LogGroup, timeout time.Duration) error {
+	last := w.getCommitted()
+	w.unfinished = new(w.buildRecord(Commit{Size: last.Size, Exists: last.Exists}, next))
+	return w.finishOwnRecord(timeout)
+}
+
+// moveLog is appendOwnRecord, unless the log is in next already.
+func (w *Writer) moveLog(next placement.LogGroup, timeout time.Duration) error {
+	if w.getCommitted().Next == next {
+		return nil
+	}
+	return w.appendOwnRecord(next, timeout)
+}
+
+// isNextLSNReserved reports whether the next record may have to be the index of chunks, or a record of a load.
+func (w *Writer) isNextLSNReserved() bool {
+	last := w.getCommitted()
+	return w.chunkLSN > last.LSN || last.Size == 0
+}
+
+// tryOwnRecord calls appendRecord with the lock held, unless a commit keeps that for long or the lease is not valid.
+// No commit depends on the result, so an error is only logged.
+func (w *Writer) tryOwnRecord(appendRecord func() error) {
+	select {
+	case w.lock <- struct{}{}:
+		defer w.releaseLock()
+	case <-time.After(timing.OwnRecordTimeout):
+		return
+	}
+	if !w.lease.IsValid() {
+		return
+	}
+	err := w.finishOwnRecord(timing.OwnRecordTimeout)
+	if err == nil {
+		err = appendRecord()
+	}
+	if err != nil {
+		w.client.Logger.Debug("cannot write an empty record", "database", w.lease.Name, "error", err)
+	}
+}
+
+// AppendLateBarrier outranks any record that a failed contender has left on a minority.
+// If the next LSN is reserved, the record that takes it has that effect.
+func (w *Writer) AppendLateBarrier() {
+	w.tryOwnRecord(func() error {
+		if w.isNextLSNReserved() {
+			return nil
+		}
+		return w.appendOwnRecord(w.getCommitted().Next, timing.OwnRecordTimeout)
+	})
+}
+
+// leaveGroup moves the log without waiting for the next commit.
+func (w *Writer) leaveGroup() {
+	w.tryOwnRecord(func() error {
+		if w.isNextLSNReserved() {
+			return nil
+		}
+		return w.moveLog(w.chooseNextGroup(w.getCommitted().Size), timing.OwnRecordTimeout)
+	})
+}
+
+// MoveLogHome prepares for Close, so that the next open needs only the home group. No commit
+// may follow. It returns the position that replaces head, the last one that the caller knows.
+func (w *Writer) MoveLogHome(head wire.Position) wire.Position {
+	if committed, inFlight := w.GetPositions(); committed.Next != placement.HomeGroup || inFlight.Next != placement.HomeGroup {
+		w.tryOwnRecord(func() error {
+			w.isClosed = true
+			return w.moveLog(placement.HomeGroup, timing.OwnRecordTimeout)
+		})
+	}
+	return w.skipOwnRecords(head)
+}

@@ -1,0 +1,82 @@
+package logwriter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// handleRefusals passes the refusals in reply to their writers, and returns those that an acknowledgement lists.
+func (r *round) handleRefusals(node placement.NodeID, reply *wire.Reply) (refusals []wire.Refusal) {
+	if result, isResult := reply.Body.(*wire.AppendResult); isResult {
+		refusals = result.Refusals
+	} else if reply.Status == wire.StatusOK {
+		return nil
+	}
+	r.stream.client.ObserveClock(node, reply)
+	for index := range r.progress {
+		status := reply.Status
+		if refusalIndex := slices.IndexFunc(refusals, func(refusal wire.Refusal) bool { return int(refusal.Index) == index }); refusalIndex >= 0 {
+			status = refusals[refusalIndex].Status
+		}
+		if part := &r.progress[index]; part.epoch == part.writer.lease.GetEpoch() {
+			part.writer.lease.HandleRefusal(status)
+		}
+	}
+	return refusals
+}
+
+// Complete implements transport.Completion.
+func (c *memberCopy) Complete(reply *wire.Reply, err error) {
+	r := c.round
+	elapsed := time.Since(r.start)
+	r.stream.client.ObserveReply(c.member.Node, reply, err)
+	var refusals []wire.Refusal
+	if err == nil {
+		refusals, err = r.handleRefusals(c.member.Node, reply), reply.GetError()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	latency := elapsed - c.sendTime
+	c.recordHealthLocked(latency, err)
+	if r.isFinished {
+		return
+	}
+	if c.err = err; err != nil {
+		c.state = copyFailed
+		r.isNotified = true
+		r.signal.Notify()
+		return
+	}
+	for _, refusal := range refusals {
+		r.progress[refusal.Index].refusalCount++
+	}
+	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
+	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {
+		r.isNotified = true
+		r.signal.Notify()
+	}
+}
+
+func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
+	switch wire.GetStatus(err) {
+	case wire.StatusOK:
+		if latency < timing.TwoCopyTimeout {
+			cluster.SetFlag(&c.peer.MissesAppends, false)
+		}
+	case wire.StatusStaleGeneration, wire.StatusStaleEpoch, wire.StatusLeaseExpired, wire.StatusDeadlineExpired, wire.StatusStaleReading, wire.StatusConflict:
+		// These refusals concern the writer, not the node.
+	default:
+		latency = timing.FailurePenalty
+		c.peer.Appends.RecordLateness(latency)
+	}
+	if c.isProbe {
+		c.isProbe = false
+		r := c.round
+		c.peer.Appends.FinishProbe(latency, err == nil && (r.acknowledgementCount == 0 || latency < getHedgeDelay(r.latestLatency)))
+	}
+}

@@ -1,0 +1,188 @@
+// Package logwriter appends to commit logs, moves them between groups, and trims them at checkpoints.
+//
+// A Writer builds the records of one database. A stream gathers the records of all writers that use one group into
+// frames. A round replicates one frame or chunk to three members, and replaces those that fail or are late.
+package logwriter
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// Commit is the content of a record.
+type Commit struct {
+	// Size is the file size in bytes after the commit.
+	Size uint64
+	// Exists is false for the commit that deletes the database.
+	Exists  bool
+	Payload []byte
+}
+
+// Writer appends the records of one database. Beside the caller's commits it has its own
+// empty records: a move without a commit, and the barrier after a reacquisition.
+type Writer struct {
+	client  *cluster.Client
+	streams *Streams
+	lease   *lease.Lease
+	positions
+	hedgeCount, twoCopyCommitCount atomic.Uint64
+
+	// checkpointLSN is that of the latest checkpoint that the writer has sent.
+	checkpointLSN         atomic.Uint64
+	checkpointRequests    chan struct{}
+	checkpointRequestTime time.Time
+
+	// lock is full while a record is being appended, and guards the remaining fields.
+	lock        chan struct{}
+	commitCount int
+	// isClosed stops a commit that has raced with MoveLogHome, and whose chunks that may have passed.
+	isClosed bool
+	// chunkLSN is the LSN for which chunks were last written. An own record would separate them from their index.
+	chunkLSN uint64
+	// unfinished is an own record without a quorum, or nil. It changes no content, so it is sent again instead of failing the lease.
+	unfinished *wire.Record
+	// stream is that of group, which stored the latest record.
+	group  placement.LogGroup
+	stream *stream
+	entry  streamEntry
+}
+
+// Status describes a writer.
+type Status struct {
+	// LSN is that of the last record of which the caller knows.
+	LSN uint64
+	// LogGroup is the group that will store the next record.
+	LogGroup                       placement.GroupIndex
+	HedgeCount, TwoCopyCommitCount uint64
+}
+
+// NewWriter returns the writer of the log that ownerLease protects. AppendBarrier must precede its first commit.
+func (s *Streams) NewWriter(ownerLease *lease.Lease) *Writer {
+	w := &Writer{client: s.client, streams: s, lease: ownerLease, lock: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1)}
+	w.entry.writer, w.entry.signal = w, transport.NewSignal(s.client.Network)
+	ownerLease.SetLog(w)
+	return w
+}
+
+// GetStatus returns the writer's current state.
+func (w *Writer) GetStatus() Status {
+	reported, next := w.getReported()
+	return Status{
+		LSN: reported.LSN, LogGroup: w.lease.Layout.ResolveLogGroup(w.lease.Name, next),
+		HedgeCount: w.hedgeCount.Load(), TwoCopyCommitCount: w.twoCopyCommitCount.Load(),
+	}
+}
+
+func (w *Writer) releaseLock() { <-w.lock }
+
+// Append makes commit the next record, and returns once three members have it
+// on disk. Calls must not overlap. It does not retain commit.Payload.
+func (w *Writer) Append(commit Commit) (wire.Position, error) {
+	if len(commit.Payload) > wire.MaxPayloadSize {
+		return wire.Position{}, fmt.Errorf("record payload has %d bytes, limit %d", len(commit.Payload), wire.MaxPayloadSize)
+	}
+	if err := w.lease.CheckLease(); err != nil {
+		return wire.Position{}, err
+	}
+	w.lock <- struct{}{}
+	defer w.releaseLock()
+	if w.isClosed {
+		return wire.Position{}, fmt.Errorf("%w: %q is being closed", lease.ErrFailed, w.lease.Name)
+	}
+	err := w.finishOwnRecord(timing.OperationTimeout)
+	if err == nil && !commit.Exists {
+		// The home group alone shows whether a database exists.
+		err = w.moveLog(placement.HomeGroup, timing.OperationTimeout)
+	}
+	if err != nil {
+		return wire.Position{}, err
+	}
+	w.commitCount++
+	record := w.buildRecord(commit, w.chooseNextGroup(commit.Size))
+	if err := w.replicateRecord(record, timing.OperationTimeout); err != nil {
+		return wire.Position{}, w.lease.RecordFailure(fmt.Errorf("the outcome of the commit at LSN %d is unknown: %w", record.LSN, err))
+	}
+	return record.Position, nil
+}
+
+// chooseNextGroup keeps the log of an empty database at home, where repair looks for the records of a load.
+func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
+	view := w.client.GetView()
+	if size == 0 || view.Settings.ClusterVersion < placement.MovableLogVersion {
+		return placement.HomeGroup
+	}
+	current := view.GetLogGroup(w.getLogAddress()).Index
+	if choose := w.client.ChooseLogGroup; choose != nil {
+		return w.lease.Layout.GetLogGroup(w.lease.Name, choose(w.lease.Name, current))
+	}
+	return w.lease.Layout.GetLogGroup(w.lease.Name, w.streams.selector.chooseGroup(view, w, current, w.commitCount))
+}
+
+func (w *Writer) buildRecord(commit Commit, next placement.LogGroup) wire.Record {
+	previous := w.getCommitted()
+	record := wire.Record{
+		Position:         wire.Position{LSN: previous.LSN + 1, Size: commit.Size, Exists: commit.Exists, Next: next},
+		PreviousChecksum: previous.Checksum, OriginEpoch: w.lease.GetEpoch(), Payload: commit.Payload,
+	}
+	record.Checksum = record.ComputeChecksum()
+	return record
+}
+
+// replicateRecord stores record in the group that its committed predecessor names.
+func (w *Writer) replicateRecord(record wire.Record, timeout time.Duration) error {
+	stream := w.selectStream()
+	w.setInFlight(record.Position)
+	w.entry.record, w.entry.group = record, w.group
+	err := stream.appendEntry(&w.entry, timeout)
+	w.entry.record.Payload = nil
+	if err == nil {
+		w.setCommitted(record.Position, w.unfinished != nil)
+	}
+	return err
+}
+
+// selectStream sets group and stream to those of the next LSN.
+func (w *Writer) selectStream() *stream {
+	if group := w.getCommitted().Next; w.stream == nil || group != w.group {
+		w.group, w.stream = group, w.streams.getStream(w.lease.Layout.ResolveLogGroup(w.lease.Name, group))
+	}
+	return w.stream
+}
+
+// WriteChunk stores payload on three members for the next Append to index.
+// Concurrent calls are pipelined. A failure commits nothing.
+func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
+	if err := w.lease.CheckLease(); err != nil {
+		return wire.ChunkID{}, err
+	}
+	request := &wire.WriteChunk{Payload: payload}
+	deadline := time.Now().Add(timing.OperationTimeout)
+	w.lock <- struct{}{}
+	err := w.finishOwnRecord(time.Until(deadline))
+	w.chunkLSN = w.getCommitted().LSN + 1
+	request.ID.LSN = w.chunkLSN
+	stream := w.selectStream()
+	part := writePart{writer: w, group: w.group, guard: &request.Guard}
+	if w.releaseLock(); err != nil {
+		return wire.ChunkID{}, err
+	}
+	request.ID.Checksum = wire.ComputeChunkChecksum(payload)
+	large := write{request: request, parts: []writePart{part}, signal: transport.NewSignal(w.client.Network)}
+	if err := stream.replicateLargeWrite(large, len(payload)); err != nil {
+		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", cluster.ErrUnavailable, request.ID.LSN, err)
+	}
+	return request.ID, nil
+}
+
+// getLogAddress returns the address of the next record.
+func (w *Writer) getLogAddress() cluster.LogAddress {
+	return cluster.LogAddress{Name: w.lease.Name, Group: w.getCommitted().Next}
+}

@@ -1,0 +1,66 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// recoverDatabase settles the end of the log and fences the shards. grant is the result of the session's
+// Acquire, and prefetchedLog is the log that was read before it, or nil.
+func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
+	s.lease.StartRenewals()
+	recovery, err := logreader.SealLog(ctx, s.lease, grant, prefetchedLog)
+	if options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
+		recovery = s.writer.ReplaceBrokenLog(grant)
+	} else if err != nil {
+		return nil, err
+	}
+	fences, fenceCtx := errgroup.WithContext(ctx)
+	for shard := range s.countUsedShards(recovery) {
+		fences.Go(func() (err error) {
+			defer panics.Capture(&err)
+			return s.shards.FenceShard(fenceCtx, placement.ShardIndex(shard))
+		})
+	}
+	err = s.writer.AppendBarrier(recovery, options.Creates && !options.DefersCreation)
+	if fenceErr := fences.Wait(); err == nil {
+		err = fenceErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	if barrier, _ := s.writer.GetPositions(); !barrier.Exists && !options.Creates {
+		if len(recovery.Records) == 1 {
+			// Without this trim, every failed open would lengthen the log. It is safe to skip.
+			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: barrier, ShardVersions: recovery.Checkpoint.ShardVersions})
+		}
+		return nil, ErrNotFound
+	}
+	s.lease.FinishAcquisition()
+	return recovery, nil
+}
+
+// countUsedShards returns how many shards an earlier owner can have written.
+// Batches hold only blocks below a committed size, or that of a load's intent.
+func (s *Session) countUsedShards(recovery *Recovery) int {
+	size := recovery.Checkpoint.Size
+	for _, record := range recovery.Records {
+		size = max(size, record.Size, wire.DecodeLoadIntent(record.Payload))
+	}
+	count := s.lease.Layout.CountShards(size)
+	for shard, version := range recovery.Checkpoint.ShardVersions {
+		if version > 0 {
+			count = max(count, shard+1)
+		}
+	}
+	return count
+}

@@ -1,0 +1,127 @@
+// Package timing is the table of the client's protocol durations. None of them affects safety, which
+// rests on epochs and on the lease duration in the cluster map. They decide how soon a fault is noticed.
+//
+// The waits nest, so that each remedy has time to work before the next one starts:
+//
+//	hedge delays < TwoCopyTimeout, LateReplicaTimeout < FirstAttemptTimeout < TransferResendTimeout < OperationTimeout < stall durations
+//
+// timing_test.go checks these relations, and the others that the comments state.
+package timing
+
+import "time"
+
+// Operations and their retries.
+const (
+	// OperationTimeout bounds every operation that needs a majority.
+	OperationTimeout = 10 * time.Second
+	// FirstAttemptTimeout doubles with each attempt that reaches it. Three such attempts fit in OperationTimeout.
+	FirstAttemptTimeout = time.Second
+	// The pause between two attempts doubles from FirstRetryDelay to MaxRetryDelay.
+	FirstRetryDelay = time.Millisecond
+	MaxRetryDelay   = 250 * time.Millisecond
+)
+
+// The cluster map.
+const (
+	// The wait for a seed, before the next one is asked too, doubles from FirstSeedInterval to
+	// MaxSeedInterval. Each answer is a whole map, so extra requests slow down a busy process.
+	FirstSeedInterval = 100 * time.Millisecond
+	MaxSeedInterval   = 500 * time.Millisecond
+	// The wait for a map update, before another node is asked, doubles from FirstMapRequestInterval to MaxRetryDelay.
+	FirstMapRequestInterval = 10 * time.Millisecond
+)
+
+// Leases. Each count is a divisor of the lease duration.
+const (
+	// RenewalsPerLease is the number of rounds of renewals in one lease duration.
+	RenewalsPerLease = 5
+	// IdleRenewalsPerLease applies to a process with many leases and no commits, because its rounds
+	// are most of an idle node's work. More than half of the lease remains when such a round is repeated.
+	IdleRenewalsPerLease = 3
+	// A round is not repeated before its timeout, because that adds to the overload that has delayed it.
+	RoundTimeoutsPerLease = 10
+	// AttemptsPerLease is the number of attempts in one lease duration after that timeout.
+	AttemptsPerLease = 40
+	// MinRenewalInterval limits the rate of renewals that refusals request.
+	MinRenewalInterval = 10 * time.Millisecond
+	// LeaseWaitTimeout bounds the wait, within an operation, for a lapsed lease to be regained.
+	LeaseWaitTimeout = 3 * time.Second
+	// LateProbeTimeout is the wait, within an attempt to regain a lease, for the members outside the first majority.
+	LateProbeTimeout = 50 * time.Millisecond
+	// ReleaseTimeout bounds a release that only saves the next owner a wait.
+	ReleaseTimeout = 200 * time.Millisecond
+)
+
+// Opens that wait for another owner. Each count is a divisor of the lease duration.
+const (
+	// PollsPerLease is the rate to which one contender's polls slow down.
+	PollsPerLease = 40
+	// ProcessPollsPerLease is shared by the contenders of a process, but each has at least RenewalsPerLease.
+	ProcessPollsPerLease = 640
+	// A renewal within one RenewalDelaysPerLease-th of a lease after the first probe may have been
+	// sent before it, by an owner that has died since: a member reads transport.LaneRenewal late.
+	RenewalDelaysPerLease = 25
+)
+
+// The commit log.
+const (
+	// A replica is late when it has taken twice as long as the write's latest
+	// acknowledgement, plus HedgeMargin. That adapts to load and record size.
+	HedgeMargin = 500 * time.Microsecond
+	// PollInterval is the longest wait between two examinations of an unfinished write.
+	// A node that was late by less than that does not count as slow.
+	PollInterval = 10 * time.Millisecond
+	// TwoCopyTimeout is how long a three-node cluster waits for the third copy.
+	TwoCopyTimeout = 500 * time.Millisecond
+	// OwnRecordTimeout bounds the wait for a record that no commit depends on yet. It exceeds TwoCopyTimeout.
+	OwnRecordTimeout = time.Second
+	// LogRequestTimeout bounds a seal or the read of one log page. The open then has time to start again with another majority.
+	LogRequestTimeout = 4 * time.Second
+)
+
+// The choice of nodes and groups for records.
+const (
+	// ProbeInterval is the minimum time between probes of an avoided node.
+	ProbeInterval = 20 * time.Millisecond
+	// SelectionInterval lets the nodes' rates reflect one move before the next.
+	SelectionInterval = 240 * time.Millisecond
+	// FailurePenalty ranks a node that failed behind every node that is merely slow.
+	FailurePenalty = OperationTimeout
+	// PenaltyLifetime is the time without a probe after which the groups of an avoided node can be chosen again.
+	PenaltyLifetime = time.Minute
+)
+
+// Reads of blocks and chunks.
+const (
+	// A read goes to the next replica too after ReadHedgeDelay plus ReadHedgeDelayPerBlock for each block.
+	ReadHedgeDelay         = 3 * time.Millisecond
+	ReadHedgeDelayPerBlock = 100 * time.Microsecond
+	ChunkHedgeDelay        = 50 * time.Millisecond
+	// MaxMedianReadLatency bounds the estimate that lengthens those delays while all reads are slow.
+	MaxMedianReadLatency = 30 * time.Millisecond
+	// ReadAvoidanceDuration is how long reads prefer other replicas to one whose read a hedge has superseded.
+	ReadAvoidanceDuration = time.Second
+)
+
+// Transfers on the bulk lane.
+const (
+	// TargetTransferLatency is the latency above which a node's transfer window shrinks, well before TransferResendTimeout.
+	TargetTransferLatency = time.Second
+	// TransferResendTimeout is the wait for replies before further copies are sent, which add to the load that has delayed them.
+	TransferResendTimeout = OperationTimeout / 2
+	// A transfer outlasts OperationTimeout if its nodes answer on the control lane within PingTimeout, and
+	// so are overloaded rather than lost. It ends when none has succeeded for MaxTransferStallDuration.
+	PingTimeout              = 2 * time.Second
+	MaxTransferStallDuration = 2 * OperationTimeout
+)
+
+// Checkpoints.
+const (
+	// CopySpacing separates the copies of a routine checkpoint, so that a commit
+	// waits behind at most one of them; see journal/commit-latency.md.
+	CopySpacing = 2 * time.Millisecond
+	// LateReplicaTimeout, plus twice the majority's latency, is the wait for the other replicas once a majority has a part.
+	LateReplicaTimeout = 400 * time.Millisecond
+	// KnownLateTimeout replaces LateReplicaTimeout for a node that has exceeded it before.
+	KnownLateTimeout = 5 * time.Millisecond
+)
