@@ -26,6 +26,7 @@ test: build test-unit test-simulation test-cluster
 
 test-unit:
 	$(GO_TEST) $$(go list ./... | grep -v /picket/test/)
+	$(GO_TEST) -tags nolinkname ./internal/platform/blocking
 
 test-simulation:
 	$(GO_TEST) -parallel $(CLUSTER_TEST_PARALLELISM) ./test/simulation/...
