@@ -64,7 +64,7 @@ func (c *adminClient) callLeader(ctx context.Context, request wire.Message) (*wi
 			reply, err := transport.Call(callContext, c.network, endpoint, transport.LaneControl, request)
 			cancel()
 			isRefused := reply.Status != wire.StatusOK && reply.Status != wire.StatusNotLeader
-			if err == nil || isRefused || errors.Is(err, transport.ErrUntrusted) {
+			if err == nil || isRefused || errors.Is(err, transport.ErrUntrusted) || errors.Is(err, transport.ErrIncompatible) {
 				return &reply, err
 			}
 			errs = append(errs, fmt.Errorf("%s: %w", endpoint.Address, err))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func describeVersion() string {
 	if info, hasInfo := debug.ReadBuildInfo(); release == "" && hasInfo {
 		release = info.Main.Version
 	}
-	return fmt.Sprintf("picket %s (protocol %s, %s)", release, wire.Protocol, runtime.Version())
+	return fmt.Sprintf("picket %s (protocol %s, %s)", release, strings.Join(wire.ListProtocols(), " or "), runtime.Version())
 }
 
 func newVersionCommand() *cobra.Command {

@@ -153,8 +153,7 @@ func SendReply(responder Responder, reply *wire.Reply) {
 
 // Handler is the server side of the transport.
 type Handler interface {
-	// HandleRequest must not block. The payload of a wire.Append is valid only
-	// during the call; every other request belongs to the handler.
+	// HandleRequest must not block. The request belongs to the handler, unless wire.IsTransient holds for it.
 	HandleRequest(peer *Peer, request wire.Message, responder Responder)
 	// FinishBatch is called when no further request of the lane is ready to be
 	// handled. On LaneCommit it may block until a disk flush ends, and on LaneRead for the batch's reads,

@@ -119,11 +119,9 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 	return c.connections[key]
 }
 
-// canUseControlLane excludes LaneBulk, which would delay the leases, except for ReadLog. Its reply
-// can have 1 MiB, but is usually short, and every takeover needs it from each member.
+// canUseControlLane excludes bulk traffic, which would delay the leases.
 func canUseControlLane(lane Lane, request wire.Message) bool {
-	_, isLogRead := request.(*wire.ReadLog)
-	return lane != LaneBulk || isLogRead
+	return lane != LaneBulk || wire.IsUsuallySmall(request)
 }
 
 // getConnection returns the connection of key, or the control connection while laneDials postpones the dial.

@@ -154,9 +154,8 @@ func (c *clientConnection) failCall(completion Completion, err error) {
 func (c *clientConnection) handleFrame(received frame) error {
 	defer func() { c.reply = wire.Reply{} }()
 	if err := received.decodePayload(&c.reply, false); err != nil {
-		return fmt.Errorf("decode reply: %w: %s", err, upgradeAdvice)
+		return c.explainMalformed("client", err)
 	}
-	explainRefusedRequest(&c.reply)
 	c.callsMutex.Lock()
 	call, isPending := c.calls[received.requestID]
 	delete(c.calls, received.requestID)

@@ -173,7 +173,7 @@ func TestServerClosesConnectionsThatViolateTheProtocol(t *testing.T) {
 	for _, testCase := range []struct {
 		protocols []string
 		lane      transport.Lane
-	}{{nil, transport.LaneCommit}, {[]string{"picket/0"}, transport.LaneCommit}, {[]string{wire.Protocol}, transport.LaneCount}} {
+	}{{nil, transport.LaneCommit}, {[]string{"picket/0"}, transport.LaneCommit}, {wire.ListProtocols(), transport.LaneCount}} {
 		peer := f.dialTLS(endpoint, testCase.protocols...)
 		_, writeErr := peer.session.Write([]byte{byte(testCase.lane)})
 		if _, readErr := peer.session.Read(make([]byte, 1)); errors.Join(writeErr, readErr) == nil {

@@ -14,7 +14,7 @@ import (
 
 // Frame layout, little-endian: payloadSize (4 bytes) | requestID (8 bytes) | payload.
 // The payload is a wire.Request or the wire.Reply to it. TLS authenticates
-// every byte, and wire.Protocol versions the format.
+// every byte, and the handshake selects the wire.ProtocolVersion.
 const (
 	requestIDOffset = 4
 	frameHeaderSize = 12

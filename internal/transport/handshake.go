@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -30,6 +29,8 @@ type link struct {
 	session *tls.Conn
 	// certificate is the other side's.
 	certificate *x509.Certificate
+	// version is the newest one that both sides support.
+	version wire.ProtocolVersion
 }
 
 // restrictTLSConfig returns a copy of config with the settings that the protocol requires.
@@ -37,14 +38,12 @@ func restrictTLSConfig(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.NextProtos = []string{wire.Protocol}
+	config.NextProtos = wire.ListProtocols()
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != wire.Protocol {
-			return fmt.Errorf("peer speaks the application protocol %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
-		}
-		return nil
+		_, err := wire.ParseProtocol(state.NegotiatedProtocol)
+		return err
 	}
 	return config
 }
@@ -61,12 +60,22 @@ func limitHandshake(ctx context.Context, connection net.Conn) (closeConnection f
 	}
 }
 
+// negotiateSession performs either side of the TLS handshake.
+func (l *link) negotiateSession() (err error) {
+	if err := l.session.Handshake(); err != nil {
+		return err
+	}
+	state := l.session.ConnectionState()
+	l.certificate = state.PeerCertificates[0]
+	l.version, err = wire.ParseProtocol(state.NegotiatedProtocol)
+	return err
+}
+
 // requestLane performs the client's side of the handshake.
 func (l *link) requestLane(lane Lane, revocations RevocationList) error {
-	if err := l.session.Handshake(); err != nil {
-		return markUntrusted(explainRefusedProtocol(err))
+	if err := l.negotiateSession(); err != nil {
+		return markUntrusted(markIncompatible(err))
 	}
-	l.certificate = l.session.ConnectionState().PeerCertificates[0]
 	// This is not ErrUntrusted: the other servers work, and so will this one with its new key.
 	if err := revocations.CheckCertificate(l.certificate); err != nil {
 		return err
@@ -80,15 +89,14 @@ func (l *link) requestLane(lane Lane, revocations RevocationList) error {
 	if err == nil && echoedLane != lane {
 		err = fmt.Errorf("server confirmed lane %d, expected %d", echoedLane, lane)
 	}
-	return errors.Join(markUntrusted(explainRefusedLane(err, lane)), writeErr)
+	return errors.Join(markUntrusted(err), writeErr)
 }
 
 // acceptLane performs the server's side of the handshake, up to the echo.
 func (l *link) acceptLane() (Peer, Lane, error) {
-	if err := l.session.Handshake(); err != nil {
+	if err := l.negotiateSession(); err != nil {
 		return Peer{}, 0, markUntrusted(err)
 	}
-	l.certificate = l.session.ConnectionState().PeerCertificates[0]
 	peer, err := ParsePeer(l.certificate)
 	if err != nil {
 		return Peer{}, 0, err
@@ -111,16 +119,8 @@ func (l *link) readLane() (Lane, error) {
 // markUntrusted wraps ErrUntrusted around an error that rejects a certificate.
 func markUntrusted(err error) error {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if isUntrusted || strings.Contains(getAlertText(err), "certificate") {
+	if isUntrusted || hasCertificateAlert(err) {
 		return fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
 	return err
-}
-
-// getAlertText returns the text of the received TLS alert that err wraps, or "". crypto/tls does not export its type.
-func getAlertText(err error) string {
-	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" {
-		return alert.Err.Error()
-	}
-	return ""
 }

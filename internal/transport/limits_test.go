@@ -42,7 +42,7 @@ func TestUnauthenticatedConnectionsDoNotDelayClients(t *testing.T) {
 		"one byte": func(connection net.Conn) { _, _ = connection.Write([]byte{22}) },
 		"ClientHello": func(connection net.Conn) {
 			_ = tls.Client(writeOnlyConnection{connection}, &tls.Config{
-				ServerName: transport.AnyNodeName, NextProtos: []string{wire.Protocol}, CurvePreferences: []tls.CurveID{tls.CurveP256},
+				ServerName: transport.AnyNodeName, NextProtos: wire.ListProtocols(), CurvePreferences: []tls.CurveID{tls.CurveP256},
 			}).Handshake()
 		},
 	} {
@@ -58,7 +58,7 @@ func TestUnauthenticatedConnectionsDoNotDelayClients(t *testing.T) {
 			require.NoError(t, f.callServer(f.createClient(), endpoint))
 
 			tlsConfig := f.createTLS(clientPeer)
-			tlsConfig.ServerName, tlsConfig.NextProtos = endpoint.ServerName, []string{wire.Protocol}
+			tlsConfig.ServerName, tlsConfig.NextProtos = endpoint.ServerName, wire.ListProtocols()
 			require.NoError(t, tls.Client(slowClient.socket, tlsConfig).Handshake(), "the oldest connection is from another host")
 		})
 	}
@@ -74,7 +74,7 @@ func measureLiveHeap() int {
 // startIncompleteFrames returns once the server has read the header of a frame on each of connectionCount connections.
 func (f fixture) startIncompleteFrames(endpoint transport.Endpoint, connectionCount, payloadSize int) {
 	tlsConfig := f.createTLS(clientPeer)
-	tlsConfig.ServerName, tlsConfig.NextProtos = endpoint.ServerName, []string{wire.Protocol}
+	tlsConfig.ServerName, tlsConfig.NextProtos = endpoint.ServerName, wire.ListProtocols()
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	for range connectionCount {
 		peer := f.wrapSocket(net.Dial("tcp", endpoint.Address))

@@ -40,7 +40,7 @@ func (f fixture) dialTLS(endpoint transport.Endpoint, protocols ...string) *rawP
 
 // dialRawPeer opens a connection on LaneCommit.
 func (f fixture) dialRawPeer(endpoint transport.Endpoint) *rawPeer {
-	peer := f.dialTLS(endpoint, wire.Protocol)
+	peer := f.dialTLS(endpoint, wire.ListProtocols()...)
 	peer.writeBytes([]byte{byte(transport.LaneCommit)})
 	peer.readBytes(1)
 	return peer
@@ -49,7 +49,7 @@ func (f fixture) dialRawPeer(endpoint transport.Endpoint) *rawPeer {
 func (f fixture) acceptRawPeer(listener net.Listener) *rawPeer {
 	peer := f.wrapSocket(listener.Accept())
 	tlsConfig := f.createTLS(nodePeer)
-	tlsConfig.NextProtos = []string{wire.Protocol}
+	tlsConfig.NextProtos = wire.ListProtocols()
 	peer.session = tls.Server(peer.socket, tlsConfig)
 	peer.writeBytes(peer.readBytes(1))
 	return peer

@@ -45,7 +45,7 @@ func (c *serverConnection) handleFrame(received frame) error {
 	isTransient := len(received.payload) > 0 && wire.IsTransient(wire.Type(received.payload[0]))
 	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
 	if err := received.decodePayload(&call.request, isTransient); err != nil {
-		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, err))
+		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, c.explainMalformed("server", err)))
 		return nil
 	}
 	c.activeCount.Add(1)

@@ -3,40 +3,26 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// upgradeAdvice ends every error that a difference between two releases causes. There is no
-// fallback to an older wire format. The client adds it, because an older server cannot.
+// upgradeAdvice ends every error that a difference between two releases causes.
 const upgradeAdvice = "compare `picket version` on both sides, and upgrade every monitor and node before any client"
 
-// undecodedRequestPrefix starts the detail of the reply to a request with an unknown type or other fields.
-var undecodedRequestPrefix = fmt.Sprintf("%v: %v", wire.StatusInvalid, codec.ErrMalformed)
+// ErrIncompatible reports a server that supports none of the client's protocol versions.
+var ErrIncompatible = errors.New("the server runs a release without the wire version " + strings.Join(wire.ListProtocols(), " or "))
 
-// explainRefusedProtocol adds the cause to an error of the TLS handshake, if the server has refused wire.Protocol.
-func explainRefusedProtocol(err error) error {
-	if !strings.Contains(getAlertText(err), "no application protocol") {
+// markIncompatible wraps ErrIncompatible around a server's refusal of the offered versions.
+func markIncompatible(err error) error {
+	if !hasAlert(err, alertNoApplicationProtocol) {
 		return err
 	}
-	return fmt.Errorf("the server runs a release without the wire version %s (%w): %s", wire.Protocol, err, upgradeAdvice)
+	return fmt.Errorf("%w (%w): %s", ErrIncompatible, err, upgradeAdvice)
 }
 
-// explainRefusedLane adds the probable cause to an error in reading the echo of lane.
-// A server that stops at that moment closes the connection too.
-func explainRefusedLane(err error, lane Lane) error {
-	if !errors.Is(err, io.EOF) {
-		return err
-	}
-	return fmt.Errorf("the server did not confirm lane %d, so it has stopped or runs an older release (%w): %s", lane, err, upgradeAdvice)
-}
-
-// explainRefusedRequest adds the cause to reply, if the server could not decode the request.
-func explainRefusedRequest(reply *wire.Reply) {
-	if reply.Status == wire.StatusInvalid && strings.HasPrefix(reply.Detail, undecodedRequestPrefix) {
-		reply.Detail = fmt.Sprintf("the server runs a release without this request (%s): %s", reply.Detail, upgradeAdvice)
-	}
+// explainMalformed describes the failure of receiver to decode a message on the link.
+func (l *link) explainMalformed(receiver string, err error) error {
+	return fmt.Errorf("the %s cannot decode a message as %v (%w): %s", receiver, l.version, err, upgradeAdvice)
 }

@@ -33,7 +33,7 @@ func TestUnsupportedRequestNamesTheUpgrade(t *testing.T) {
 	for _, request := range []wire.Message{futureRequest{}, &extendedRequest{}} {
 		err := receiveValue(t, startCall(f.createClient(), endpoint, transport.LaneControl, request))
 		require.ErrorIs(t, err, wire.StatusInvalid)
-		require.ErrorContains(t, err, "runs a release without this request")
+		require.ErrorContains(t, err, "the server cannot decode a message as "+wire.MaxProtocolVersion.String())
 		require.ErrorContains(t, err, expectedAdvice)
 	}
 }
@@ -41,19 +41,23 @@ func TestUnsupportedRequestNamesTheUpgrade(t *testing.T) {
 func TestRefusedHandshakeNamesTheUpgrade(t *testing.T) {
 	f := newFixture(t)
 	listener, endpoint := f.openListener()
-	for protocol, expected := range map[string]string{
-		"picket/0":    "runs a release without the wire version " + wire.Protocol,
-		wire.Protocol: "did not confirm lane 4",
-	} {
-		result := startCall(f.createClient(), endpoint, transport.LaneRead, &wire.GetMap{})
-		server := f.wrapSocket(listener.Accept())
-		tlsConfig := f.createTLS(nodePeer)
-		tlsConfig.NextProtos = []string{protocol}
-		_, readErr := tls.Server(server.socket, tlsConfig).Read(make([]byte, 1))
-		require.Equal(t, protocol == wire.Protocol, readErr == nil, "the server's read of the lane returned %v", readErr)
-		require.NoError(t, server.socket.CloseWrite())
-		err := receiveValue(t, result)
-		require.ErrorContains(t, err, expected)
-		require.ErrorContains(t, err, expectedAdvice)
-	}
+	result := startCall(f.createClient(), endpoint, transport.LaneRead, &wire.GetMap{})
+	tlsConfig := f.createTLS(nodePeer)
+	tlsConfig.NextProtos = []string{"picket/1"}
+	require.Error(t, tls.Server(f.wrapSocket(listener.Accept()).socket, tlsConfig).Handshake())
+	err := receiveValue(t, result)
+	require.ErrorIs(t, err, transport.ErrIncompatible)
+	require.NotErrorIs(t, err, transport.ErrUntrusted)
+	require.ErrorContains(t, err, "runs a release without the wire version "+wire.MaxProtocolVersion.String())
+	require.ErrorContains(t, err, expectedAdvice)
+}
+
+func TestServerSelectsNewestCommonVersion(t *testing.T) {
+	f := newFixture(t)
+	_, endpoint := f.startServer(echoHandler)
+	older, expected, newer := (wire.MinProtocolVersion - 1).String(), wire.MaxProtocolVersion.String(), (wire.MaxProtocolVersion + 1).String()
+	session := f.dialTLS(endpoint, newer, older, expected).session
+	require.NoError(t, session.Handshake())
+	require.Equal(t, expected, session.ConnectionState().NegotiatedProtocol)
+	require.ErrorContains(t, f.dialTLS(endpoint, newer, older).session.Handshake(), "no application protocol")
 }

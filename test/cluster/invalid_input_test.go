@@ -68,7 +68,7 @@ func exchangeFrame(t *testing.T, cluster *harness.Cluster, node *harness.Server,
 	if err != nil {
 		return reply, err
 	}
-	tlsConfig.ServerName, tlsConfig.NextProtos = transport.AnyNodeName, []string{wire.Protocol}
+	tlsConfig.ServerName, tlsConfig.NextProtos = transport.AnyNodeName, wire.ListProtocols()
 	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(t.Context(), "tcp", node.LoadNodeConfig().Address)
 	if err != nil {
 		return reply, err

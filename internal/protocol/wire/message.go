@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// Protocol names this version of the wire format in the TLS handshake.
-	Protocol = "picket/2"
 	// MaxPayloadSize is the limit in bytes of one record, chunk, shard part or block read.
 	MaxPayloadSize = 4 << 20
 	// MaxMessageSize is the limit in bytes of one encoded request or reply.
@@ -72,4 +70,11 @@ func (r *Request) CodeFields(c *codec.Codec) {
 	if r.Body == nil {
 		c.Reject("request has no body")
 	}
+}
+
+// IsUsuallySmall reports whether request and its reply are usually small, although they travel with bulk
+// traffic. The reply to a ReadLog can have 1 MiB, but every takeover needs a short one from each member.
+func IsUsuallySmall(request Message) bool {
+	_, isLogRead := request.(*ReadLog)
+	return isLogRead
 }

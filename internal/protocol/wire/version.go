@@ -1,0 +1,35 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+)
+
+// ProtocolVersion identifies the layout of the messages on a connection.
+type ProtocolVersion uint8
+
+// The versions that this release supports. A release keeps the newest one of its predecessor, so that an upgrade can roll.
+const (
+	MinProtocolVersion ProtocolVersion = 2
+	MaxProtocolVersion ProtocolVersion = 2
+)
+
+// String returns the name of v in the TLS handshake.
+func (v ProtocolVersion) String() string { return fmt.Sprintf("picket/%d", uint8(v)) }
+
+// ListProtocols returns the names of the supported versions, newest first.
+func ListProtocols() (names []string) {
+	for version := MaxProtocolVersion; version >= MinProtocolVersion; version-- {
+		names = append(names, version.String())
+	}
+	return names
+}
+
+// ParseProtocol returns the supported version called name.
+func ParseProtocol(name string) (ProtocolVersion, error) {
+	index := slices.Index(ListProtocols(), name)
+	if index < 0 {
+		return 0, fmt.Errorf("application protocol %q, expected one of %q", name, ListProtocols())
+	}
+	return MaxProtocolVersion - ProtocolVersion(index), nil
+}
