@@ -32,7 +32,7 @@ func (c replyChannel) QueueReply(reply *wire.Reply) { c <- *reply }
 func (replyChannel) FlushReplies()                  {}
 func (replyChannel) GetLane() transport.Lane        { return transport.LaneControl }
 
-// fixture is a monitor with nodes that never have merges or copies to do.
+// fixture is a monitor with nodes that never have catch-ups or copies to do.
 type fixture struct {
 	t       testing.TB
 	store   *electedStore

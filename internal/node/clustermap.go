@@ -43,7 +43,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		}
 		n.clusterMap.Store(clusterMap)
 		n.startTask(func() { n.repairer.Run(n.ctx) })
-		n.startTask(n.runReconciliation)
+		n.startTask(n.runAntiEntropy)
 	} else if err := n.installMap(update); err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 	return n.initializeDisk()
 }
 
-// initializeDisk makes a node that has never voted a merge source for its
+// initializeDisk makes a node that has never voted a catch-up source for its
 // initial groups: it equals a member that has missed every message. The monitors
 // record that before the node votes, so that a later empty disk counts as lost data.
 func (n *Node) initializeDisk() error {
@@ -66,7 +66,7 @@ func (n *Node) initializeDisk() error {
 	for _, row := range clusterMap.Groups {
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
 			var err error
-			if sequence, err = n.setMergedGeneration(row.Index, placement.InitialVersion); err != nil {
+			if sequence, err = n.setCatchUpGeneration(row.Index, placement.InitialVersion); err != nil {
 				return err
 			}
 		}
@@ -108,7 +108,7 @@ func (n *Node) getRegisteredMap() *placement.Map {
 	return n.clusterMap.Load()
 }
 
-// fetchMapFromNode asks a node that has a newer map for it, so that a merge does not depend on this node reaching a monitor.
+// fetchMapFromNode asks a node that has a newer map for it, so that a catch-up does not depend on this node reaching a monitor.
 func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	channels.Notify(n.heartbeatRequest)
 	clusterMap := n.clusterMap.Load()
@@ -118,7 +118,7 @@ func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	}
 	n.startTask(func() {
 		defer n.isFetchingMap.Store(false)
-		ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
+		ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
 		defer cancel()
 		request := &wire.GetMap{Since: clusterMap.Version}
 		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.LaneControl, request)

@@ -15,17 +15,17 @@ import (
 // group is this process's state for one placement group.
 //
 // mutex makes the check of a request atomic with its position in the log. A
-// request reads the cluster map under it, so a merge that takes it after seeing
+// request reads the cluster map under it, so a catch-up that takes it after seeing
 // a generation also sees every write that an older generation admitted.
 type group struct {
 	mutex sync.Mutex
 	acceptor.Member
 	leases map[string]*lease
 	// isBusy is set while the group has a maintenance goroutine.
-	isBusy              bool
-	isReconciliationDue bool
-	awaitedNodes        []placement.NodeID
-	// incompleteLogs are the databases that the next reconciliation merges although they may have owners.
+	isBusy           bool
+	isAntiEntropyDue bool
+	awaitedNodes     []placement.NodeID
+	// incompleteLogs are the databases that the next anti-entropy pass copies although they may have owners.
 	incompleteLogs []wire.NameHash
 }
 
@@ -85,7 +85,7 @@ func (n *Node) checkGeneration(row *placement.Group, generation uint64) error {
 }
 
 // checkSource returns nil if the node's disk has been complete for the group at some time since
-// the node joined it, and has not gone back in time since. Such a node answers merges before it votes.
+// the node joined it, and has not gone back in time since. Such a node answers catch-ups before it votes.
 func (n *Node) checkSource(index placement.GroupIndex) error {
 	clusterMap := n.getRegisteredMap()
 	if clusterMap == nil {
@@ -97,7 +97,7 @@ func (n *Node) checkSource(index placement.GroupIndex) error {
 	if selfIndex < 0 {
 		return fmt.Errorf("%w: it is not a member of group %d", wire.StatusNotReady, index)
 	}
-	if n.locks.GetMergedGeneration(index) < members[selfIndex].Joined {
+	if n.locks.GetCatchUpGeneration(index) < members[selfIndex].Joined {
 		return fmt.Errorf("%w: group %d", wire.StatusBlank, index)
 	}
 	if n.hasOldCopy(clusterMap, index) {

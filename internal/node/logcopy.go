@@ -18,8 +18,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// merge copies databases of one group from the same other members.
-type merge struct {
+// logCopier copies databases of one group from the same other members.
+type logCopier struct {
 	node       *Node
 	groupIndex placement.GroupIndex
 	sources    []transport.Endpoint
@@ -28,8 +28,8 @@ type merge struct {
 	listTime time.Duration
 }
 
-// mergeDatabases merges each selected database of the members whose responses to request are firstPages.
-func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response,
+// copyDatabases copies each selected database of the members whose responses to request are firstPages.
+func (n *Node) copyDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response,
 	intactCount int, isSelected func(*wire.LockState) bool,
 ) error {
 	states, err := commitlog.ListStates(n.ctx, n.options.Network, clusterMap, request, firstPages)
@@ -37,72 +37,72 @@ func (n *Node) mergeDatabases(clusterMap *placement.Map, request wire.ListLocks,
 		return err
 	}
 	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
-	m := merge{node: n, groupIndex: request.Group, copies: copies, listTime: n.options.Clock()}
+	c := logCopier{node: n, groupIndex: request.Group, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
-		m.sources = append(m.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
+		c.sources = append(c.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
 	copiers, ctx := errgroup.WithContext(n.ctx)
 	for _, state := range states {
 		if !isSelected(&state) {
 			continue
 		}
-		n.mergeSlots <- struct{}{}
+		n.copySlots <- struct{}{}
 		copiers.Go(func() error {
-			defer func() { <-n.mergeSlots }()
+			defer func() { <-n.copySlots }()
 			if err := context.Cause(ctx); err != nil {
 				return err
 			}
-			return m.mergeDatabase(ctx, &state)
+			return c.copyDatabase(ctx, &state)
 		})
 	}
 	return copiers.Wait()
 }
 
-func (m *merge) getRoute(name string) wire.Route {
-	return wire.Route{Name: name, Group: m.node.clusterMap.Load().Layout.GetLogGroup(name, m.groupIndex)}
+func (c *logCopier) getRoute(name string) wire.Route {
+	return wire.Route{Name: name, Group: c.node.clusterMap.Load().Layout.GetLogGroup(name, c.groupIndex)}
 }
 
-func (m *merge) mergeDatabase(ctx context.Context, state *wire.LockState) error {
-	database := m.node.locks.CreateDatabase(state.Name, m.groupIndex)
-	if err := m.runMutator(0, func(g *group) (wal.Sequence, error) { return m.mergeLockLocked(g, database, state) }); err != nil {
+func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) error {
+	database := c.node.locks.CreateDatabase(state.Name, c.groupIndex)
+	if err := c.runMutator(0, func(g *group) (wal.Sequence, error) { return c.mergeLockLocked(g, database, state) }); err != nil {
 		return err
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
 	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
 	}}
-	for _, endpoint := range m.sources {
+	for _, endpoint := range c.sources {
 		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			request.Route = m.getRoute(state.Name)
-			return fetchFromSource[*wire.LogPage](ctx, m.node, endpoint, &request)
+			request.Route = c.getRoute(state.Name)
+			return fetchFromSource[*wire.LogPage](ctx, c.node, endpoint, &request)
 		})
 	}
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
-		err = union.FetchPayloads(ctx, m.copies.IsSufficientWithout)
+		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
 	}
 	if err == nil {
-		err = m.storeUnion(database, union)
+		err = c.storeUnion(database, union)
 	}
 	var chunks []wire.ChunkID
 	if err == nil {
 		chunks = append(union.ListChunksMissingFrom(catchup.LocalIndex), database.ListCorruptChunks()...)
-		err = m.copyChunks(ctx, database, chunks)
+		err = c.copyChunks(ctx, database, chunks)
 	}
 	if err == nil && len(chunks) > 0 {
-		err = m.copyCheckpoint(ctx, database, sources)
+		err = c.copyCheckpoint(ctx, database, sources)
 	}
 	if err != nil {
-		return fmt.Errorf("merge %q: %w", state.Name, err)
+		return fmt.Errorf("copy %q: %w", state.Name, err)
 	}
 	return nil
 }
 
-func (m *merge) mergeLockLocked(g *group, database *logstore.Database, remote *wire.LockState) (wal.Sequence, error) {
+func (c *logCopier) mergeLockLocked(g *group, database *logstore.Database, remote *wire.LockState) (wal.Sequence, error) {
 	local := database.GetLock()
 	merged := commitlog.MergeLocks(local, remote.Lock)
 	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
-		g.ensureLease(database).InheritUntil(m.listTime + min(remote.RemainingLease, m.node.clusterMap.Load().LeaseDuration))
+		g.ensureLease(database).InheritUntil(c.listTime + min(remote.RemainingLease, c.node.clusterMap.Load().LeaseDuration))
 	}
 	if merged == local {
 		return 0, nil
@@ -110,34 +110,34 @@ func (m *merge) mergeLockLocked(g *group, database *logstore.Database, remote *w
 	return database.SetLock(merged)
 }
 
-func (m *merge) storeUnion(database *logstore.Database, union *commitlog.Union) error {
-	if err := m.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
+func (c *logCopier) storeUnion(database *logstore.Database, union *commitlog.Union) error {
+	if err := c.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
 		return err
 	}
 	for index := range union.Entries {
 		entry := &union.Entries[index]
-		err := m.runMutator(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
+		err := c.runMutator(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
 		if err != nil {
 			return err
 		}
 	}
 	// One database at a time reaches the disk, so that commits never wait behind a long flush.
-	return m.node.locks.WaitDurable(database.GetSequence())
+	return c.node.locks.WaitDurable(database.GetSequence())
 }
 
 // copyCheckpoint stores a checkpoint that may have freed chunks before copyChunks
 // read them. Without it the node would hold a record whose chunks exist nowhere.
-func (m *merge) copyCheckpoint(ctx context.Context, database *logstore.Database, sources []commitlog.Source) error {
+func (c *logCopier) copyCheckpoint(ctx context.Context, database *logstore.Database, sources []commitlog.Source) error {
 	latest, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err != nil {
 		return err
 	}
-	return m.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
+	return c.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
 }
 
-func (m *merge) copyChunks(ctx context.Context, database *logstore.Database, chunks []wire.ChunkID) error {
+func (c *logCopier) copyChunks(ctx context.Context, database *logstore.Database, chunks []wire.ChunkID) error {
 	for _, id := range chunks {
-		if err := m.copyChunk(ctx, database, id); err != nil {
+		if err := c.copyChunk(ctx, database, id); err != nil {
 			return err
 		}
 	}
@@ -145,12 +145,12 @@ func (m *merge) copyChunks(ctx context.Context, database *logstore.Database, chu
 }
 
 // copyChunk skips a chunk that enough intact sources lack. A checkpoint has freed it, or it was never committed.
-func (m *merge) copyChunk(ctx context.Context, database *logstore.Database, id wire.ChunkID) error {
-	request := &wire.ReadChunk{Route: m.getRoute(database.GetName()), ID: id}
+func (c *logCopier) copyChunk(ctx context.Context, database *logstore.Database, id wire.ChunkID) error {
+	request := &wire.ReadChunk{Route: c.getRoute(database.GetName()), ID: id}
 	var corruptIndexes []int
 	var failure, corruption error
-	for offset, endpoint := range m.sources {
-		switch chunk, err := fetchFromSource[*wire.Chunk](ctx, m.node, endpoint, request); {
+	for offset, endpoint := range c.sources {
+		switch chunk, err := fetchFromSource[*wire.Chunk](ctx, c.node, endpoint, request); {
 		case err == nil:
 			return database.PutChunk(id, chunk.Payload)
 		case errors.Is(err, wire.StatusCorrupt):
@@ -159,22 +159,22 @@ func (m *merge) copyChunk(ctx context.Context, database *logstore.Database, id w
 			failure = err
 		}
 	}
-	if m.copies.IsSufficientWithout(corruptIndexes) {
+	if c.copies.IsSufficientWithout(corruptIndexes) {
 		return failure
 	}
 	return errors.Join(failure, corruption)
 }
 
 func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, mergeRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catchUpRequestTimeout)
 	defer cancel()
 	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.LaneBulk, request)
 }
 
 // runMutator calls mutator under the group's mutex, waiting for log space if necessary.
-func (m *merge) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
-	g := &m.node.groups[m.groupIndex]
-	_, err := m.node.retryMutator(payloadSize, func() (wal.Sequence, error) {
+func (c *logCopier) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
+	g := &c.node.groups[c.groupIndex]
+	_, err := c.node.retryMutator(payloadSize, func() (wal.Sequence, error) {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		return mutator(g)
@@ -182,8 +182,8 @@ func (m *merge) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, 
 	return err
 }
 
-func (n *Node) setMergedGeneration(index placement.GroupIndex, generation uint64) (wal.Sequence, error) {
-	return n.retryMutator(0, func() (wal.Sequence, error) { return n.locks.SetMergedGeneration(index, generation) })
+func (n *Node) setCatchUpGeneration(index placement.GroupIndex, generation uint64) (wal.Sequence, error) {
+	return n.retryMutator(0, func() (wal.Sequence, error) { return n.locks.SetCatchUpGeneration(index, generation) })
 }
 
 func (n *Node) retryMutator(payloadSize int, mutator func() (wal.Sequence, error)) (wal.Sequence, error) {

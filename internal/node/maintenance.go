@@ -19,7 +19,7 @@ const (
 	nodeWarningInterval = 5 * time.Second
 )
 
-// runMaintenance starts a goroutine for each group that a new map obliges the node to merge or to drop.
+// runMaintenance starts a goroutine for each group that a new map obliges the node to catch up in or to drop.
 func (n *Node) runMaintenance() {
 	for visitedVersion := uint64(0); ; {
 		select {
@@ -41,13 +41,13 @@ func (n *Node) runMaintenance() {
 }
 
 // startMaintenance starts the group's one maintenance goroutine if there is work for it.
-func (n *Node) startMaintenance(index placement.GroupIndex, requestsReconciliation bool) {
+func (n *Node) startMaintenance(index placement.GroupIndex, requestsAntiEntropy bool) {
 	if !n.isRegistered.Load() {
 		return
 	}
 	g := &n.groups[index]
 	g.mutex.Lock()
-	g.isReconciliationDue = g.isReconciliationDue || requestsReconciliation
+	g.isAntiEntropyDue = g.isAntiEntropyDue || requestsAntiEntropy
 	isDue := !g.isBusy && n.planMaintenanceLocked(index) != nil
 	g.isBusy = g.isBusy || isDue
 	g.mutex.Unlock()
@@ -61,27 +61,27 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	g, clusterMap := &n.groups[index], n.clusterMap.Load()
 	row := clusterMap.Groups[index]
 	if _, isMember := row.FindMember(n.options.ID); !isMember {
-		if row.ChangeGeneration == 0 && (n.locks.GetMergedGeneration(index) > 0 || len(n.locks.ListDatabases(index)) > 0) {
+		if row.ChangeGeneration == 0 && (n.locks.GetCatchUpGeneration(index) > 0 || len(n.locks.ListDatabases(index)) > 0) {
 			return func() error { return n.dropGroup(index) }
 		}
 		return nil
 	}
 	if g.CatchUpGeneration < clusterMap.GetNode(n.options.ID).OldDisk.Version {
-		g.CatchUpGeneration = 0 // The disk was found to be old after that merge.
+		g.CatchUpGeneration = 0 // The disk was found to be old after that catch-up.
 	}
 	if g.NeedsCatchUp(row, n.options.ID) {
-		// The merge after a removal can wait indefinitely for a lost disk. The voters restore the copies of their logs meanwhile.
-		reconciles := g.IsVoter(row, n.options.ID) && g.isReconciliationDue
+		// The catch-up after a removal can wait indefinitely for a lost disk. The voters restore the copies of their logs meanwhile.
+		runsAntiEntropy := g.IsVoter(row, n.options.ID) && g.isAntiEntropyDue
 		return func() error {
-			err := n.mergeGroup(clusterMap, row)
-			if err != nil && reconciles {
-				err = errors.Join(err, n.reconcileGroup(clusterMap, index))
+			err := n.catchUpGroup(clusterMap, row)
+			if err != nil && runsAntiEntropy {
+				err = errors.Join(err, n.runAntiEntropyPass(clusterMap, index))
 			}
 			return err
 		}
 	}
-	if g.isReconciliationDue {
-		return func() error { return n.reconcileGroup(clusterMap, index) }
+	if g.isAntiEntropyDue {
+		return func() error { return n.runAntiEntropyPass(clusterMap, index) }
 	}
 	return nil
 }
@@ -93,11 +93,11 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 	for delay := firstMaintenanceDelay; ; {
 		g.mutex.Lock()
 		work := n.planMaintenanceLocked(index)
-		g.isBusy, g.isReconciliationDue = work != nil, false
+		g.isBusy, g.isAntiEntropyDue = work != nil, false
 		g.mutex.Unlock()
-		// A failed reconciliation is not repeated, so its warning cannot wait.
+		// A failed anti-entropy pass is not repeated, so its warning cannot wait.
 		if err != nil && (work == nil || time.Now().After(warningTime)) && n.warningLimiter.Allow() {
-			n.options.Logger.Warn("cannot merge the group", "group", index, "error", err)
+			n.options.Logger.Warn("cannot catch up in the group", "group", index, "error", err)
 			warningTime = time.Now().Add(groupWarningInterval)
 		}
 		if work == nil {
@@ -113,7 +113,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 	}
 }
 
-// dropGroup deletes the lock objects of a group that the node has left and its successor has merged.
+// dropGroup deletes the lock objects of a group that the node has left and its successor has caught up.
 func (n *Node) dropGroup(index placement.GroupIndex) error {
 	g := &n.groups[index]
 	g.mutex.Lock()

@@ -42,8 +42,8 @@ type Options struct {
 	Seed uint64
 	// SegmentSize is the size of a log file in bytes. 0 selects the default.
 	SegmentSize int64
-	// ReconciliationInterval is the time between two repairs of a group's ownerless logs. 0 selects the default.
-	ReconciliationInterval time.Duration
+	// AntiEntropyInterval is the time between two repairs of a group's ownerless logs. 0 selects the default.
+	AntiEntropyInterval time.Duration
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
 	ShardOptions  shardstore.Options
 	RepairOptions repair.Options
@@ -86,11 +86,11 @@ type Node struct {
 	isFetchingMap    atomic.Bool
 	heartbeatRequest chan struct{}
 	mapChanged       chan struct{}
-	// mergeSlots limits the number of databases that are copied at a time.
-	mergeSlots chan struct{}
+	// copySlots limits the number of databases that are copied at a time.
+	copySlots chan struct{}
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
-	// warningLimiter limits the warnings about failed merges.
+	// warningLimiter limits the warnings about failed catch-ups.
 	warningLimiter *rate.Limiter
 
 	ctx    context.Context
@@ -100,7 +100,7 @@ type Node struct {
 	tasks sync.WaitGroup
 }
 
-// Start opens the node's disk and starts its heartbeats. The node votes in a group once it has merged it.
+// Start opens the node's disk and starts its heartbeats. The node votes in a group once it has caught up in it.
 func Start(options Options) (*Node, error) {
 	if len(options.Monitors) == 0 {
 		return nil, errors.New("no monitor is configured")
@@ -123,7 +123,7 @@ func Start(options Options) (*Node, error) {
 		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
-		mergeSlots:       make(chan struct{}, mergeConcurrency),
+		copySlots:        make(chan struct{}, copyConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),

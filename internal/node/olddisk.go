@@ -62,9 +62,9 @@ func (n *Node) checkDisk(position wire.DiskPosition) {
 	if clusterMap == nil || n.diskCheck.isOld.Load() {
 		return
 	}
-	// An empty or damaged disk is no source anyway. Its first merge begins an incarnation, so the position is read second.
-	isMerged := func(row *placement.Group) bool { return n.locks.GetMergedGeneration(row.Index) > 0 }
-	if !n.diskCheck.hasIncarnation.Load() && !slices.ContainsFunc(clusterMap.Groups, isMerged) {
+	// An empty or damaged disk is no source anyway. Its first catch-up begins an incarnation, so the position is read second.
+	isCaughtUp := func(row *placement.Group) bool { return n.locks.GetCatchUpGeneration(row.Index) > 0 }
+	if !n.diskCheck.hasIncarnation.Load() && !slices.ContainsFunc(clusterMap.Groups, isCaughtUp) {
 		return
 	}
 	if actual := n.getDiskRecord().Position; actual.IsCommitLogBehind(reported) && !n.diskCheck.isOld.Swap(true) {
@@ -83,10 +83,10 @@ func (n *Node) getOldDisk(clusterMap *placement.Map) placement.OldDisk {
 	return self.OldDisk
 }
 
-// hasOldCopy reports whether the disk has gone back in time since it last merged the group, and no operator has accepted that.
+// hasOldCopy reports whether the disk has gone back in time since it last caught up in the group, and no operator has accepted that.
 func (n *Node) hasOldCopy(clusterMap *placement.Map, index placement.GroupIndex) bool {
 	oldDisk := n.getOldDisk(clusterMap)
-	return oldDisk.AcceptedVersion == 0 && n.locks.GetMergedGeneration(index) < oldDisk.Version
+	return oldDisk.AcceptedVersion == 0 && n.locks.GetCatchUpGeneration(index) < oldDisk.Version
 }
 
 // beginIncarnation puts the disk's position above all that the node has reported, before it votes at generation. That
@@ -121,7 +121,7 @@ func (n *Node) beginIncarnation(generation uint64) error {
 	return nil
 }
 
-// getDiskEvidence returns what a merging node needs for excludeOldSources.
+// getDiskEvidence returns what a node that catches up needs for excludeOldSources.
 func (n *Node) getDiskEvidence() wire.DiskEvidence {
 	evidence := wire.DiskEvidence{Witnessed: n.witness.getRecords()}
 	if !n.diskCheck.hasIncarnation.Load() {
@@ -152,9 +152,9 @@ func (n *Node) excludeOldSources(clusterMap *placement.Map, collector *fanout.Co
 	})
 }
 
-// followsAcceptance reports whether an operator has accepted the old disk of a member since this node last merged the group.
+// followsAcceptance reports whether an operator has accepted the old disk of a member since this node last caught up in the group.
 func (n *Node) followsAcceptance(clusterMap *placement.Map, row *placement.Group) bool {
 	return slices.ContainsFunc(row.Members, func(member placement.Member) bool {
-		return clusterMap.GetNode(member.Node).OldDisk.AcceptedVersion > n.locks.GetMergedGeneration(row.Index)
+		return clusterMap.GetNode(member.Node).OldDisk.AcceptedVersion > n.locks.GetCatchUpGeneration(row.Index)
 	})
 }

@@ -14,7 +14,7 @@ const lockPageSize = 1000
 
 // readDatabase calls read with the database of route, or with nil if the node has none. An
 // owner gets an answer only from a voter that passes checkVoter, even if it is a node.
-// A merging node, which names no generation, gets one from any source.
+// A node that catches up, which names no generation, gets one from any source.
 func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter func(voter) error, read func(*logstore.Database) error) error {
 	index, err := n.resolveGroup(route)
 	if err != nil {
@@ -88,7 +88,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	}
 	list := &wire.LockList{IsLastPage: true, IsVoter: g.IsVoter(n.clusterMap.Load().Groups[request.Group], n.options.ID)}
 	if !list.IsVoter && peer.Role != transport.RoleNode {
-		return nil, fmt.Errorf("%w: it has not merged group %d", wire.StatusNotReady, request.Group)
+		return nil, fmt.Errorf("%w: it has not caught up in group %d", wire.StatusNotReady, request.Group)
 	}
 	if peer.Role == transport.RoleNode {
 		list.Disks = n.getDiskEvidence()

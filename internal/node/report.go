@@ -75,11 +75,11 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 		g := &n.groups[index]
 		g.mutex.Lock()
 		if report.AwaitedNodes = g.awaitedNodes; g.IsVoter(row, n.options.ID) {
-			report.MergedGeneration = g.CatchUpGeneration
+			report.CatchUpGeneration = g.CatchUpGeneration
 		}
 		g.mutex.Unlock()
 		isChanging := row.ChangeGeneration != 0 || row.Leaving != 0
-		if report.MergedGeneration == 0 || isChanging || report.StaleShardCount > 0 || len(report.AwaitedNodes)+len(report.UnreachablePeers) > 0 {
+		if report.CatchUpGeneration == 0 || isChanging || report.StaleShardCount > 0 || len(report.AwaitedNodes)+len(report.UnreachablePeers) > 0 {
 			reports = append(reports, report)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// missingVoterTimeout bounds the wait for a voter that a merge needs only for its leases.
+	// missingVoterTimeout bounds the wait for a voter that a catch-up needs only for its leases.
 	missingVoterTimeout    = 200 * time.Millisecond
 	missingVoterRetryDelay = 20 * time.Millisecond
 )
@@ -24,11 +24,11 @@ const (
 func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
 	row := clusterMap.Groups[request.Group]
 	quorum := catchup.Quorum{Map: clusterMap, Row: row, Self: n.options.ID, HasOwnCopy: func() bool {
-		return n.locks.GetMergedGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
+		return n.locks.GetCatchUpGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
 	}}
 	candidates, _ := quorum.ListCandidates()
 	collector := n.listRemoteLocks(clusterMap, request, candidates)
-	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
 	defer cancel()
 	quorum.FollowsAcceptance = n.followsAcceptance(clusterMap, row)
 	var answers catchup.Answers

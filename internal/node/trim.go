@@ -47,7 +47,7 @@ func (n *Node) listMovedLogs(layout placement.Layout, index placement.GroupIndex
 
 // pollCheckpoints trims the moved logs in a group whose owners have died, or whose wire.TrimLog was lost.
 func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupIndex) error {
-	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
 	defer cancel()
 	var polls errgroup.Group
 	polls.SetLimit(trimPollConcurrency)

@@ -92,7 +92,7 @@ func (n *Node) writeChunk(request *wire.WriteChunk) error {
 	if err := database.PutChunk(request.ID, request.Payload); err != nil {
 		return err
 	}
-	// A merge that began during PutChunk may have missed the chunk. The second check then withholds the acknowledgement.
+	// A catch-up that began during PutChunk may have missed the chunk. The second check then withholds the acknowledgement.
 	return checkGuard()
 }
 

@@ -27,7 +27,7 @@ const (
 	LaneCommit Lane = iota
 	// LaneControl carries leases, maps and heartbeats.
 	LaneControl
-	// LaneBulk carries large records and reads, chunks, checkpoints, merges and repair.
+	// LaneBulk carries large records and reads, chunks, checkpoints, catch-ups and repair.
 	LaneBulk
 	// LaneRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
 	LaneRenewal

@@ -102,7 +102,7 @@ func TestTwoOldDisksHideNoCommit(t *testing.T) {
 
 			_, err := cluster.RunPicket("db", "export", data.name, filepath.Join(t.TempDir(), "export.db"))
 			require.Error(t, err, "an export without the only current disk")
-			waitForText(t, `WARN msg="cannot merge the group"`, func() ([]byte, error) { return os.ReadFile(nodes[0].GetPath(".log")) })
+			waitForText(t, `WARN msg="cannot catch up in the group"`, func() ([]byte, error) { return os.ReadFile(nodes[0].GetPath(".log")) })
 			nodes[2].Resume()
 			waitUntilHealthy(t, cluster)
 			nodes[2].Kill()

@@ -206,7 +206,7 @@ func TestGapInTheLogOfAKilledOwnerIsListedAndCanBeDeleted(t *testing.T) {
 // abandonFirstShard requires that no database is damaged, and then abandons every replica of shard 0 of name.
 func abandonFirstShard(t *testing.T, cluster *harness.Cluster, name string) {
 	t.Helper()
-	// The merges of a restart give every member the checkpoint and the log.
+	// The catch-ups of a restart give every member the checkpoint and the log.
 	cluster.Stop()
 	cluster.Start()
 	waitForStatus(t, cluster, isHealthy)

@@ -40,11 +40,11 @@ type settings struct {
 	Timeouts             monitor.Timeouts
 	SegmentSize          int64
 	// ShardMemoryBudget is shardstore.Options.MemoryBudget.
-	ShardMemoryBudget      int64
-	SectorSize             int
-	DiskLatency            time.Duration
-	NetworkDelay           time.Duration
-	ReconciliationInterval time.Duration
+	ShardMemoryBudget   int64
+	SectorSize          int
+	DiskLatency         time.Duration
+	NetworkDelay        time.Duration
+	AntiEntropyInterval time.Duration
 	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.

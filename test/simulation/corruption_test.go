@@ -24,7 +24,7 @@ func (s *scenario) corruptLastPayload(letter rune) {
 
 // The only copy of an uncommitted record is corrupt, and its member is always among the first to answer.
 func TestRegressionCorruptUncommittedRecord(t *testing.T) {
-	for name, restartedMembers := range map[string]string{"open": "", "merge": "B", "merges": "BCDE"} {
+	for name, restartedMembers := range map[string]string{"open": "", "catch-up": "B", "catch-ups": "BCDE"} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.blockCheckpoints()
@@ -46,7 +46,7 @@ func TestRegressionCorruptUncommittedRecord(t *testing.T) {
 	}
 }
 
-// In a group of three, the merge has no other source to turn to.
+// In a group of three, the catch-up has no other source to turn to.
 func TestRegressionCorruptRecordInSmallGroup(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.blockCheckpoints()
@@ -124,7 +124,7 @@ func TestRegressionNewcomerLearnsOfCorruptChunk(t *testing.T) {
 	})
 }
 
-// The only copy of a chunk of an uncommitted record is corrupt. That must not block a merge.
+// The only copy of a chunk of an uncommitted record is corrupt. That must not block a catch-up.
 func TestRegressionCorruptUncommittedChunk(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.blockCheckpoints()

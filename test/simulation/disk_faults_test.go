@@ -66,7 +66,7 @@ func (c *cluster) runOperator(lost *nodeHost) {
 		if row.State == placement.NodeLost && activeCount < placement.MaxMemberCount {
 			c.sendDrain(lost.id, false)
 		}
-		if c.isBlockingMerge(evaluated.Map, lost.id) || c.isBlockingShrink(evaluated.Map, lost.id) && c.hasRecoveredUnattended(evaluated) {
+		if c.isBlockingCatchUp(evaluated.Map, lost.id) || c.isBlockingShrink(evaluated.Map, lost.id) && c.hasRecoveredUnattended(evaluated) {
 			c.logger.Info("the operator replaces " + lost.name)
 			c.addCount("operator replacements", 1)
 			lost.setRetired(false)
@@ -99,8 +99,8 @@ func (c *cluster) isBlockingShrink(clusterMap *placement.Map, lost placement.Nod
 	})
 }
 
-// isBlockingMerge reports whether a member waits for lost in a group that has too few disks without it.
-func (c *cluster) isBlockingMerge(clusterMap *placement.Map, lost placement.NodeID) bool {
+// isBlockingCatchUp reports whether a member waits for lost in a group that has too few disks without it.
+func (c *cluster) isBlockingCatchUp(clusterMap *placement.Map, lost placement.NodeID) bool {
 	isBlocked := func(group wire.GroupReport) bool {
 		return slices.Contains(group.AwaitedNodes, lost) && isRequiredSource(clusterMap.Groups[group.Group], lost)
 	}
@@ -110,7 +110,7 @@ func (c *cluster) isBlockingMerge(clusterMap *placement.Map, lost placement.Node
 	})
 }
 
-// isRequiredSource reports whether, without node, a restarted member has too few disks to merge from.
+// isRequiredSource reports whether, without node, a restarted member has too few disks to catch up from.
 func isRequiredSource(group *placement.Group, node placement.NodeID) bool {
 	_, isMember := group.FindMember(node)
 	disks := slices.DeleteFunc(slices.Clone(group.Members), func(member placement.Member) bool {

@@ -107,7 +107,7 @@ func TestLateRenewalOfDeadOwnerIsNotASignOfLife(t *testing.T) {
 	})
 }
 
-// The databases are open, closed and abandoned. The quiet period includes renewals, reconciliations and scrubs.
+// The databases are open, closed and abandoned. The quiet period includes renewals, anti-entropy and scrubs.
 func TestIdleDatabasesCauseNoDiskWrites(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
 		s.requireSuccess("close", s.openDatabases(20)[0].closeSession())

@@ -49,8 +49,8 @@ func TestRegressionCheckpointNeedsTwoHosts(t *testing.T) {
 	})
 }
 
-// A commit is on A, D and E. The host of A and D returns from a snapshot, and E answers their merges late.
-func TestRegressionRestartedHostMergesFromOtherHosts(t *testing.T) {
+// A commit is on A, D and E. The host of A and D returns from a snapshot, and E answers their catch-ups late.
+func TestRegressionRestartedHostCatchesUpFromOtherHosts(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.shareHost("AD")
 		s.blockCheckpoints()

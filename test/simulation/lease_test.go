@@ -21,7 +21,7 @@ func (s *scenario) callMember(letter rune, request wire.Message) error {
 }
 
 // A contender has a high epoch on D and E, and the owner a lower one on A, B and C. A restarts and
-// merges the contender's lock. The lease that it assumes is the owner's, so the contender must not end it.
+// copies the contender's lock. The lease that it assumes is the owner's, so the contender must not end it.
 func TestRegressionAssumedLeaseHasNoHolder(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
 		s.createStripes()

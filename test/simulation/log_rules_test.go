@@ -120,7 +120,7 @@ func (s *scenario) readLog(letter rune) *wire.LogPage {
 	return page
 }
 
-// A acknowledges, is wiped, and merges from members that lack the record. A late copy on C must not complete "three".
+// A acknowledges, is wiped, and catches up from members that lack the record. A late copy on C must not complete "three".
 func TestRuleQuorumHasOneGeneration(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockCheckpoints()
@@ -146,7 +146,7 @@ func TestRuleQuorumHasOneGeneration(t *testing.T) {
 }
 
 // A copy of A's disk from just before a commit on ABC would let ADE put a barrier over that commit.
-func TestRuleNoNodeVotesUnmerged(t *testing.T) {
+func TestRuleNoNodeVotesBeforeCatchUp(t *testing.T) {
 	for name, isWiped := range map[string]bool{"old disk": false, "empty disk": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -170,7 +170,7 @@ func TestRuleNoNodeVotesUnmerged(t *testing.T) {
 }
 
 // A commit on ABE must reach C and D before E and then B have left.
-func TestRuleMembersMergeAfterRemoval(t *testing.T) {
+func TestRuleMembersCatchUpAfterRemoval(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockCheckpoints()
 		owner := s.openOn("ABE")
@@ -238,8 +238,8 @@ func TestRuleIndexFollowsChunkQuorum(t *testing.T) {
 	})
 }
 
-// The chunks are on ABC and their index is on CDE. A and B must keep them, and a wiped C must merge them.
-func TestRuleChunksAreKeptAndMerged(t *testing.T) {
+// The chunks are on ABC and their index is on CDE. A and B must keep them, and a wiped C must copy them.
+func TestRuleChunksAreKeptAndCopied(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockCheckpoints()
 		owner := s.openOn(memberLetters)

@@ -5,9 +5,9 @@ import "github.com/pumice-fleetworks/picket/test/harness"
 // listMoveMutations removes each rule of the movable log.
 func listMoveMutations() []mutation {
 	return []mutation{
-		{"group in a merge's reads", harness.Patch{
+		{"group in a catch-up's reads", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "getRoute", Statement: "return wire.Route{Name: name}",
-		}, "TestRuleMovedLogIsMerged", "not a chain"},
+		}, "TestRuleCatchUpCopiesMovedLog", "not a chain"},
 		{"wait for a move", harness.Patch{
 			Path: "internal/client/logwriter/own_record.go", Function: "finishOwnRecord",
 			Statement: "if move := w.unfinished; move != nil { _ = w.replicateRecord(*move, 0); w.setCommitted(move.Position, true); w.unfinished = nil }",
@@ -55,9 +55,9 @@ func listMoveMutations() []mutation {
 		{"age limit of an append's reading", harness.Patch{
 			Path: "internal/node/seal.go", Function: "checkReading", Statement: "maxAge = acceptor.GetRetention(v.leaseDuration)",
 		}, "TestPromiseLogGroupRejectsLapsedLease", "commit after the lease"},
-		{"comparison of a reading with the merge", harness.Patch{
+		{"comparison of a reading with the catch-up", harness.Patch{
 			Path: "internal/node/acceptor/clock.go", Function: "CheckReading", Statement: "m.catchUpTime = 0",
-		}, "TestRuleReadingMustFollowMerge", "from before the merge"},
+		}, "TestRuleReadingMustFollowCatchUp", "from before the catch-up"},
 		{"retention", harness.Patch{
 			Path: "internal/node/trim.go", Function: "forgetEmptyLogs", Statement: "retention = 0",
 		}, "TestRuleEmptyLogIsForgottenAfterRetention", "before the retention ends"},

@@ -12,7 +12,7 @@ import (
 )
 
 // The log returns to groups that it has left, with chunks in each. A is wiped, and is then the only link to the commits.
-func TestRuleMovedLogIsMerged(t *testing.T) {
+func TestRuleCatchUpCopiesMovedLog(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
 		s.blockCheckpoints()
 		for _, letter := range "DE" {
@@ -31,7 +31,7 @@ func TestRuleMovedLogIsMerged(t *testing.T) {
 		s.requireEqual("the list equals the description", len(states) == 1 && states[0].Last == state.Last && states[0].Lock == state.Lock, true)
 		owner.client.killProcess()
 		s.restartOnDisk('A', nil)
-		s.requireSuccess("merge", s.waitUntil(func() error { return checkEqual(s.isVoter('A'), true) }))
+		s.requireSuccess("catch-up", s.waitUntil(func() error { return checkEqual(s.isVoter('A'), true) }))
 		s.verifyOn("ADE", owner)
 	})
 }
@@ -146,7 +146,7 @@ func TestRuleTrimNeedsCheckpointOnMajority(t *testing.T) {
 	})
 }
 
-// requireTakeoverAfterLateCheckpoint lets the previous owner's checkpoint reach the home group, as it can by merges,
+// requireTakeoverAfterLateCheckpoint lets the previous owner's checkpoint reach the home group, as it can by catch-ups,
 // between the successor's Acquire and its seal. It calls beforeSeal once the first group is trimmed.
 func (s *moveScenario) requireTakeoverAfterLateCheckpoint(beforeSeal func()) {
 	checkpointRequest, acquire := captureRequest[wire.SetCheckpoint](s.scenario), captureRequest[wire.Acquire](s.scenario)
@@ -171,7 +171,7 @@ func (s *moveScenario) requireTakeoverAfterLateCheckpoint(beforeSeal func()) {
 		deadline := wire.NodeTime{BootID: s.getNode(node).getReport().BootID, Time: math.MaxInt64}
 		return &wire.SetCheckpoint{Guard: wire.Guard{Claim: claim, Deadline: deadline}, Checkpoint: checkpoint}
 	})
-	time.Sleep(3 * s.ReconciliationInterval)
+	time.Sleep(3 * s.AntiEntropyInterval)
 	s.requireEqual("records remain after the checkpoint", s.hasRecords(firstOffset), false)
 	beforeSeal()
 	release()
@@ -191,7 +191,7 @@ func TestRuleNewReadingsRereadHome(t *testing.T) {
 			for _, letter := range memberLetters {
 				s.getMember(letter).getProcess().clock.setSkew(retentionLeaseCount*s.Lease, 1)
 			}
-			time.Sleep(3 * s.ReconciliationInterval)
+			time.Sleep(3 * s.AntiEntropyInterval)
 			s.requireEqual("the first group has an epoch", s.hasEpoch(firstOffset), false)
 		})
 	})
@@ -224,13 +224,13 @@ func TestPromiseLogGroupRejectsLapsedLease(t *testing.T) {
 	})
 }
 
-func TestRuleReadingMustFollowMerge(t *testing.T) {
+func TestRuleReadingMustFollowCatchUp(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
 		previousBoot := s.readClock('A')
 		unblock := s.blockAntiEntropy()
 		s.restartOnDisk('A', nil)
 		time.Sleep(time.Second)
-		beforeMerge := s.readClock('A')
+		beforeCatchUp := s.readClock('A')
 		unblock()
 		s.requireHealth()
 		sendSeal := func(reading wire.NodeTime) error {
@@ -239,7 +239,7 @@ func TestRuleReadingMustFollowMerge(t *testing.T) {
 			return s.callMember('A', &wire.Seal{Route: route, Epoch: 1})
 		}
 		s.requireError("seal with a reading of another boot", sendSeal(wire.NodeTime{BootID: previousBoot.BootID, Time: s.readClock('A').Time}), wire.StatusStaleReading)
-		s.requireError("seal with a reading from before the merge", sendSeal(beforeMerge), wire.StatusStaleReading)
+		s.requireError("seal with a reading from before the catch-up", sendSeal(beforeCatchUp), wire.StatusStaleReading)
 		s.requireSuccess("seal with a new reading", sendSeal(s.readClock('A')))
 	})
 }

@@ -32,7 +32,7 @@ type moveScenario struct {
 
 func runMoveScenario(t *testing.T, run func(*moveScenario)) {
 	runScenarioWith(t, func(changed *settings) {
-		changed.Layout.GroupCount, changed.ReconciliationInterval = moveGroupCount, 200*time.Millisecond
+		changed.Layout.GroupCount, changed.AntiEntropyInterval = moveGroupCount, 200*time.Millisecond
 	}, func(base *scenario) {
 		s := &moveScenario{scenario: base}
 		s.clientOptions.ChooseLogGroup = func(string, placement.GroupIndex) placement.GroupIndex { return s.getGroupIndex(s.nextOffset.Load()) }

@@ -31,9 +31,9 @@ func listMutations() []mutation {
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},
-		{"merge", harness.Patch{
-			Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
-		}, "TestRuleNoNodeVotesUnmerged", "does not see exactly the acknowledged commits"},
+		{"catch-up", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "copyDatabase", Statement: "return nil",
+		}, "TestRuleNoNodeVotesBeforeCatchUp", "does not see exactly the acknowledged commits"},
 		{"generation check", harness.Patch{
 			Path: "internal/node/acceptor/route.go", Function: "CheckGeneration", Statement: "return nil",
 		}, "TestRuleQuorumHasOneGeneration", "find the record on A"},
@@ -53,9 +53,9 @@ func listMutations() []mutation {
 			Path: "internal/client/logwriter/writer.go", Function: "replicateRecord",
 			Statement: "if record.OriginEpoch != w.lease.GetEpoch() { w.setCommitted(record.Position, false); return nil }",
 		}, "TestRuleNextRecordWaitsForQuorum", "number of records sent"},
-		{"merge of chunks", harness.Patch{
+		{"catch-up of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
-		}, "TestRuleChunksAreKeptAndMerged", "read the chunk"},
+		}, "TestRuleChunksAreKeptAndCopied", "read the chunk"},
 		{"exclusion of checkpoints during a load", harness.Patch{
 			Path: "internal/client/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},

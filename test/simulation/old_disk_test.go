@@ -99,7 +99,7 @@ func TestPromiseTwoOldDisksHideNoCommit(t *testing.T) {
 			s.monitors.startProcesses()
 			s.applyToMembers("AB", (*nodeHost).startProcess)
 			time.Sleep(20 * time.Second)
-			// The witnesses then answer the merges of A and B before any monitor can warn those.
+			// The witnesses then answer the catch-ups of A and B before any monitor can warn those.
 			s.applyToMembers("AB", func(host *nodeHost) {
 				time.AfterFunc(10*time.Second, s.blockMessages(selector{client: host.name, types: []wire.Message{&wire.Heartbeat{}}, isReply: true}))
 			})
@@ -202,9 +202,9 @@ func (s *scenario) restoreAtRandom(random generator) {
 	for _, restoreDisk := range restores {
 		restoreDisk()
 	}
-	// After a restore of the monitors only a member with a current disk can tell, so one must start before any merge can end.
+	// After a restore of the monitors only a member with a current disk can tell, so one must start before any catch-up can end.
 	startOrder := s.drawMembers(random, s.NodeCount)
-	if strings.Trim(startOrder[:1+placement.CountMergeSources(s.NodeCount)], oldMembers) != "" && random.drawBool(0.5) {
+	if strings.Trim(startOrder[:1+placement.CountCatchUpSources(s.NodeCount)], oldMembers) != "" && random.drawBool(0.5) {
 		startMonitors := s.cutPower(nil)
 		restoreMonitors()
 		startMonitors()

@@ -27,8 +27,8 @@ type committedRecord struct {
 	group  placement.LogGroup
 }
 
-// logSurvey is what the voters of one generation hold of a committedRecord.
-type logSurvey struct {
+// logInventory is what the voters of one generation hold of a committedRecord.
+type logInventory struct {
 	group *placement.Group
 	// holderCount and missingCount are those of the record or chunk with the fewest copies.
 	holderCount, missingCount int
@@ -52,7 +52,7 @@ func (c *cluster) queryMembers(name string, logGroup placement.LogGroup, buildRe
 
 func buildProbe(route wire.Route, _ placement.NodeID) wire.Message { return &wire.Probe{Route: route} }
 
-func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
+func (c *cluster) fetchLogInventory(name string, record committedRecord) logInventory {
 	readings := map[placement.NodeID]wire.NodeTime{}
 	if record.group != placement.HomeGroup {
 		_, probes := c.queryMembers(name, record.group, buildProbe)
@@ -66,16 +66,16 @@ func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
 	})
 	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn {
 		// The members may have forgotten the log.
-		return logSurvey{group: group, isCheckpointed: true}
+		return logInventory{group: group, isCheckpointed: true}
 	}
 
-	survey := logSurvey{group: group}
+	inventory := logInventory{group: group}
 	// missingCounts has an element for each chunk, and then one for the record.
 	missingCounts := make([]int, len(record.chunks)+1)
 	for _, response := range collector.Successes {
 		page := response.Reply.Body.(*wire.LogPage)
 		if page.Checkpoint.LSN >= record.lsn {
-			survey.isCheckpointed = true
+			inventory.isCheckpointed = true
 			continue
 		}
 		for index := range missingCounts {
@@ -84,9 +84,9 @@ func (c *cluster) surveyLog(name string, record committedRecord) logSurvey {
 			}
 		}
 	}
-	survey.missingCount = slices.Max(missingCounts)
-	survey.holderCount = len(collector.Successes) - survey.missingCount
-	return survey
+	inventory.missingCount = slices.Max(missingCounts)
+	inventory.holderCount = len(collector.Successes) - inventory.missingCount
+	return inventory
 }
 
 // auditQuorums checks until ctx ends that no majority of voters lacks the last
@@ -96,8 +96,8 @@ func (c *cluster) auditQuorums(ctx context.Context) {
 		for _, model := range c.databases {
 			if record := model.getLastCommit(); record.lsn > 0 {
 				c.addCount(auditedChunksName, uint64(len(record.chunks)))
-				if survey := c.surveyLog(model.name, record); survey.missingCount >= survey.group.CountMajority() {
-					c.reportFailure("%d voters of group %+v lack commit %+v of %s (P1)", survey.missingCount, *survey.group, record, model.name)
+				if inventory := c.fetchLogInventory(model.name, record); inventory.missingCount >= inventory.group.CountMajority() {
+					c.reportFailure("%d voters of group %+v lack commit %+v of %s (P1)", inventory.missingCount, *inventory.group, record, model.name)
 				}
 			}
 		}
@@ -107,8 +107,8 @@ func (c *cluster) auditQuorums(ctx context.Context) {
 // checkLogCopies succeeds if the last commit is in the stripes or on three members.
 func (c *cluster) checkLogCopies(model *database) error {
 	record := model.getLastCommit()
-	if survey := c.surveyLog(model.name, record); !survey.isCheckpointed && survey.holderCount < placement.ReplicaCount {
-		return fmt.Errorf("commit %+v has %d copies in group %+v", record, survey.holderCount, *survey.group)
+	if inventory := c.fetchLogInventory(model.name, record); !inventory.isCheckpointed && inventory.holderCount < placement.ReplicaCount {
+		return fmt.Errorf("commit %+v has %d copies in group %+v", record, inventory.holderCount, *inventory.group)
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ func TestRegressionStatusDuringMemberChanges(t *testing.T) {
 func TestRegressionUnknownOwnerlessLogIsCopiedWithinFourPasses(t *testing.T) {
 	const interval = 30 * time.Second
 	runScenarioWith(t, func(changed *settings) {
-		changed.NodeCount, changed.ReconciliationInterval = placement.ReplicaCount, interval
+		changed.NodeCount, changed.AntiEntropyInterval = placement.ReplicaCount, interval
 	}, func(s *scenario) {
 		_, listCount := s.addFilter(simnet.Deliver, selector{client: s.getMember('C').name, types: []wire.Message{&wire.ListLocks{}}})
 		for start := time.Now(); listCount.Load() == 0 && time.Since(start) < 10*interval; {
@@ -160,7 +160,7 @@ func TestPromiseTwoDestroyedMembersNeedNoReplacement(t *testing.T) {
 		nodeCount int
 		// A sixth node is destroyed too. It replaces A before the monitors know that.
 		destroyedLetters string
-		// Without a delay the monitors start to remove one member, and that merge then lacks a source.
+		// Without a delay the monitors start to remove one member, and that catch-up then lacks a source.
 		drainDelay time.Duration
 	}{
 		"standbys":                  {5, "DE", time.Minute},
@@ -172,7 +172,7 @@ func TestPromiseTwoDestroyedMembersNeedNoReplacement(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, func(changed *settings) {
 				changed.NodeCount, changed.Timeouts.Promote, changed.Timeouts.Lost = test.nodeCount, 5*time.Second, 10*time.Second
-				changed.ReconciliationInterval = 20 * time.Second
+				changed.AntiEntropyInterval = 20 * time.Second
 			}, func(s *scenario) {
 				s.createStripes()
 				owner := s.openOn("ABD")

@@ -38,7 +38,7 @@ func TestRegressionNewMemberReadsReplacedMember(t *testing.T) {
 	}
 }
 
-// D is drained before it has merged, so C returns as the new member. Then B is wiped, and only C has the commit.
+// D is drained before it has caught up, so C returns as the new member. Then B is wiped, and only C has the commit.
 func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.blockCheckpoints()
@@ -76,7 +76,7 @@ func (s *scenario) replaceMember(drained, newMember rune) {
 }
 
 // Only B and C learn of a checkpoint and free its chunks. The next owner recovers
-// from ADE and needs them, and then A merges the checkpoint and frees them too.
+// from ADE and needs them, and then A copies the checkpoint and frees them too.
 func TestRegressionChunksFreedUnderOwner(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockMessages(selectTypes("ADE", &wire.SetCheckpoint{}))
@@ -263,8 +263,8 @@ func TestRegressionOwnerWaitsForContendersGrant(t *testing.T) {
 	})
 }
 
-// A checkpoint frees the chunks between the merge's read of the log and its read of the chunks.
-func TestRegressionMergeLearnsCheckpointThatFreedChunks(t *testing.T) {
+// A checkpoint frees the chunks between the catch-up's read of the log and its read of the chunks.
+func TestRegressionCatchUpLearnsCheckpointThatFreedChunks(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockMessages(selectTypes("ADE", &wire.SetCheckpoint{}))
 		unblock := s.blockMessages(selectTypes("BC", &wire.SetCheckpoint{}))
@@ -274,7 +274,7 @@ func TestRegressionMergeLearnsCheckpointThatFreedChunks(t *testing.T) {
 		releaseReads, readCount := s.addFilter(simnet.Hold, selector{client: s.getMember('A').name, types: []wire.Message{&wire.ReadChunk{}}})
 		s.restartOnDisk('A', nil)
 		time.Sleep(time.Second)
-		s.requireEqual("the merge is reading a chunk", readCount.Load() > 0, true)
+		s.requireEqual("the catch-up is reading a chunk", readCount.Load() > 0, true)
 		unblock()
 		time.Sleep(time.Second)
 		releaseReads()

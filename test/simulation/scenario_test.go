@@ -201,10 +201,10 @@ func checkEqual(actual, expected any) error {
 	return nil
 }
 
-// isVoter reports whether the member has merged the group since it started.
+// isVoter reports whether the member has caught up in the group since it started.
 func (s *scenario) isVoter(letter rune) bool {
 	report := s.getMember(letter).getReport()
-	return report != nil && report.MapVersion > 0 && (len(report.Groups) == 0 || report.Groups[0].MergedGeneration > 0)
+	return report != nil && report.MapVersion > 0 && (len(report.Groups) == 0 || report.Groups[0].CatchUpGeneration > 0)
 }
 
 func (s *scenario) drainMember(letter rune) {

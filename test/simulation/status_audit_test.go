@@ -211,8 +211,8 @@ func (a *statusAuditor) checkCommitCopies(current topology, name string, record 
 		return nil
 	}
 	// A member that does not answer in time may have a copy.
-	if survey := a.surveyLog(name, record); len(survey.group.Members)-survey.missingCount < placement.ReplicaCount {
-		return fmt.Errorf("%w: healthy, but %d members of group %+v lack commit %+v of %s", errFalseStatus, survey.missingCount, *survey.group, record, name)
+	if inventory := a.fetchLogInventory(name, record); len(inventory.group.Members)-inventory.missingCount < placement.ReplicaCount {
+		return fmt.Errorf("%w: healthy, but %d members of group %+v lack commit %+v of %s", errFalseStatus, inventory.missingCount, *inventory.group, record, name)
 	}
 	return nil
 }

@@ -169,8 +169,8 @@ func (c *Cluster) checkReadiness(cluster *status.Cluster) error {
 		if node.Uptime > time.Since(server.startTime) {
 			return fmt.Errorf("an older process answers at the address of %s", server.getName())
 		}
-		if node.UnmergedCount > 0 {
-			return fmt.Errorf("%s does not vote in %d of its %d groups", server.getName(), node.UnmergedCount, node.MemberCount)
+		if node.CatchUpCount > 0 {
+			return fmt.Errorf("%s does not vote in %d of its %d groups", server.getName(), node.CatchUpCount, node.MemberCount)
 		}
 	}
 	return nil

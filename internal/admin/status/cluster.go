@@ -116,8 +116,8 @@ type Node struct {
 	LeavingCount int `json:"leaving_count"`
 	// StoredCount counts the groups of which the node has shards. It drops a shard once three replicas have it.
 	StoredCount int `json:"stored_count"`
-	// UnmergedCount counts the groups in which the node is a member and does not vote.
-	UnmergedCount int `json:"unmerged_count"`
+	// CatchUpCount counts the groups in which the node is a member and does not vote.
+	CatchUpCount int `json:"unmerged_count"`
 	// HasOldDisk says that the disk has gone back in time, and that the node has not caught up since.
 	HasOldDisk bool `json:"has_old_disk"`
 	// AwaitedByCount counts the groups that wait for this node's disk.

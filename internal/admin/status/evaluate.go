@@ -86,7 +86,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		if progress.IsVoting {
 			voterCount++
 		} else {
-			node.UnmergedCount++
+			node.CatchUpCount++
 			isMemberMissing = isMemberMissing || !node.IsReachable || member.Joined != group.ChangeGeneration
 		}
 		awaitedNodes = append(awaitedNodes, progress.AwaitedNodes...)
@@ -187,7 +187,7 @@ func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatenc
 		return NodeLost
 	case !node.IsReachable:
 		return NodeDown
-	case node.UnmergedCount > 0 || node.StaleShardCount > 0:
+	case node.CatchUpCount > 0 || node.StaleShardCount > 0:
 		return NodeCatchingUp
 	case node.FlushLatency >= slowLatency:
 		return NodeSlow

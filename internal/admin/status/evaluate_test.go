@@ -30,7 +30,7 @@ func newScenario(nodeCount int) *scenario {
 }
 
 func TestEvaluate(t *testing.T) {
-	staleShards := []wire.GroupReport{{MergedGeneration: 1, StaleShardCount: 4}}
+	staleShards := []wire.GroupReport{{CatchUpGeneration: 1, StaleShardCount: 4}}
 	for _, testCase := range []struct {
 		name      string
 		nodeCount int
@@ -62,7 +62,7 @@ func TestEvaluate(t *testing.T) {
 			delete(s.reports, 6)
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"drain has begun", 6, func(s *scenario) { s.m.Nodes[2].State = placement.NodeDraining }, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
-		{"the successor has not merged", 6, func(s *scenario) {
+		{"the successor has not caught up", 6, func(s *scenario) {
 			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, []placement.Member{s.group.Members[2]}, 9
 			s.group.Members[2] = placement.Member{Node: 6, Joined: 9}
 		}, NodeDraining, Rebalancing, GroupSummary{Rebalancing: 1, Changing: 1}},
@@ -84,7 +84,7 @@ func TestEvaluate(t *testing.T) {
 			s.reports[3].DiskCapacity, s.reports[3].DiskAvailable = 1000, 50
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"a peer is unreachable", 5, func(s *scenario) {
-			s.reports[1].Groups = []wire.GroupReport{{MergedGeneration: 1, UnreachablePeers: []placement.NodeID{3}}}
+			s.reports[1].Groups = []wire.GroupReport{{CatchUpGeneration: 1, UnreachablePeers: []placement.NodeID{3}}}
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -50,10 +50,10 @@ func (r Reports) GetProgress(m *placement.Map, group *placement.Group, member pl
 		return placement.Progress{IsVoting: true}
 	}
 	return placement.Progress{
-		IsVoting:         groupReport.MergedGeneration >= member.Joined,
-		MergedGeneration: groupReport.MergedGeneration,
-		ShardGeneration:  groupReport.ShardGeneration,
-		StaleShardCount:  groupReport.StaleShardCount,
-		AwaitedNodes:     groupReport.AwaitedNodes,
+		IsVoting:          groupReport.CatchUpGeneration >= member.Joined,
+		CatchUpGeneration: groupReport.CatchUpGeneration,
+		ShardGeneration:   groupReport.ShardGeneration,
+		StaleShardCount:   groupReport.StaleShardCount,
+		AwaitedNodes:      groupReport.AwaitedNodes,
 	}
 }

@@ -52,7 +52,7 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 	cancel()
 	grant, err := l.requestEpoch(ctx, view, max(ChooseEpoch(probes), l.GetEpoch()+1))
 	if errors.Is(err, wire.StatusLeaseHeld) {
-		// A member that has merged an epoch that this owner did not win assumes that the lease is another's.
+		// A member that has copied an epoch that this owner did not win assumes that the lease is another's.
 		l.noteForeignGrants(probes.Successes)
 	} else if err == nil {
 		err = l.adoptEpoch(ctx, grant)

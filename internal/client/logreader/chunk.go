@@ -64,7 +64,7 @@ func ReadChunk(ctx context.Context, ownerLease *lease.Lease, locator ChunkLocato
 }
 
 // checkNoForeignCheckpoint fails the lease if another owner's checkpoint has freed the chunks
-// of lsn. That of an earlier owner can be on a minority that recovery missed, and spread by merges.
+// of lsn. That of an earlier owner can be on a minority that recovery missed, and spread by catch-ups.
 func checkNoForeignCheckpoint(ctx context.Context, ownerLease *lease.Lease, locator ChunkLocator, lsn uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.FirstAttemptTimeout)
 	defer cancel()

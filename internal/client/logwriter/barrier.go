@@ -31,7 +31,7 @@ func (w *Writer) AppendBarrier(recovery *logreader.Recovery, creates bool) error
 	return nil
 }
 
-// rewriteLastRecord is necessary even with three copies under an old epoch: merges
+// rewriteLastRecord is necessary even with three copies under an old epoch: catch-ups
 // can add copies after a higher epoch has put another record at that LSN.
 func (w *Writer) rewriteLastRecord(recovery *logreader.Recovery) error {
 	recordCount := len(recovery.Records)

@@ -127,7 +127,7 @@ func (q *Quorum) CountRequiredSources(answers Answers) int {
 // CountMissingVoters returns how many voters beyond voterCount intersect every majority that has granted
 // or renewed a lease. Only a voter knows when a lease ends, because renewals are not on disk.
 func CountMissingVoters(row *placement.Group, voterCount int) int {
-	requiredCount := max(row.SourceCount, placement.CountMergeSources(len(row.Members)))
+	requiredCount := max(row.SourceCount, placement.CountCatchUpSources(len(row.Members)))
 	return max(int(requiredCount)-voterCount, 0)
 }
 

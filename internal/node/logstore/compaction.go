@@ -18,15 +18,15 @@ type recordMove struct {
 	location wal.Location
 }
 
-// evacuateCommitSegment copies the live entries up to segment to the end of the commit log.
-func (s *Store) evacuateCommitSegment(segment uint64) error {
-	if err := s.evacuateMergedGenerations(segment); err != nil {
+// compactCommitSegment copies the live entries up to segment to the end of the commit log.
+func (s *Store) compactCommitSegment(segment uint64) error {
+	if err := s.compactCatchUpGenerations(segment); err != nil {
 		return err
 	}
 	var moves []recordMove
 	for _, database := range s.listAllDatabases() {
 		var err error
-		if moves, err = database.evacuateState(segment, moves); err != nil {
+		if moves, err = database.compactState(segment, moves); err != nil {
 			return err
 		}
 	}
@@ -56,12 +56,12 @@ func isInSegments(location wal.Location, lastSegment uint64) bool {
 	return location != wal.Location{} && location.Segment <= lastSegment
 }
 
-func (s *Store) evacuateMergedGenerations(segment uint64) error {
+func (s *Store) compactCatchUpGenerations(segment uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
-		if state := s.groups[group]; isInSegments(state.mergedLocation, segment) {
-			if _, err := s.writeMergedLocked(group, state.mergedGeneration, s.commitLog.AppendCopy); err != nil {
+		if state := s.groups[group]; isInSegments(state.catchUpLocation, segment) {
+			if _, err := s.writeCatchUpLocked(group, state.catchUpGeneration, s.commitLog.AppendCopy); err != nil {
 				return err
 			}
 		}
@@ -69,8 +69,8 @@ func (s *Store) evacuateMergedGenerations(segment uint64) error {
 	return nil
 }
 
-// evacuateState copies the lock object if it is in a segment up to segment, and appends the records there to moves.
-func (d *Database) evacuateState(segment uint64, moves []recordMove) ([]recordMove, error) {
+// compactState copies the lock object if it is in a segment up to segment, and appends the records there to moves.
+func (d *Database) compactState(segment uint64, moves []recordMove) ([]recordMove, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.minSegment > segment {
@@ -111,8 +111,8 @@ func (d *Database) copyRecord(move recordMove, data []byte) error {
 	return err
 }
 
-// evacuateChunkSegment copies the live chunks up to segment to the end of the chunk log.
-func (s *Store) evacuateChunkSegment(segment uint64) error {
+// compactChunkSegment copies the live chunks up to segment to the end of the chunk log.
+func (s *Store) compactChunkSegment(segment uint64) error {
 	for _, database := range s.listAllDatabases() {
 		for _, id := range database.listChunksInSegments(segment) {
 			if err := database.copyChunk(id); err != nil {

@@ -25,7 +25,7 @@ type Database struct {
 	// records are above the checkpoint, in LSN order.
 	records []indexedRecord
 	chunks  map[wire.ChunkID]indexedChunk
-	// corruptChunks are no longer in chunks. They stay listed, since a merge must not conclude that they were never committed.
+	// corruptChunks are no longer in chunks. They stay listed, since a catch-up must not conclude that they were never committed.
 	corruptChunks []wire.ChunkID
 	sequence      wal.Sequence
 	// minSegment is a lower bound of the segments of the database's entries in the commit log.

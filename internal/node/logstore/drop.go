@@ -8,7 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-// DropGroup durably removes the databases and the merged generation of group.
+// DropGroup durably removes the databases and the catch-up generation of group.
 // The mutators of a removed Database fail with wire.StatusNotFound.
 func (s *Store) DropGroup(group placement.GroupIndex) error {
 	sequence, databases, err := s.appendDropGroup(group)
@@ -53,7 +53,7 @@ func (s *Store) appendDropGroup(group placement.GroupIndex) (wal.Sequence, []*Da
 // removeGroupLocked also requires the locks of the group's databases.
 func (s *Store) removeGroupLocked(group placement.GroupIndex, free freeFunc) {
 	state := s.ensureGroupLocked(group)
-	state.setMerged(0, wal.Location{}, free)
+	state.setCatchUp(0, wal.Location{}, free)
 	for _, database := range state.databases {
 		s.removeDatabaseLocked(database, free)
 	}

@@ -24,12 +24,12 @@ const (
 	kindRecord
 	// kindLostRecord is a kindRecord whose payload compaction found corrupt.
 	kindLostRecord
-	// kindMerged holds the merged generation of a group. The last one wins.
-	kindMerged
+	// kindCatchUp holds the catch-up generation of a group. The last one wins.
+	kindCatchUp
 	// kindDropGroup cancels all earlier entries of a group.
 	kindDropGroup
-	// kindResetMerged cancels all earlier entries of kindMerged.
-	kindResetMerged
+	// kindResetCatchUps cancels all earlier entries of kindCatchUp.
+	kindResetCatchUps
 	// kindChunk is the only kind in the chunk log.
 	kindChunk
 	// kindDropDatabase cancels all earlier entries of a name in a group.
@@ -67,9 +67,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		(*storedCheckpoint)(&e.checkpoint).codeFields(c)
 	case kindRecord, kindLostRecord:
 		(*storedRecord)(&e.logEntry).codeFields(c)
-	case kindMerged:
+	case kindCatchUp:
 		codec.CodeInteger(c, &e.generation)
-	case kindDropGroup, kindResetMerged, kindDropDatabase:
+	case kindDropGroup, kindResetCatchUps, kindDropDatabase:
 	case kindChunk:
 		codec.CodeInteger(c, &e.databaseID)
 		(*storedChunkID)(&e.chunkID).codeFields(c)

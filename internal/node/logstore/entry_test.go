@@ -41,9 +41,9 @@ func TestEntryEncodingIsFixed(t *testing.T) {
 			entry{kind: kindLostRecord, logEntry: createRecord(wire.Position{LSN: 1}, nil)},
 			"06 01 0000000000000000 00 00 b200000000000000 05 00", 3, 1,
 		},
-		"generation":        {entry{kind: kindMerged, generation: 12}, "0c", 4, 1},
+		"generation":        {entry{kind: kindCatchUp, generation: 12}, "0c", 4, 1},
 		"drop group":        {entry{kind: kindDropGroup}, "", 5, 1},
-		"reset generations": {entry{kind: kindResetMerged}, "", 6, 1},
+		"reset generations": {entry{kind: kindResetCatchUps}, "", 6, 1},
 		"chunk": {
 			entry{kind: kindChunk, databaseID: 9, chunkID: wire.ChunkID{LSN: 300, Checksum: 0xd4}, chunk: []byte{0xff}},
 			"09 ac02 d400000000000000 01ff", 7, 1,

@@ -36,8 +36,8 @@ type recordModel struct{ Epoch, Checksum uint64 }
 
 // model is the specification of a store. Database i is in group i % modelGroupCount.
 type model struct {
-	Databases [modelDatabaseCount]databaseModel
-	Merged    [modelGroupCount]uint64
+	Databases   [modelDatabaseCount]databaseModel
+	Generations [modelGroupCount]uint64
 }
 
 func newDatabaseModel() databaseModel {
@@ -58,8 +58,8 @@ func getDatabaseName(index int) string { return fmt.Sprintf("database-%d", index
 // readModel reads all of store and verifies the payloads.
 func readModel(t *testing.T, store *Store) (result model) {
 	t.Helper()
-	for group := range result.Merged {
-		result.Merged[group] = store.GetMergedGeneration(placement.GroupIndex(group))
+	for group := range result.Generations {
+		result.Generations[group] = store.GetCatchUpGeneration(placement.GroupIndex(group))
 	}
 	for index := range result.Databases {
 		state := &result.Databases[index]
@@ -120,10 +120,10 @@ func applyRandomMutation(random *rand.Rand, store *Store, m *model) error {
 		state.Lock = wire.Lock{Epoch: epoch, Owner: wire.Owner{Token: lsn, Host: "host"}, IsReleased: choice%2 == 0}
 		sequence, err = database.SetLock(state.Lock)
 	case choice < 98:
-		m.Merged[group] = lsn
-		sequence, err = store.SetMergedGeneration(group, lsn)
+		m.Generations[group] = lsn
+		sequence, err = store.SetCatchUpGeneration(group, lsn)
 	default:
-		m.Merged[group] = 0
+		m.Generations[group] = 0
 		for index := int(group); index < modelDatabaseCount; index += modelGroupCount {
 			m.Databases[index] = newDatabaseModel()
 		}

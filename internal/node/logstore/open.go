@@ -42,28 +42,28 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		}
 	}
 	if s.commitLog.IsDamaged() || s.chunkLog.IsDamaged() {
-		if err := s.resetMergedGenerations(); err != nil {
+		if err := s.resetCatchUpGenerations(); err != nil {
 			return nil, errors.Join(fmt.Errorf("record the damage of %s: %w", directory, err), s.Close())
 		}
 	}
-	s.commitLog.StartCompaction(s.evacuateCommitSegment)
-	s.chunkLog.StartCompaction(s.evacuateChunkSegment)
+	s.commitLog.StartCompaction(s.compactCommitSegment)
+	s.chunkLog.StartCompaction(s.compactChunkSegment)
 	return s, nil
 }
 
-// resetMergedGenerations durably makes every group blank, so that no merge counts this disk as a source.
-func (s *Store) resetMergedGenerations() error {
-	location, sequence, err := s.appendEntry(entry{kind: kindResetMerged}, s.commitLog.AppendCopy)
+// resetCatchUpGenerations durably makes every group blank, so that no catch-up counts this disk as a source.
+func (s *Store) resetCatchUpGenerations() error {
+	location, sequence, err := s.appendEntry(entry{kind: kindResetCatchUps}, s.commitLog.AppendCopy)
 	if err != nil {
 		return err
 	}
 	s.commitLog.Free(location)
-	s.clearMergedGenerations(s.commitLog.Free)
+	s.clearCatchUpGenerations(s.commitLog.Free)
 	return s.commitLog.WaitDurable(sequence)
 }
 
-func (s *Store) clearMergedGenerations(free freeFunc) {
+func (s *Store) clearCatchUpGenerations(free freeFunc) {
 	for _, state := range s.groups {
-		state.setMerged(0, wal.Location{}, free)
+		state.setCatchUp(0, wal.Location{}, free)
 	}
 }

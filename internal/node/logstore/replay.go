@@ -48,16 +48,16 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 		} else {
 			database.insertRecordLocked(index, isFound, record, r.addDeadLocation)
 		}
-	case kindMerged:
-		s.ensureGroupLocked(e.group).setMerged(e.generation, location, r.addDeadLocation)
+	case kindCatchUp:
+		s.ensureGroupLocked(e.group).setCatchUp(e.generation, location, r.addDeadLocation)
 	case kindDropGroup:
 		s.removeGroupLocked(e.group, r.addDeadLocation)
 		r.addDeadLocation(location)
 	case kindDropDatabase:
 		s.removeDatabaseLocked(s.ensureDatabaseLocked(e.name, e.group), r.addDeadLocation)
 		r.addDeadLocation(location)
-	case kindResetMerged:
-		s.clearMergedGenerations(r.addDeadLocation)
+	case kindResetCatchUps:
+		s.clearCatchUpGenerations(r.addDeadLocation)
 		r.addDeadLocation(location)
 	default:
 		return fmt.Errorf("entry kind %d does not belong in the commit log", e.kind)

@@ -35,10 +35,10 @@ type Options struct {
 }
 
 type groupState struct {
-	databases        map[string]*Database
-	mergedGeneration uint64
-	// mergedLocation is zero if the group has no entry of kindMerged.
-	mergedLocation wal.Location
+	databases         map[string]*Database
+	catchUpGeneration uint64
+	// catchUpLocation is zero if the group has no entry of kindCatchUp.
+	catchUpLocation wal.Location
 }
 
 // Store is the lock objects of one node. It is safe for concurrent use.
@@ -161,36 +161,36 @@ func sortDatabases(databases map[string]*Database) []*Database {
 	return slices.SortedFunc(maps.Values(databases), func(a, b *Database) int { return cmp.Compare(a.name, b.name) })
 }
 
-// GetMergedGeneration returns the last value of SetMergedGeneration. It is 0
+// GetCatchUpGeneration returns the last value of SetCatchUpGeneration. It is 0
 // for a blank group, and for all groups after Open has found a log damaged.
-func (s *Store) GetMergedGeneration(group placement.GroupIndex) uint64 {
+func (s *Store) GetCatchUpGeneration(group placement.GroupIndex) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if state := s.groups[group]; state != nil {
-		return state.mergedGeneration
+		return state.catchUpGeneration
 	}
 	return 0
 }
 
-// SetMergedGeneration is a mutator. It becomes durable after all earlier mutations.
-func (s *Store) SetMergedGeneration(group placement.GroupIndex, generation uint64) (wal.Sequence, error) {
+// SetCatchUpGeneration is a mutator. It becomes durable after all earlier mutations.
+func (s *Store) SetCatchUpGeneration(group placement.GroupIndex, generation uint64) (wal.Sequence, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.writeMergedLocked(group, generation, s.commitLog.AppendReserved)
+	return s.writeCatchUpLocked(group, generation, s.commitLog.AppendReserved)
 }
 
-func (s *Store) writeMergedLocked(group placement.GroupIndex, generation uint64, appendBytes appendFunc) (wal.Sequence, error) {
-	location, sequence, err := s.appendEntry(entry{kind: kindMerged, group: group, generation: generation}, appendBytes)
+func (s *Store) writeCatchUpLocked(group placement.GroupIndex, generation uint64, appendBytes appendFunc) (wal.Sequence, error) {
+	location, sequence, err := s.appendEntry(entry{kind: kindCatchUp, group: group, generation: generation}, appendBytes)
 	if err != nil {
-		return 0, fmt.Errorf("store merged generation %d of group %d: %w", generation, group, err)
+		return 0, fmt.Errorf("store catch-up generation %d of group %d: %w", generation, group, err)
 	}
-	s.ensureGroupLocked(group).setMerged(generation, location, s.commitLog.Free)
+	s.ensureGroupLocked(group).setCatchUp(generation, location, s.commitLog.Free)
 	return sequence, nil
 }
 
-func (g *groupState) setMerged(generation uint64, location wal.Location, free freeFunc) {
-	g.mergedGeneration = generation
-	replaceLocation(&g.mergedLocation, location, free)
+func (g *groupState) setCatchUp(generation uint64, location wal.Location, free freeFunc) {
+	g.catchUpGeneration = generation
+	replaceLocation(&g.catchUpLocation, location, free)
 }
 
 // freeFunc marks an entry as dead.

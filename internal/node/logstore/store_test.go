@@ -100,7 +100,7 @@ func createIdleDatabase(t *testing.T, store *Store) (database *Database, record 
 	commit := createCommitter(t, store)
 	commit(database.PutRecord(1, record))
 	require.NoError(t, database.PutChunk(chunkID, chunk))
-	commit(store.SetMergedGeneration(0, 5))
+	commit(store.SetCatchUpGeneration(0, 5))
 	return database, record, chunkID, chunk
 }
 
@@ -175,12 +175,12 @@ func TestDamageMakesEveryGroupBlankOnce(t *testing.T) {
 				}
 				for _, expected := range []uint64{0, 0, 6} {
 					store = openStore(t, fileSystem)
-					if actual := store.GetMergedGeneration(0); actual != expected {
-						t.Fatalf("merged generation is %d, expected %d", actual, expected)
+					if actual := store.GetCatchUpGeneration(0); actual != expected {
+						t.Fatalf("catch-up generation is %d, expected %d", actual, expected)
 					}
 					waitUntilIdle()
 					if !store.commitLog.IsDamaged() && !store.chunkLog.IsDamaged() {
-						createCommitter(t, store)(store.SetMergedGeneration(0, 6))
+						createCommitter(t, store)(store.SetCatchUpGeneration(0, 6))
 					}
 					fileSystem = fileSystem.Crash()
 				}

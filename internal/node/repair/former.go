@@ -45,13 +45,13 @@ func (r *Repairer) takeFormerHolders(clusterMap *placement.Map) map[placement.Gr
 	return formerHolders
 }
 
-// keepFormerHolders notes for the next round those of candidates that have listed shards in survey.
-func (r *Repairer) keepFormerHolders(survey *groupSurvey, candidates []placement.NodeID) {
+// keepFormerHolders notes for the next round those of candidates that have listed shards in inventory.
+func (r *Repairer) keepFormerHolders(inventory *groupInventory, candidates []placement.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, node := range candidates {
-		if answer := survey.findListing(node); answer != nil && len(answer.shards) > 0 {
-			r.addFormerHolderLocked(survey.group.Index, node)
+		if answer := inventory.findListing(node); answer != nil && len(answer.shards) > 0 {
+			r.addFormerHolderLocked(inventory.group.Index, node)
 		}
 	}
 }

@@ -14,8 +14,8 @@ type groupProgress struct {
 	staleShardCount uint32
 	// unreachablePeers are the members that are up and did not answer the last round.
 	unreachablePeers []placement.NodeID
-	// settledVersion is the map version of the last round if that left nothing to do, and otherwise 0.
-	settledVersion uint64
+	// convergedVersion is the map version of the last round if that left nothing to do, and otherwise 0.
+	convergedVersion uint64
 	// isUnverified is set from the start of the process until it has caught up with every peer.
 	// Its disk may have lost a batch that it acknowledged, and of which only one peer has a copy.
 	isUnverified bool
@@ -27,9 +27,9 @@ type groupProgress struct {
 	isGoalComplete bool
 }
 
-// isSettled reports whether the last round left nothing to do, and neither the group's row nor the node's has changed since.
-func (p *groupProgress) isSettled(group *placement.Group, self *placement.Node) bool {
-	return p.settledVersion >= max(group.Generation, self.Version, 1)
+// isConverged reports whether the last round left nothing to do, and neither the group's row nor the node's has changed since.
+func (p *groupProgress) isConverged(group *placement.Group, self *placement.Node) bool {
+	return p.convergedVersion >= max(group.Generation, self.Version, 1)
 }
 
 func (r *Repairer) getGroupProgress(group *placement.Group) groupProgress {
@@ -80,8 +80,8 @@ func (r *Repairer) isOutstanding(t task) bool {
 }
 
 // advanceProgress returns the group's progress after a round that has found the shards in stale.
-func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurvey, stale []task) groupProgress {
-	progress := r.getGroupProgress(survey.group)
+func (r *Repairer) advanceProgress(clusterMap *placement.Map, inventory *groupInventory, stale []task) groupProgress {
+	progress := r.getGroupProgress(inventory.group)
 	checkGoal := func() {
 		if !slices.ContainsFunc(progress.goal, r.isOutstanding) {
 			progress.shardGeneration, progress.goal = progress.goalGeneration, nil
@@ -89,18 +89,18 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, survey *groupSurve
 		}
 	}
 	checkGoal()
-	isComplete := survey.isComplete()
-	if survey.coversCheckpoints(clusterMap, r.options.NodeID) {
-		progress.goal, progress.goalGeneration, progress.isGoalComplete = stale, survey.group.Generation, isComplete
+	isComplete := inventory.isComplete()
+	if inventory.coversCheckpoints(clusterMap, r.options.NodeID) {
+		progress.goal, progress.goalGeneration, progress.isGoalComplete = stale, inventory.group.Generation, isComplete
 		checkGoal()
 	}
-	if !isComplete && len(survey.listings) == len(survey.peers) && (progress.isUnverified || progress.goalGeneration < survey.group.Generation) {
+	if !isComplete && len(inventory.listings) == len(inventory.peers) && (progress.isUnverified || progress.goalGeneration < inventory.group.Generation) {
 		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
-	progress.unreachablePeers = survey.listUnreachableMembers(clusterMap, r.options.NodeID)
-	progress.staleShardCount, progress.settledVersion = uint32(len(stale)), 0
-	if isComplete && len(stale) == 0 && !progress.isUnverified && progress.shardGeneration == survey.group.Generation {
-		progress.settledVersion = clusterMap.Version
+	progress.unreachablePeers = inventory.listUnreachableMembers(clusterMap, r.options.NodeID)
+	progress.staleShardCount, progress.convergedVersion = uint32(len(stale)), 0
+	if isComplete && len(stale) == 0 && !progress.isUnverified && progress.shardGeneration == inventory.group.Generation {
+		progress.convergedVersion = clusterMap.Version
 	}
 	return progress
 }

@@ -150,7 +150,7 @@ func (r *Repairer) RequestComparison(group placement.GroupIndex) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if progress, isHeld := r.progress[group]; isHeld {
-		progress.settledVersion = 0
+		progress.convergedVersion = 0
 		r.progress[group] = progress
 		channels.Notify(r.roundSignal)
 	}

@@ -14,40 +14,40 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// settleDelay is the time that a checkpoint in flight gets to reach this replica.
-const settleDelay = 200 * time.Millisecond
+// checkpointArrivalDelay is the time that a checkpoint in flight gets to reach this replica.
+const checkpointArrivalDelay = 200 * time.Millisecond
 
 // runRound compares the node's shards with its peers' and queues their repair.
 // It returns the interval that the numbers of shards and peers call for.
-func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (interval time.Duration) {
+func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (interval time.Duration) {
 	clusterMap := r.options.GetMap()
 	if clusterMap == nil {
 		return 0
 	}
-	var held []*groupSurvey
+	var held []*groupInventory
 	var differences [][]task
-	surveys, progress, peerCount := r.surveyGroups(ctx, clusterMap, skipsSettledGroups)
+	inventories, progress, peerCount := r.fetchInventories(ctx, clusterMap, skipsConvergedGroups)
 	interval = time.Duration(peerCount) * intervalPerPeer
-	for _, survey := range surveys {
-		own := r.store.ListShards([]placement.GroupIndex{survey.group.Index})
+	for _, inventory := range inventories {
+		own := r.store.ListShards([]placement.GroupIndex{inventory.group.Index})
 		interval += time.Duration(len(own)) * intervalPerShard
-		if isHolder(survey.group, r.options.NodeID) {
-			held, differences = append(held, survey), append(differences, r.compareShards(survey, own))
+		if isHolder(inventory.group, r.options.NodeID) {
+			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own))
 		} else {
-			r.dropHandedOverShards(ctx, clusterMap, survey, own)
+			r.dropHandedOverShards(ctx, clusterMap, inventory, own)
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
-	if hasDifferences && clock.Sleep(ctx, settleDelay) != nil {
+	if hasDifferences && clock.Sleep(ctx, checkpointArrivalDelay) != nil {
 		return interval
 	}
 	var tasks []task
-	for index, survey := range held {
+	for index, inventory := range held {
 		stale := slices.DeleteFunc(differences[index], func(t task) bool {
 			r.adoptEpoch(&t)
 			return !r.isBehind(&t) && !r.isDamaged(t.key)
 		})
-		progress[survey.group.Index] = r.advanceProgress(clusterMap, survey, stale)
+		progress[inventory.group.Index] = r.advanceProgress(clusterMap, inventory, stale)
 		tasks = append(tasks, stale...)
 	}
 	r.mutex.Lock()
@@ -59,16 +59,16 @@ func (r *Repairer) runRound(ctx context.Context, skipsSettledGroups bool) (inter
 
 // compareShards returns a task for each shard that is damaged, or that a peer has
 // at a higher version or epoch.
-func (r *Repairer) compareShards(survey *groupSurvey, own []wire.ShardState) []task {
+func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardState) []task {
 	tasks := make(map[shardstore.Key]*task)
 	ownStates := make(map[shardstore.Key]*wire.ShardState, len(own))
 	for index := range own {
 		ownStates[shardstore.GetKey(&own[index])] = &own[index]
 	}
-	for _, key := range r.store.ListDamagedShards(survey.group.Index) {
+	for _, key := range r.store.ListDamagedShards(inventory.group.Index) {
 		tasks[key] = &task{key: key}
 	}
-	for _, answer := range survey.listings {
+	for _, answer := range inventory.listings {
 		for _, state := range answer.shards {
 			key := shardstore.GetKey(&state)
 			local := cmp.Or(ownStates[key], &wire.ShardState{})
@@ -111,12 +111,12 @@ func (r *Repairer) isDamaged(key shardstore.Key) bool {
 }
 
 // dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.
-func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, survey *groupSurvey, own []wire.ShardState) {
+func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, inventory *groupInventory, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
 	isDamagedOnReplica := make(map[shardstore.Key]bool)
 	for index := range replicaVersions {
 		// In a newer map the replica may have given its role to this node.
-		answer := survey.findListing(survey.group.Members[index].Node)
+		answer := inventory.findListing(inventory.group.Members[index].Node)
 		if answer == nil || answer.mapVersion > clusterMap.Version || !answer.list.IsInspected {
 			return
 		}
@@ -129,7 +129,7 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		}
 	}
 	for _, state := range own {
-		if r.options.GetMap().Groups[survey.group.Index].Generation != survey.group.Generation {
+		if r.options.GetMap().Groups[inventory.group.Index].Generation != inventory.group.Generation {
 			return
 		}
 		key := shardstore.GetKey(&state)

@@ -106,7 +106,7 @@ func (l *Log) getReserveSize(level priority) uint64 {
 	case priorityReserved:
 		return l.segmentSize + l.segmentSize/4
 	default:
-		// Evacuating a segment takes one of these until that segment is released.
+		// Compacting a segment takes one of these until that segment is released.
 		return 3 * l.segmentSize
 	}
 }
@@ -147,7 +147,7 @@ func (l *Log) isReclaimingLocked(missingSize uint64, level priority) bool {
 	if l.hasReleasedFiles || l.isOldestSegmentDeadLocked() {
 		return true
 	}
-	return l.options.WaitsForCompaction && level != priorityCopy && l.failedEvacuationCount < maxFailedEvacuationCount &&
+	return l.options.WaitsForCompaction && level != priorityCopy && l.failedCompactionCount < maxFailedCompactionCount &&
 		l.needsCompactionLocked() && l.getDeadBytesLocked() >= missingSize+l.getCopyPaddingLocked()
 }
 

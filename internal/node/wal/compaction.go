@@ -15,9 +15,9 @@ const (
 	maxDeadToLiveRatio  = 3
 )
 
-// maxFailedEvacuationCount is the number of consecutive failures after which appends no longer wait for
+// maxFailedCompactionCount is the number of consecutive failures after which appends no longer wait for
 // compaction. A single one is normal: the owner may not have indexed the segment's last entry yet.
-const maxFailedEvacuationCount = 2
+const maxFailedCompactionCount = 2
 
 // Free marks an entry as dead. It must be called at most once for a location.
 func (l *Log) Free(location Location) {
@@ -39,16 +39,16 @@ func (l *Log) Free(location Location) {
 // StartCompaction starts to release dead segments. It is called once, after the
 // owner has freed the dead entries of the replay and has reacted to IsDamaged.
 //
-// When the oldest segments hold back too much dead space, evacuate is called on
+// When the oldest segments hold back too much dead space, compact is called on
 // a background goroutine. It must free every live entry whose Location.Segment
 // is at most segment, usually after AppendCopy. If it fails or leaves some, it
 // is called again later.
-func (l *Log) StartCompaction(evacuate func(segment uint64) error) {
+func (l *Log) StartCompaction(compact func(segment uint64) error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isReleasing = true
 	channels.Notify(l.maintenanceSignal)
-	l.goroutines.Go(func() { l.runCompaction(evacuate) })
+	l.goroutines.Go(func() { l.runCompaction(compact) })
 }
 
 func (l *Log) requestCompactionLocked() {
@@ -61,13 +61,13 @@ func (l *Log) requestCompactionLocked() {
 // a segment of the reserve. However little the pass gains, nothing else can keep
 // fences and checkpoints working while the disk is full.
 func (l *Log) restoreReserveLocked() {
-	if l.start >= l.evacuationEnd && l.end+l.getReserveSize(priorityNormal) > l.getPreparedEndLocked()+l.segmentSize/2 {
-		l.evacuationEnd = alignDown(l.end, l.segmentSize)
+	if l.start >= l.compactionEnd && l.end+l.getReserveSize(priorityNormal) > l.getPreparedEndLocked()+l.segmentSize/2 {
+		l.compactionEnd = alignDown(l.end, l.segmentSize)
 		l.requestCompactionLocked()
 	}
 }
 
-// needsCompactionLocked reports whether the oldest segment should be evacuated.
+// needsCompactionLocked reports whether the oldest segment should be compacted.
 func (l *Log) needsCompactionLocked() bool {
 	if l.firstSegment >= l.end/l.segmentSize || l.segments[0].liveBytes == 0 {
 		return false
@@ -77,7 +77,7 @@ func (l *Log) needsCompactionLocked() bool {
 	if l.isDiskFull {
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
 	}
-	return l.start < l.evacuationEnd || l.getDeadBytesLocked() > maxDeadBytes
+	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes
 }
 
 func (l *Log) getDeadBytesLocked() uint64 { return l.end - l.start - l.statistics.LiveBytes }
@@ -92,14 +92,14 @@ func (l *Log) isOldestSegmentDeadLocked() bool {
 	return (l.firstSegment+1)*l.segmentSize <= l.end && l.segments[0].liveBytes == 0
 }
 
-func (l *Log) runCompaction(evacuate func(segment uint64) error) {
+func (l *Log) runCompaction(compact func(segment uint64) error) {
 	for {
 		select {
 		case <-l.compactionSignal:
 		case <-l.stopped:
 			return
 		}
-		if l.compactOldestSegment(evacuate) {
+		if l.compactOldestSegment(compact) {
 			continue
 		}
 		select {
@@ -112,24 +112,24 @@ func (l *Log) runCompaction(evacuate func(segment uint64) error) {
 }
 
 // compactOldestSegment reports false if the oldest segment needs compaction and still has live entries.
-func (l *Log) compactOldestSegment(evacuate func(segment uint64) error) bool {
+func (l *Log) compactOldestSegment(compact func(segment uint64) error) bool {
 	l.mutex.Lock()
 	isNeeded, oldest := l.needsCompactionLocked(), l.firstSegment
 	l.mutex.Unlock()
 	if !isNeeded {
 		return true
 	}
-	err := evacuate(oldest)
+	err := compact(oldest)
 	l.StartFlush()
 
 	l.mutex.Lock()
-	isEvacuated, isStopped := l.firstSegment > oldest || l.segments[0].liveBytes == 0, l.err != nil
-	if l.failedEvacuationCount++; isEvacuated {
-		l.failedEvacuationCount = 0
+	isCompacted, isStopped := l.firstSegment > oldest || l.segments[0].liveBytes == 0, l.err != nil
+	if l.failedCompactionCount++; isCompacted {
+		l.failedCompactionCount = 0
 	}
 	l.mutex.Unlock()
 	if err != nil && !isStopped && !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrFull) {
 		l.options.Logger.Warn("compaction failed", "segment", oldest, "error", err)
 	}
-	return isEvacuated
+	return isCompacted
 }

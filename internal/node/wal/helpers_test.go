@@ -82,7 +82,7 @@ func openTable(t testing.TB, fileSystem disk.FileSystem, options Options) *table
 func openCompactingTable(t testing.TB, fileSystem disk.FileSystem, options Options) *table {
 	t.Helper()
 	result := openTable(t, fileSystem, options)
-	result.StartCompaction(result.evacuateSegment)
+	result.StartCompaction(result.compactSegment)
 	return result
 }
 
@@ -129,7 +129,7 @@ func (b *table) freeKey(key uint32) {
 	delete(b.locations, key)
 }
 
-func (b *table) evacuateSegment(segment uint64) error {
+func (b *table) compactSegment(segment uint64) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, key := range slices.Sorted(maps.Keys(b.locations)) {

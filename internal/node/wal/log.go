@@ -44,7 +44,7 @@ type Options struct {
 	// IsLazy prepares no segments, not even the reserve, while the log is idle and has no live entry.
 	IsLazy bool
 	// WaitsForCompaction makes a full disk count as overload while compaction is about to free enough space.
-	// The owner must then call WaitForSpace and AppendBlocking without any lock that its evacuation needs.
+	// The owner must then call WaitForSpace and AppendBlocking without any lock that its compaction needs.
 	WaitsForCompaction bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
@@ -129,15 +129,15 @@ type Log struct {
 	isDiskFull bool
 	// hasReleasedFiles is set from the release of a segment until maintenance has reused its file.
 	hasReleasedFiles bool
-	// failedEvacuationCount counts the latest evacuations that have all left live entries.
-	failedEvacuationCount int
+	// failedCompactionCount counts the latest compactions that have all left live entries.
+	failedCompactionCount int
 	isClosed              bool
 	// isReleasing is set by StartCompaction.
 	isReleasing bool
-	// hasDamageFlag is saved in the manifest until start has reached evacuationEnd.
+	// hasDamageFlag is saved in the manifest until start has reached compactionEnd.
 	hasDamageFlag bool
-	// evacuationEnd is a position up to which compaction runs whatever it gains.
-	evacuationEnd uint64
+	// compactionEnd is a position up to which compaction runs whatever it gains.
+	compactionEnd uint64
 	statistics    Statistics
 	flushTime     time.Time
 }

@@ -182,7 +182,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 	for len(l.runs) > 1 && l.runs[0].durableEnd <= l.start {
 		l.runs = l.runs[1:]
 	}
-	if l.hasDamageFlag && l.start >= l.evacuationEnd {
+	if l.hasDamageFlag && l.start >= l.compactionEnd {
 		l.hasDamageFlag, isChanged = false, true
 	}
 	return isChanged

@@ -122,7 +122,7 @@ func (l *Log) beginRun() error {
 	if l.wasDamaged {
 		// The run starts in a segment of its own, so that compaction can release all damaged ones.
 		next.start = alignUp(l.end, l.segmentSize)
-		l.evacuationEnd = next.start
+		l.compactionEnd = next.start
 		for l.getPreparedEndLocked() > next.start {
 			l.pool.addFile(l.removeLastSegmentLocked())
 		}

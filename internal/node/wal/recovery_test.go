@@ -39,7 +39,7 @@ func runWorkload(t *testing.T, fileSystem disk.FileSystem, options Options, batc
 	}
 	// What one Open has replayed, every later one must replay.
 	maps.Copy(acknowledged, log.versions)
-	log.StartCompaction(log.evacuateSegment)
+	log.StartCompaction(log.compactSegment)
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range batchCount {
 		// The keys of the first batch stay live, so that compaction has to copy them.

@@ -134,8 +134,8 @@ func TestFullDiskRefusesOnlyOrdinaryAppends(t *testing.T) {
 func TestFullDiskIsOverloadOnlyWhileSpaceIsBeingReclaimed(t *testing.T) {
 	for name, test := range map[string]struct {
 		waitsForCompaction bool
-		evacuationErr      error
-		// The results of Append during the evacuation, and of WaitForSpace.
+		compactionErr      error
+		// The results of Append during the compaction, and of WaitForSpace.
 		expectedAppendErr, expectedWaitErr error
 	}{
 		"compaction succeeds":     {true, nil, ErrOverloaded, nil},
@@ -146,10 +146,10 @@ func TestFullDiskIsOverloadOnlyWhileSpaceIsBeingReclaimed(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log := openTable(t, memdisk.New(memdisk.Options{Capacity: 30 * testSegmentSize}), Options{WaitsForCompaction: test.waitsForCompaction})
 				log.StartCompaction(func(segment uint64) error {
-					if time.Sleep(time.Millisecond); test.evacuationErr != nil {
-						return test.evacuationErr
+					if time.Sleep(time.Millisecond); test.compactionErr != nil {
+						return test.compactionErr
 					}
-					return log.evacuateSegment(segment)
+					return log.compactSegment(segment)
 				})
 				keyCount := fillDisk(t, log)
 				waitUntilIdle()

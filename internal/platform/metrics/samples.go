@@ -12,9 +12,9 @@ import (
 
 // ListNodeSamples returns the samples of a node, and an error unless it votes in all its groups.
 func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
-	var unmergedCount, staleShardCount float64
+	var catchUpCount, staleShardCount float64
 	for _, group := range report.Groups {
-		unmergedCount += convertBool(group.MergedGeneration == 0)
+		catchUpCount += convertBool(group.CatchUpGeneration == 0)
 		staleShardCount += float64(group.StaleShardCount)
 	}
 	samples := []Sample{
@@ -22,7 +22,7 @@ func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
 		{Name: "disk_capacity_bytes", Value: float64(report.DiskCapacity)},
 		{Name: "disk_available_bytes", Value: float64(report.DiskAvailable)},
 		{Name: "flush_latency_seconds", Value: report.FlushLatency.Seconds()},
-		{Name: "unmerged_group_count", Value: unmergedCount},
+		{Name: "unmerged_group_count", Value: catchUpCount},
 		{Name: "stale_shard_count", Value: staleShardCount},
 	}
 	for _, counter := range report.Counters {
@@ -31,8 +31,8 @@ func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
 	if !report.IsInitialized {
 		return samples, errors.New("the node has not reached a monitor")
 	}
-	if unmergedCount > 0 {
-		return samples, fmt.Errorf("the node does not vote in %v groups", unmergedCount)
+	if catchUpCount > 0 {
+		return samples, fmt.Errorf("the node does not vote in %v groups", catchUpCount)
 	}
 	return samples, nil
 }

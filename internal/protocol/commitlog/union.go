@@ -1,5 +1,5 @@
 // Package commitlog combines the copies of a database's commit log that the
-// members of its group hold. A new owner and a merging node both use it.
+// members of its group hold. A new owner and a node that catches up both use it.
 package commitlog
 
 import (

@@ -40,12 +40,12 @@ type Group struct {
 	// successor copies the shards, or 0.
 	Leaving NodeID
 	// ChangeGeneration is the generation of the unfinished change to the set of
-	// members, or 0. Every member merges at that generation or a later one.
+	// members, or 0. Every member catches up at that generation or a later one.
 	ChangeGeneration uint64
 	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
-	// a new member was swapped again. They keep their data and answer the new member's merge.
+	// a new member was swapped again. They keep their data and answer the new member's catch-up.
 	Replaced []Member
-	// SourceCount is the number of other members that a merge must read; see CountMergeSources.
+	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
 }
 
@@ -59,10 +59,10 @@ func (g *Group) CodeFields(c *codec.Codec) {
 // CountMajority returns the size of a majority of the members.
 func (g *Group) CountMajority() int { return len(g.Members)/2 + 1 }
 
-// CountMergeSources returns how many other members of a group of memberCount
-// intersect every majority that contains the merging member. While a group
+// CountCatchUpSources returns how many other members of a group of memberCount
+// intersect every majority that contains the member that catches up. While a group
 // shrinks, its SourceCount stays that of the previous size.
-func CountMergeSources(memberCount int) uint8 { return uint8((memberCount + 1) / 2) }
+func CountCatchUpSources(memberCount int) uint8 { return uint8((memberCount + 1) / 2) }
 
 // FindMember returns the membership of node.
 func (g *Group) FindMember(node NodeID) (Member, bool) {

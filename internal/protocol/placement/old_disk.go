@@ -7,7 +7,7 @@ type OldDisk struct {
 	// BootID identifies the process that found it.
 	BootID uint64
 	// Version is the map version that recorded it, and raised the generations of the node's groups.
-	// The node is a merge source for a group again once it has merged at that generation or a later one.
+	// The node is a catch-up source for a group again once it has caught up at that generation or a later one.
 	Version uint64
 	// AcceptedVersion is the map version at which an operator made the disk a source nevertheless, or 0.
 	AcceptedVersion uint64

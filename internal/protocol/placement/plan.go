@@ -3,7 +3,7 @@ package placement
 import "slices"
 
 const (
-	// maxIncomingCount limits the unfinished merges and shard copies that moves put on one node.
+	// maxIncomingCount limits the unfinished catch-ups and shard copies that moves put on one node.
 	maxIncomingCount = 8
 	// incomingReplicaIndex is the index in Members of the successor of Group.Leaving.
 	incomingReplicaIndex = ReplicaCount - 1
@@ -12,11 +12,11 @@ const (
 // Progress is a member's state in one group. The zero value means that nothing is known.
 type Progress struct {
 	IsVoting bool
-	// MergedGeneration and ShardGeneration are known only while the group has a
+	// CatchUpGeneration and ShardGeneration are known only while the group has a
 	// ChangeGeneration or a Leaving node.
-	MergedGeneration uint64
-	ShardGeneration  uint64
-	StaleShardCount  uint32
+	CatchUpGeneration uint64
+	ShardGeneration   uint64
+	StaleShardCount   uint32
 	// AwaitedNodes lists the members that this member needs and cannot read.
 	AwaitedNodes []NodeID
 }
@@ -111,28 +111,28 @@ func (p *planner) countVoters(group *Group, excludedIndex int) int {
 	return countOthers(group.Members, excludedIndex, func(member Member) bool { return p.isVoting(group, member) })
 }
 
-// listUnmerged returns the members for which the group's change still waits:
-// the new member, or after a removal all that have not merged since.
-func (p *planner) listUnmerged(group *Group) []Member {
+// listLaggingMembers returns the members for which the group's change still waits:
+// the new member, or after a removal all that have not caught up since.
+func (p *planner) listLaggingMembers(group *Group) []Member {
 	if group.ChangeGeneration == 0 {
 		return nil
 	}
 	hasNewMember := slices.ContainsFunc(group.Members, func(member Member) bool { return member.Joined == group.ChangeGeneration })
 	return slices.DeleteFunc(slices.Clone(group.Members), func(member Member) bool {
 		return hasNewMember && member.Joined != group.ChangeGeneration ||
-			p.observer.GetProgress(group, member).MergedGeneration >= group.ChangeGeneration
+			p.observer.GetProgress(group, member).CatchUpGeneration >= group.ChangeGeneration
 	})
 }
 
 // finishSteps ends the member change, the shard copy and the operator's override that have completed.
 func (p *planner) finishSteps(group Group) bool {
 	next := group
-	normalCount := CountMergeSources(len(group.Members))
-	unmerged := p.listUnmerged(&group)
-	if len(unmerged) == 0 {
+	normalCount := CountCatchUpSources(len(group.Members))
+	lagging := p.listLaggingMembers(&group)
+	if len(lagging) == 0 {
 		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, nil, min(group.SourceCount, normalCount)
 	}
-	if group.SourceCount < normalCount && !slices.ContainsFunc(unmerged, p.isUp) {
+	if group.SourceCount < normalCount && !slices.ContainsFunc(lagging, p.isUp) {
 		if voterCount := p.countVoters(&group, -1); voterCount >= group.CountMajority() && voterCount == countOthers(group.Members, -1, p.isUp) {
 			next.SourceCount = normalCount
 		}
@@ -166,13 +166,13 @@ func (p *planner) canMoveReplica(group *Group, index int) bool {
 // canChangeMember reports whether the member at index can be swapped or removed
 // now, or one added if index is the member count.
 func (p *planner) canChangeMember(group *Group, index int) bool {
-	unmerged := p.listUnmerged(group)
-	if group.ChangeGeneration != 0 && (len(unmerged) != 1 || findMemberIndex(group.Members, unmerged[0].Node) != index) {
+	lagging := p.listLaggingMembers(group)
+	if group.ChangeGeneration != 0 && (len(lagging) != 1 || findMemberIndex(group.Members, lagging[0].Node) != index) {
 		return false
 	}
-	requiredCount := int(CountMergeSources(max(len(group.Members), index+1)))
+	requiredCount := int(CountCatchUpSources(max(len(group.Members), index+1)))
 	if index < len(group.Members) && p.isUp(group.Members[index]) {
-		// Commits must continue while the new member merges.
+		// Commits must continue while the new member catches up.
 		requiredCount = min(len(group.Members)-1, ReplicaCount)
 	}
 	return p.countVoters(group, index) >= requiredCount
@@ -234,7 +234,7 @@ func (p *planner) evictMember(group Group) bool {
 }
 
 // tryRemoval removes the member at index if it is a standby and all others vote:
-// afterwards every remaining member must merge, from all the others.
+// afterwards every remaining member must catch up, from all the others.
 func (p *planner) tryRemoval(group Group, index int) bool {
 	if index < ReplicaCount || p.countVoters(&group, index) < len(group.Members)-1 {
 		return false
@@ -313,7 +313,7 @@ func (p *planner) startMove(group Group, m move) {
 
 // startChange returns group with a different set of members.
 func (p *planner) startChange(group Group, members []Member) Group {
-	group.SourceCount = CountMergeSources(max(len(group.Members), len(members)))
+	group.SourceCount = CountCatchUpSources(max(len(group.Members), len(members)))
 	group.Members, group.ChangeGeneration = members, p.editor.startChange()
 	return group
 }

@@ -33,7 +33,7 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 	}
 	memberCount := newTopology(m).computeGroupSize()
 	for index := range m.Groups {
-		m.Groups[index] = &Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountMergeSources(memberCount)}
+		m.Groups[index] = &Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountCatchUpSources(memberCount)}
 	}
 	// The standbys are placed last, so that they even out what hosts and racks force on the replicas.
 	balancer := newBalancer(m, targets)

@@ -65,7 +65,7 @@ func drawHostNodes(t *rapid.T, minHostCount, rackCount int) []Node {
 func TestNewMapSeparatesHosts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := newModelWithNodes(t, drawHostNodes(t, ReplicaCount, rapid.IntRange(0, 4).Draw(t, "rackCount")), 64)
-		cluster.checkSettled()
+		cluster.checkConverged()
 		require.False(t, cluster.runPlan(), "the planner changed a new map")
 	})
 }
@@ -94,7 +94,7 @@ func TestColocatedGroupsSeparateEvenly(t *testing.T) {
 			nodes := listHostNodes(layout.rackCount, slices.Repeat([]int{layout.hostSize}, layout.hostCount)...)
 			cluster := newColocatedModel(t, nodes, 32*len(nodes))
 			colocatedCount := len(slices.DeleteFunc(slices.Clone(cluster.current.Groups), cluster.survivesHostLoss))
-			versionCount := cluster.runUntilSettled()
+			versionCount := cluster.runUntilConverged()
 			cluster.checkEven()
 			for _, group := range cluster.current.Groups {
 				require.Equal(t, layout.expectedMaxCount, cluster.countMostOnOneHost(group.Members), "group %+v", group)
@@ -109,7 +109,7 @@ func TestColocatedGroupsSeparateEvenly(t *testing.T) {
 func TestFailedDiskIsReplacedOnItsHostBeforeItIsLost(t *testing.T) {
 	cluster := newModelWithNodes(t, listHostNodes(0, 3, 3, 3), 288)
 	cluster.setNode(1, NodeActive, false)
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	for _, group := range cluster.current.Groups {
 		require.NotContains(t, group.ListShardHolders(), NodeID(1))
 	}
@@ -120,7 +120,7 @@ func TestLostHostKeepsOnlyItsReplicasUntilAHostIsAdded(t *testing.T) {
 	for id := range NodeID(3) {
 		cluster.setNode(id+1, NodeLost, false)
 	}
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	require.Zero(t, cluster.replicaMoveCount)
 	for _, group := range cluster.current.Groups {
 		require.Equal(t, 1, countOthers(group.Members, -1, func(member Member) bool { return member.Node <= 3 }), "group %+v", group)
@@ -128,13 +128,13 @@ func TestLostHostKeepsOnlyItsReplicasUntilAHostIsAdded(t *testing.T) {
 	for range 3 {
 		cluster.addNodeAt(describeHostNode(3, 0))
 	}
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	cluster.checkEven()
 }
 
 func TestSmallHostReceivesOnlyItsShare(t *testing.T) {
 	cluster := newModelWithNodes(t, listHostNodes(0, 12, 12, 12), 1152)
 	cluster.addNodeAt(describeHostNode(3, 0))
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	cluster.checkEven()
 }

@@ -12,7 +12,7 @@ type failer interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// model is a cluster whose nodes finish their merges and copies when the test lets them.
+// model is a cluster whose nodes finish their catch-ups and copies when the test lets them.
 type model struct {
 	t       failer
 	current *Map
@@ -61,7 +61,7 @@ func (m *model) GetProgress(group *Group, member Member) Progress {
 	if !m.current.GetNode(member.Node).IsUp || m.stalled[member.Node] {
 		return Progress{IsVoting: member.Joined != group.ChangeGeneration}
 	}
-	return Progress{IsVoting: true, MergedGeneration: group.Generation, ShardGeneration: group.Generation}
+	return Progress{IsVoting: true, CatchUpGeneration: group.Generation, ShardGeneration: group.Generation}
 }
 
 func (m *model) IsOverdue(node NodeID) bool { return !m.current.GetNode(node).IsUp }
@@ -113,10 +113,10 @@ func (m *model) runPlan() bool {
 	return true
 }
 
-func (m *model) runUntilSettled() (versionCount int) {
+func (m *model) runUntilConverged() (versionCount int) {
 	for ; m.runPlan(); versionCount++ {
 		if versionCount > 2000 {
-			m.t.Fatalf("the planner has not settled after %d versions", versionCount)
+			m.t.Fatalf("the planner has not converged after %d versions", versionCount)
 		}
 	}
 	return versionCount
@@ -126,15 +126,15 @@ func subtractMembers(members, others []Member) []Member {
 	return slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return slices.Contains(others, member) })
 }
 
-// findViolation checks one step of a group against the rules of the merge protocol.
+// findViolation checks one step of a group against the rules of the catch-up protocol.
 func (m *model) findViolation(previous, next *Group) string {
 	added, removed := subtractMembers(next.Members, previous.Members), subtractMembers(previous.Members, next.Members)
 	demoted := subtractMembers(previous.Members[:ReplicaCount], next.Members[:ReplicaCount])
 	isMemberChange := len(added)+len(removed) > 0
 	hasNewMember := slices.ContainsFunc(previous.Members, func(member Member) bool { return member.Joined == previous.ChangeGeneration })
-	isUnmerged := func(member Member) bool {
+	isLagging := func(member Member) bool {
 		return (!hasNewMember || member.Joined == previous.ChangeGeneration) &&
-			m.GetProgress(previous, member).MergedGeneration < previous.ChangeGeneration
+			m.GetProgress(previous, member).CatchUpGeneration < previous.ChangeGeneration
 	}
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
@@ -142,12 +142,12 @@ func (m *model) findViolation(previous, next *Group) string {
 	switch {
 	case len(added) > 1 || len(removed) > 1 || len(demoted) > 1:
 		return "more than one member changed"
-	case next.ChangeGeneration != previous.ChangeGeneration && slices.ContainsFunc(kept, isUnmerged):
-		return "a change ended or began before the previous one had merged"
+	case next.ChangeGeneration != previous.ChangeGeneration && slices.ContainsFunc(kept, isLagging):
+		return "a change ended or began before the previous one had caught up"
 	case isMemberChange && next.ChangeGeneration != next.Generation, len(added) == 1 && added[0].Joined != next.Generation:
 		return "a member change lacks its generation"
-	case isMemberChange && next.SourceCount < CountMergeSources(len(previous.Members)), next.SourceCount < CountMergeSources(len(next.Members)):
-		return "a merge would not intersect every quorum"
+	case isMemberChange && next.SourceCount < CountCatchUpSources(len(previous.Members)), next.SourceCount < CountCatchUpSources(len(next.Members)):
+		return "a catch-up would not intersect every quorum"
 	case next.ChangeGeneration != 0 && !isMemberChange && next.SourceCount != previous.SourceCount:
 		return "SourceCount changed during a member change"
 	case isMemberChange && countOthers(kept, -1, isUp) < int(next.SourceCount):
@@ -166,8 +166,8 @@ func (m *model) findViolation(previous, next *Group) string {
 	return ""
 }
 
-// checkSettled checks the goals of a cluster in which no active node is down.
-func (m *model) checkSettled() {
+// checkConverged checks the goals of a cluster in which no active node is down.
+func (m *model) checkConverged() {
 	m.t.Helper()
 	racks, activeCount := newRackTable(m.current.Nodes), 0
 	activeRacks, hostSizes, capacity := map[int]bool{}, map[string]int{}, 0
@@ -186,8 +186,8 @@ func (m *model) checkSettled() {
 	}
 	for _, group := range m.current.Groups {
 		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Members) != expectedSize ||
-			group.SourceCount != CountMergeSources(len(group.Members)) {
-			m.t.Fatalf("group %+v has not settled with %d active nodes: %+v", group, activeCount, m.current.Nodes)
+			group.SourceCount != CountCatchUpSources(len(group.Members)) {
+			m.t.Fatalf("group %+v has not converged with %d active nodes: %+v", group, activeCount, m.current.Nodes)
 		}
 		if len(hostSizes) >= ReplicaCount && !m.survivesHostLoss(group) {
 			m.t.Fatalf("group %+v has too many copies on one host: %+v", group, m.current.Nodes)
@@ -219,7 +219,7 @@ func (m *model) measureImbalance(roleCount int) float64 {
 // checkEven checks the goals that need racks of equal size.
 func (m *model) checkEven() {
 	m.t.Helper()
-	m.checkSettled()
+	m.checkConverged()
 	if replicas, members := m.measureImbalance(ReplicaCount), m.measureImbalance(MaxMemberCount); max(replicas, members) > 0.1 {
 		m.t.Fatalf("imbalance is %.3f for replicas and %.3f for members, expected at most 0.1", replicas, members)
 	}

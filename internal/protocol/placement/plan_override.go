@@ -2,9 +2,9 @@ package placement
 
 import "slices"
 
-// AbandonDisks lowers the SourceCount of each group that cannot merge without
+// AbandonDisks lowers the SourceCount of each group that cannot catch up without
 // the disks of nodes, and returns those groups. Commits that only those disks
-// held are lost. Plan restores the count when the members have merged.
+// held are lost. Plan restores the count when the members have caught up.
 func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupIndex {
 	var overridden []GroupIndex
 	for _, row := range editor.current.Groups {

@@ -59,20 +59,20 @@ func (m *model) runRandomHistory(t *rapid.T, actions map[string]func(*rapid.T)) 
 			activeCount++
 		}
 	}
-	m.runUntilSettled()
-	m.checkSettled()
+	m.runUntilConverged()
+	m.checkConverged()
 }
 
 func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
 	cluster := newModel(t, 3, 0, 256)
 	for range 5 {
 		cluster.addNode(0)
-		cluster.runUntilSettled()
+		cluster.runUntilConverged()
 		cluster.checkEven()
 	}
 	for id := range NodeID(5) {
 		cluster.setNode(id+1, NodeDraining, true)
-		cluster.runUntilSettled()
+		cluster.runUntilConverged()
 		cluster.checkEven()
 	}
 }
@@ -80,14 +80,14 @@ func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
 func TestLostNodeStaysAMemberWithoutASpare(t *testing.T) {
 	cluster := newModel(t, 5, 0, 160)
 	cluster.setNode(2, NodeLost, false)
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	for _, group := range cluster.current.Groups {
 		if index := findMemberIndex(group.Members, 2); index < ReplicaCount || group.Leaving != 0 {
 			t.Fatalf("group %+v: expected node 2 to be a standby", group)
 		}
 	}
 	cluster.addNode(0)
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	cluster.checkEven()
 }
 
@@ -96,13 +96,13 @@ func TestSecondFailedReplicaKeepsItsRoleUntilItIsLost(t *testing.T) {
 	first, second := cluster.current.Groups[0].Members[0].Node, cluster.current.Groups[0].Members[1].Node
 	cluster.setNode(first, NodeActive, false)
 	cluster.setNode(second, NodeActive, false)
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	if holders := cluster.current.Groups[0].ListShardHolders(); !slices.Contains(holders, first) || !slices.Contains(holders, second) {
 		t.Fatalf("shard holders are %v, expected both %d and %d", holders, first, second)
 	}
 	cluster.setNode(first, NodeLost, false)
 	cluster.setNode(second, NodeLost, false)
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	if holders := cluster.current.Groups[0].ListShardHolders(); slices.Contains(holders, first) || slices.Contains(holders, second) {
 		t.Fatalf("shard holders are %v, expected neither %d nor %d", holders, first, second)
 	}
@@ -112,7 +112,7 @@ func TestStalledNodeReceivesALimitedNumberOfGroups(t *testing.T) {
 	cluster := newModel(t, 8, 0, 256)
 	added := cluster.addNode(0)
 	cluster.stalled[added] = true
-	cluster.runUntilSettled()
+	cluster.runUntilConverged()
 	load := newLoadTable(cluster.current.Groups, MaxMemberCount, newTopology(cluster.current), nil)
 	if load.counts[added] != maxIncomingCount {
 		t.Fatalf("the new node is in %d groups, expected %d", load.counts[added], maxIncomingCount)
@@ -156,13 +156,13 @@ func TestAbandonDisks(t *testing.T) {
 			Plan(editor, observer)
 			cluster.current = editor.GetMap()
 			if actual := cluster.current.Groups[0].SourceCount; actual != testCase.expected {
-				t.Fatalf("SourceCount is %d before the merge, expected %d", actual, testCase.expected)
+				t.Fatalf("SourceCount is %d before the catch-up, expected %d", actual, testCase.expected)
 			}
 			for _, id := range testCase.abandoned {
 				cluster.setNode(id, NodeActive, true)
 			}
-			cluster.runUntilSettled()
-			cluster.checkSettled()
+			cluster.runUntilConverged()
+			cluster.checkConverged()
 		})
 	}
 }
@@ -175,7 +175,7 @@ func TestLargeClusterRecoversFromALostRack(t *testing.T) {
 			for index := 0; index < size.nodeCount; index += size.rackCount {
 				cluster.setNode(NodeID(index+1), NodeLost, false)
 			}
-			versionCount := cluster.runUntilSettled()
+			versionCount := cluster.runUntilConverged()
 			cluster.checkEven()
 			lostCount := ReplicaCount * len(cluster.current.Groups) / size.rackCount
 			t.Logf("%d versions, %d replicas copied for %d lost, imbalance %.3f and %.3f", versionCount, cluster.replicaMoveCount, lostCount,

@@ -49,7 +49,7 @@ func (d *DrainNode) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*DrainNode) GetType() Type { return 52 }
 
-// AbandonDisks lets the groups that wait for the disks of Nodes merge without
+// AbandonDisks lets the groups that wait for the disks of Nodes catch up without
 // them, which can lose commits. It needs the admin role. The reply is a GroupList.
 type AbandonDisks struct {
 	Nodes []placement.NodeID

@@ -53,9 +53,9 @@ func (*MapUpdate) GetType() Type { return 2 }
 // GroupReport is a node's progress in one group of which it is a member.
 type GroupReport struct {
 	Group placement.GroupIndex
-	// MergedGeneration is the generation of this process's latest merge, or 0 if it does not vote yet.
-	MergedGeneration uint64
-	// AwaitedNodes lists the members that the last attempt to merge could not read.
+	// CatchUpGeneration is the generation of this process's latest catch-up, or 0 if it does not vote yet.
+	CatchUpGeneration uint64
+	// AwaitedNodes lists the members that the last attempt to catch up could not read.
 	AwaitedNodes []placement.NodeID
 	// ShardGeneration is the latest generation at which this process, as a replica,
 	// found that it had caught up with every shard of its peers, or 0.
@@ -70,7 +70,7 @@ type GroupReport struct {
 // CodeFields implements codec.Value.
 func (g *GroupReport) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &g.Group)
-	codec.CodeInteger(c, &g.MergedGeneration)
+	codec.CodeInteger(c, &g.CatchUpGeneration)
 	codec.CodeSlice(c, &g.AwaitedNodes, codec.CodeInteger)
 	codec.CodeInteger(c, &g.ShardGeneration)
 	codec.CodeInteger(c, &g.StaleShardCount)

@@ -86,7 +86,7 @@ func (t DiskTable) ListRecords() DiskRecords {
 	return records
 }
 
-// DiskEvidence lets a merging node recognize an old disk that the monitors know nothing of.
+// DiskEvidence lets a node that catches up recognize an old disk that the monitors know nothing of.
 type DiskEvidence struct {
 	// Unverified has the sender's own position until its process first votes, and is empty afterwards.
 	Unverified DiskRecords
@@ -100,7 +100,7 @@ func (e *DiskEvidence) CodeFields(c *codec.Codec) {
 	e.Witnessed.CodeFields(c)
 }
 
-// AcceptOldDisks makes the old disks of Nodes sources of merges again, which can lose commits. It needs the admin role.
+// AcceptOldDisks makes the old disks of Nodes sources of catch-ups again, which can lose commits. It needs the admin role.
 type AcceptOldDisks struct {
 	Nodes []placement.NodeID
 	// IsForced makes the change; without it the request is only checked.

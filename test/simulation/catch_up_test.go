@@ -24,12 +24,12 @@ func TestRegressionSilentSourcesDelayNoOtherGroup(t *testing.T) {
 		restarted.startProcess()
 		time.Sleep(2 * time.Second)
 
-		unmerged := slices.DeleteFunc(restarted.getReport().Groups, func(report wire.GroupReport) bool { return report.MergedGeneration > 0 })
-		s.requireEqual("some groups lack sources", len(unmerged) > 0, true)
-		for _, report := range unmerged {
+		lagging := slices.DeleteFunc(restarted.getReport().Groups, func(report wire.GroupReport) bool { return report.CatchUpGeneration > 0 })
+		s.requireEqual("some groups lack sources", len(lagging) > 0, true)
+		for _, report := range lagging {
 			for _, silent := range silentNodes {
 				_, isMember := s.monitors.getMap().Groups[report.Group].FindMember(silent.id)
-				s.requireEqual("an unmerged group includes "+silent.name, isMember, true)
+				s.requireEqual("a group without a catch-up includes "+silent.name, isMember, true)
 			}
 		}
 		removeFilter()

@@ -11,23 +11,23 @@ import (
 )
 
 const (
-	// mergeConcurrency is the number of databases that a node merges at a time.
-	mergeConcurrency = 4
+	// copyConcurrency is the number of databases that a node catch-ups at a time.
+	copyConcurrency = 4
 	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
 	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.
 	sourceConcurrency = 6
-	// mergeRequestTimeout bounds one request, after which the merge starts again with the sources that answer.
-	mergeRequestTimeout = 3 * time.Second
+	// catchUpRequestTimeout bounds one request, after which the catch-up starts again with the sources that answer.
+	catchUpRequestTimeout = 3 * time.Second
 )
 
-// mergeGroup copies everything that a quorum with this node can have
+// catchUpGroup copies everything that a quorum with this node can have
 // acknowledged before row.Generation, and then makes the node a voter. A source
 // answers only once it has that generation, and so rejects the older ones.
-func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error {
-	knowsLeases, err := n.mergeSources(clusterMap, row, false)
+func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) error {
+	knowsLeases, err := n.copySources(clusterMap, row, false)
 	if errors.Is(err, wire.StatusCorrupt) {
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
-		knowsLeases, err = n.mergeSources(clusterMap, row, true)
+		knowsLeases, err = n.copySources(clusterMap, row, true)
 	}
 	if err == nil {
 		err = n.beginIncarnation(row.Generation)
@@ -35,7 +35,7 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	if err != nil {
 		return err
 	}
-	sequence, err := n.setMergedGeneration(row.Index, row.Generation)
+	sequence, err := n.setCatchUpGeneration(row.Index, row.Generation)
 	if err == nil {
 		err = n.locks.WaitDurable(sequence)
 	}
@@ -55,8 +55,8 @@ func (n *Node) mergeGroup(clusterMap *placement.Map, row *placement.Group) error
 	return nil
 }
 
-// mergeSources copies the databases of enough sources. knowsLeases says that they have reported every valid lease.
-func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (knowsLeases bool, err error) {
+// copySources copies the databases of enough sources. knowsLeases says that they have reported every valid lease.
+func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (knowsLeases bool, err error) {
 	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
 	slots := n.acquireSourceSlot(row)
 	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
@@ -65,12 +65,12 @@ func (n *Node) mergeSources(clusterMap *placement.Map, row *placement.Group, awa
 		return false, err
 	}
 	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
-	err = n.mergeDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
+	err = n.copyDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
 	return countMissingVoters(row, firstPages) == 0, err
 }
 
 // acquireSourceSlot returns the channel in which it has taken a slot. A group with too few sources that are
-// up may wait for mergeRequestTimeout. It asks them all the same, but only delays other such groups.
+// up may wait for catchUpRequestTimeout. It asks them all the same, but only delays other such groups.
 func (n *Node) acquireSourceSlot(row *placement.Group) chan struct{} {
 	n.sourceSlots <- struct{}{}
 	if catchup.CountUpNodes(n.clusterMap.Load(), catchup.ListOtherMembers(row, n.options.ID)) >= int(row.SourceCount) {

@@ -31,14 +31,14 @@ type listing struct {
 	list *wire.ShardList
 }
 
-// groupSurvey is what the peers of a group have answered, in node order.
-type groupSurvey struct {
+// groupInventory is what the peers of a group have answered, in node order.
+type groupInventory struct {
 	group    *placement.Group
 	peers    []placement.NodeID
 	listings []listing
 }
 
-func (s *groupSurvey) findListing(node placement.NodeID) *listing {
+func (s *groupInventory) findListing(node placement.NodeID) *listing {
 	for index := range s.listings {
 		if s.listings[index].node.ID == node {
 			return &s.listings[index]
@@ -59,29 +59,29 @@ func isHolder(group *placement.Group, node placement.NodeID) bool {
 	return group.Leaving == node || slices.ContainsFunc(group.Members[:placement.ReplicaCount], isNode)
 }
 
-// surveyGroups lists the peers' shards in each group of which the node is a holder or has shards.
-// skipped has the progress of the groups that skipsSettledGroups has left out.
-func (r *Repairer) surveyGroups(
-	ctx context.Context, clusterMap *placement.Map, skipsSettledGroups bool,
-) (surveys []*groupSurvey, skipped map[placement.GroupIndex]groupProgress, peerCount int) {
+// fetchInventories lists the peers' shards in each group of which the node is a holder or has shards.
+// skipped has the progress of the groups that skipsConvergedGroups has left out.
+func (r *Repairer) fetchInventories(
+	ctx context.Context, clusterMap *placement.Map, skipsConvergedGroups bool,
+) (inventories []*groupInventory, skipped map[placement.GroupIndex]groupProgress, peerCount int) {
 	skipped = make(map[placement.GroupIndex]groupProgress)
-	surveysByPeer := make(map[placement.NodeID][]*groupSurvey)
+	inventoriesByPeer := make(map[placement.NodeID][]*groupInventory)
 	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
 	for _, group := range clusterMap.Groups {
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
-			if progress := r.getGroupProgress(group); skipsSettledGroups && len(formerHolders[group.Index]) == 0 &&
-				progress.isSettled(group, clusterMap.GetNode(r.options.NodeID)) {
+			if progress := r.getGroupProgress(group); skipsConvergedGroups && len(formerHolders[group.Index]) == 0 &&
+				progress.isConverged(group, clusterMap.GetNode(r.options.NodeID)) {
 				skipped[group.Index] = progress
 				continue
 			}
-			survey := &groupSurvey{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
-			surveys = append(surveys, survey)
-			for _, peer := range survey.peers {
-				surveysByPeer[peer] = append(surveysByPeer[peer], survey)
+			inventory := &groupInventory{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
+			inventories = append(inventories, inventory)
+			for _, peer := range inventory.peers {
+				inventoriesByPeer[peer] = append(inventoriesByPeer[peer], inventory)
 			}
 		}
 	}
-	peers := slices.Sorted(maps.Keys(surveysByPeer))
+	peers := slices.Sorted(maps.Keys(inventoriesByPeer))
 	answers := make([]map[placement.GroupIndex]*listing, len(peers))
 	var requests errgroup.Group
 	requests.SetLimit(listConcurrency)
@@ -94,37 +94,37 @@ func (r *Repairer) surveyGroups(
 		requests.Go(func() error {
 			peerContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			r.listPeer(peerContext, clusterMap.Layout, node, surveysByPeer[peer], answers[index])
+			r.listPeer(peerContext, clusterMap.Layout, node, inventoriesByPeer[peer], answers[index])
 			return nil
 		})
 	}
 	_ = requests.Wait() // A peer that fails has no listings.
 	for index, peer := range peers {
-		for _, survey := range surveysByPeer[peer] {
-			if answer := answers[index][survey.group.Index]; answer != nil {
-				survey.listings = append(survey.listings, *answer)
+		for _, inventory := range inventoriesByPeer[peer] {
+			if answer := answers[index][inventory.group.Index]; answer != nil {
+				inventory.listings = append(inventory.listings, *answer)
 			}
 		}
 	}
-	for _, survey := range surveys {
-		r.keepFormerHolders(survey, formerHolders[survey.group.Index])
+	for _, inventory := range inventories {
+		r.keepFormerHolders(inventory, formerHolders[inventory.group.Index])
 	}
-	return surveys, skipped, len(peers)
+	return inventories, skipped, len(peers)
 }
 
 // listPeer adds to listings the groups for which node answers.
 func (r *Repairer) listPeer(
-	ctx context.Context, layout placement.Layout, node *placement.Node, surveys []*groupSurvey, listings map[placement.GroupIndex]*listing,
+	ctx context.Context, layout placement.Layout, node *placement.Node, inventories []*groupInventory, listings map[placement.GroupIndex]*listing,
 ) {
 	request := &wire.ListShards{}
-	for _, survey := range surveys {
-		request.Groups = append(request.Groups, survey.group.Index)
+	for _, inventory := range inventories {
+		request.Groups = append(request.Groups, inventory.group.Index)
 	}
 	list, mapVersion, err := r.fetchList(ctx, node, request)
-	if errors.Is(err, wire.StatusInternal) && len(surveys) > 1 {
+	if errors.Is(err, wire.StatusInternal) && len(inventories) > 1 {
 		// This is how a server reports an answer above the size limit of a message.
-		r.listPeer(ctx, layout, node, surveys[:len(surveys)/2], listings)
-		r.listPeer(ctx, layout, node, surveys[len(surveys)/2:], listings)
+		r.listPeer(ctx, layout, node, inventories[:len(inventories)/2], listings)
+		r.listPeer(ctx, layout, node, inventories[len(inventories)/2:], listings)
 		return
 	} else if err != nil {
 		r.options.Logger.Debug("listing shards failed", "peer", node.ID.GetName(), "error", err)
@@ -150,13 +150,13 @@ func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request 
 }
 
 // isComplete reports whether every peer has answered under the group's generation.
-func (s *groupSurvey) isComplete() bool {
+func (s *groupInventory) isComplete() bool {
 	hasOldMap := func(answer listing) bool { return answer.mapVersion < s.group.Generation }
 	return len(s.listings) == len(s.peers) && !slices.ContainsFunc(s.listings, hasOldMap)
 }
 
 // listUnreachableMembers returns the other members that are up and have not answered.
-func (s *groupSurvey) listUnreachableMembers(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
+func (s *groupInventory) listUnreachableMembers(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
 	return slices.DeleteFunc(placement.ListNodes(s.group.Members), func(node placement.NodeID) bool {
 		return node == self || s.findListing(node) != nil || !clusterMap.GetNode(node).IsUp
 	})
@@ -168,7 +168,7 @@ func (s *groupSurvey) listUnreachableMembers(clusterMap *placement.Map, self pla
 // accept a checkpoint that is not addressed to self.
 //
 // That replica may have lost its disk since. Only package audit, which reads the checkpoints, can tell.
-func (s *groupSurvey) coversCheckpoints(clusterMap *placement.Map, self placement.NodeID) bool {
+func (s *groupInventory) coversCheckpoints(clusterMap *placement.Map, self placement.NodeID) bool {
 	absentCount := 0
 	for index, holder := range s.group.ListShardHolders() {
 		if answer := s.findListing(holder); holder == self || answer != nil && answer.mapVersion >= s.group.Generation {

@@ -10,11 +10,11 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-// Random faults leave another copy of each record within the next majority, so they do not show a missing merge.
-func TestTakeoverFindsCommitOnMergedNode(t *testing.T) {
+// Random faults leave another copy of each record within the next majority, so they do not show a missing catch-up.
+func TestTakeoverFindsCommitOnCaughtUpNode(t *testing.T) {
 	t.Parallel()
-	withoutMerge := harness.BuildPatchedProgram(t, "./cmd/picket", harness.Patch{
-		Path: "internal/node/logcopy.go", Function: "mergeDatabase", Statement: "return nil",
+	withoutCatchUp := harness.BuildPatchedProgram(t, "./cmd/picket", harness.Patch{
+		Path: "internal/node/logcopy.go", Function: "copyDatabase", Statement: "return nil",
 	})
 	for name, test := range map[string]struct {
 		picketPath string
@@ -23,21 +23,21 @@ func TestTakeoverFindsCommitOnMergedNode(t *testing.T) {
 	}{
 		"wiped disk": {harness.BuildPicket(t), true, "2"},
 		"old disk":   {harness.BuildPicket(t), false, "2"},
-		// These two show that the result depends on the merge.
-		"wiped disk without the merge": {withoutMerge, true, "1"},
-		"old disk without the merge":   {withoutMerge, false, "1"},
+		// These two show that the result depends on the catch-up.
+		"wiped disk without the catch-up": {withoutCatchUp, true, "1"},
+		"old disk without the catch-up":   {withoutCatchUp, false, "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := harness.StartClusterWithProgram(t, test.picketPath, "--nodes", "5", "--groups", "1", "--monitors", "1", "--lease", "2s")
-			successor := takeOverAfterDiskLoss(t, cluster, test.wipesDisk, test.picketPath != withoutMerge)
+			successor := takeOverAfterDiskLoss(t, cluster, test.wipesDisk, test.picketPath != withoutCatchUp)
 			successor.ExpectOutput("SELECT count(*) FROM item", test.expected)
 		})
 	}
 }
 
 // takeOverAfterDiskLoss commits the second of two rows on one replica and both standbys, and replaces that
-// replica's disk. It returns a client that cannot reach the standbys, so only the merge can give it the row.
-func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk, hasMerge bool) *harness.Client {
+// replica's disk. It returns a client that cannot reach the standbys, so only the catch-up can give it the row.
+func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk, hasCatchUp bool) *harness.Client {
 	data := createDataset(t, cluster, "orders", 1)
 	var nodeIndexes []int // The three replicas, and then the standbys.
 	for _, member := range cluster.GetNode(0).FetchMap().Groups[0].Members {
@@ -68,8 +68,8 @@ func takeOverAfterDiskLoss(t *testing.T, cluster *harness.Cluster, wipesDisk, ha
 	node.Kill()
 	replaceDisk()
 	cluster.Start() // It returns when every node votes.
-	// Without the merge the record keeps two copies, and the cluster stays degraded.
-	if hasMerge {
+	// Without the catch-up the record keeps two copies, and the cluster stays degraded.
+	if hasCatchUp {
 		waitUntilHealthy(t, cluster)
 	}
 	return startClient(nodeIndexes[3:], func(wire.Message) bool { return true })

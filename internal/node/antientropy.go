@@ -16,20 +16,20 @@ import (
 )
 
 const (
-	defaultReconciliationInterval = time.Minute
-	// fullReconciliationPeriod is the number of passes in which even a group without a known
+	defaultAntiEntropyInterval = time.Minute
+	// fullAntiEntropyPeriod is the number of passes in which even a group without a known
 	// ownerless log is visited once. The node may have missed all messages of that log's owner.
-	fullReconciliationPeriod = 4
+	fullAntiEntropyPeriod = 4
 )
 
-// runReconciliation visits the groups once in Options.ReconciliationInterval, at a random
+// runAntiEntropy visits the groups once in Options.AntiEntropyInterval, at a random
 // phase. It visits all at the same time, so that each peer wakes once.
-func (n *Node) runReconciliation() {
-	interval := cmp.Or(n.options.ReconciliationInterval, defaultReconciliationInterval)
+func (n *Node) runAntiEntropy() {
+	interval := cmp.Or(n.options.AntiEntropyInterval, defaultAntiEntropyInterval)
 	pause := time.Duration(n.bootID % uint64(interval))
-	for passIndex := n.bootID % fullReconciliationPeriod; clock.Sleep(n.ctx, pause) == nil; passIndex, pause = passIndex+1, interval {
+	for passIndex := n.bootID % fullAntiEntropyPeriod; clock.Sleep(n.ctx, pause) == nil; passIndex, pause = passIndex+1, interval {
 		for _, index := range n.listMemberships(n.clusterMap.Load()) {
-			if passIndex%fullReconciliationPeriod == 0 || n.hasOwnerlessLog(index) {
+			if passIndex%fullAntiEntropyPeriod == 0 || n.hasOwnerlessLog(index) {
 				n.startMaintenance(index, true)
 			}
 		}
@@ -50,25 +50,25 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 	})
 }
 
-// reconcileGroup is a member's periodic work in a group.
-func (n *Node) reconcileGroup(clusterMap *placement.Map, index placement.GroupIndex) error {
+// runAntiEntropyPass is a member's periodic work in a group.
+func (n *Node) runAntiEntropyPass(clusterMap *placement.Map, index placement.GroupIndex) error {
 	return errors.Join(
 		n.pollCheckpoints(clusterMap, index),
-		n.mergeOwnerlessLogs(clusterMap, index),
+		n.copyOwnerlessLogs(clusterMap, index),
 		n.forgetEmptyLogs(clusterMap.Layout, index, acceptor.GetRetention(clusterMap.LeaseDuration)),
 	)
 }
 
-// mergeOwnerlessLogs merges the databases that have no owner to repair their logs.
+// copyOwnerlessLogs copies the databases that have no owner to repair their logs.
 // That restores the copies of a lost member's records, replaces corrupt ones,
 // and trims a log whose last checkpoint this node has missed.
-func (n *Node) mergeOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
+func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, catchup.ListOtherMembers(clusterMap.Groups[index], n.options.ID))
-	ctx, cancel := context.WithTimeout(n.ctx, mergeRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
-	return n.mergeDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
+	return n.copyDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
 		var checkpoint wire.Checkpoint
 		if database := n.locks.GetDatabase(state.Name, index); database != nil {
 			_, checkpoint, _ = database.GetState()
