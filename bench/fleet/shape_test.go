@@ -72,7 +72,7 @@ func TestHostVerifiesEachWorkload(t *testing.T) {
 func TestHostDetectsLostCommits(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildPatchedExtension(t, harness.Patch{
-		Path: "internal/client/volume/transaction.go", Function: "Commit", Statement: "if t.volume.GetSize() > 0 { t.Rollback(); return nil }",
+		Path: "internal/client/volume/transaction.go", Function: "Commit", Statement: "if t.committer.state.getSize() > 0 { t.Rollback(); return nil }",
 	}))
 	reports, err := collectReports(t, fleetPath, "run lone --rows 100 --warmup 0s --duration 300ms")
 	require.Error(t, err)

@@ -57,7 +57,7 @@ func listMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndCopied", "read the chunk"},
 		{"exclusion of checkpoints during a load", harness.Patch{
-			Path: "internal/client/volume/checkpoint.go", Function: "sealBacklog", Statement: "v.overlay.endsWithLoadIntent = false",
+			Path: "internal/client/volume/state.go", Function: "sealBacklog", Statement: "s.overlay.endsWithLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},
 		{"fence of a load's shards", harness.Patch{
 			Path: "internal/client/quorum/takeover.go", Function: "countUsedShards", Statement: "return s.lease.Layout.CountShards(recovery.Checkpoint.Size)",

@@ -99,13 +99,20 @@ func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks 
 	return layout.GetStripe(blocks.first)+stripeDistance <= layout.GetStripe(blocks.end-1)
 }
 
+// batchWriter writes the batches of checkpoints and loads to the shards.
+type batchWriter struct {
+	*database
+	// stopCtx ends when the volume starts to close.
+	stopCtx context.Context
+}
+
 // writeBatches runs the plans in parallel, and calls markWritten, concurrently, for each that succeeds.
-func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritten func(placement.ShardIndex)) error {
+func (w *batchWriter) writeBatches(ctx context.Context, plans []*batchPlan, markWritten func(placement.ShardIndex)) error {
 	errs := make([]error, len(plans))
 	var group sync.WaitGroup
 	for index, plan := range plans {
 		write := func() {
-			if err := v.writeBatch(ctx, plan); err != nil {
+			if err := w.writeBatch(ctx, plan); err != nil {
 				errs[index] = fmt.Errorf("write shard %d: %w", plan.shard, err)
 			} else {
 				markWritten(plan.shard)
@@ -122,12 +129,12 @@ func (v *Volume) writeBatches(ctx context.Context, plans []*batchPlan, markWritt
 }
 
 // writeBatch sends the union of the ranges that the plan's layers touch, with their final values.
-func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
+func (w *batchWriter) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	defer panics.Capture(&err)
-	manager := v.manager
+	manager := w.manager
 	var buffer *[]byte
 	if slices.ContainsFunc(plan.cursors, func(c cursor) bool { return len(c.chunks) > 0 || c.size > maxUnlimitedBatchSize }) {
-		if err := v.acquireBatchSlot(ctx); err != nil {
+		if err := w.acquireBatchSlot(ctx); err != nil {
 			return err
 		}
 		defer manager.batchSlots.Release(1)
@@ -143,17 +150,17 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	writer := v.session.StartBatch(plan.shard, plan.base, plan.target)
+	shardBatch := w.session.StartBatch(plan.shard, plan.base, plan.target)
 	var union delta.Union
 	var changes history
 	for {
-		if changes, err = v.takeNextBlock(ctx, plan, changes[:0]); err != nil {
+		if changes, err = w.takeNextBlock(ctx, plan, changes[:0]); err != nil {
 			return err
 		}
 		isLast := len(changes) == 0
 		if isLast || len(part) >= manager.limits.TransferBlockCount*blockSize {
-			v.counters.checkpointBytes.Add(uint64(len(part)))
-			if err := writer.WritePart(ctx, part, isLast); err != nil {
+			w.counters.checkpointBytes.Add(uint64(len(part)))
+			if err := shardBatch.WritePart(ctx, part, isLast); err != nil {
 				return err
 			}
 			manager.progress.recordPart()
@@ -176,14 +183,14 @@ func (v *Volume) writeBatch(ctx context.Context, plan *batchPlan) (err error) {
 }
 
 // acquireBatchSlot lets the batches of a closing volume pass the queue, in which each failing batch takes 10 s or more.
-func (v *Volume) acquireBatchSlot(ctx context.Context) error {
+func (w *batchWriter) acquireBatchSlot(ctx context.Context) error {
 	queueCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(v.checkpointer.stopCtx, cancel)()
-	if v.manager.batchQueue.Acquire(queueCtx, 1) == nil {
-		defer v.manager.batchQueue.Release(1)
+	defer context.AfterFunc(w.stopCtx, cancel)()
+	if w.manager.batchQueue.Acquire(queueCtx, 1) == nil {
+		defer w.manager.batchQueue.Release(1)
 	}
-	return acquireSlot(ctx, v.manager.batchSlots)
+	return acquireSlot(ctx, w.manager.batchSlots)
 }
 
 // releaseCursors frees the chunks that the cursors hold. A failed batch is planned again.
@@ -197,12 +204,12 @@ func (p *batchPlan) releaseCursors(manager *Manager) {
 }
 
 // takeNextBlock appends to changes the history of the plan's lowest remaining block, if there is one.
-func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes history) (history, error) {
+func (w *batchWriter) takeNextBlock(ctx context.Context, plan *batchPlan, changes history) (history, error) {
 	lowestBlock := uint64(math.MaxUint64)
 	for index := range plan.cursors {
 		current := &plan.cursors[index]
 		for len(current.changes) == 0 && len(current.chunks) > 0 {
-			loaded, err := v.readNextChunk(ctx, current)
+			loaded, err := w.readNextChunk(ctx, current)
 			if err != nil {
 				return nil, err
 			}
@@ -225,4 +232,30 @@ func (v *Volume) takeNextBlock(ctx context.Context, plan *batchPlan, changes his
 		}
 	}
 	return changes, nil
+}
+
+// readNextChunk returns the blocks of current.chunks[0], which may alias current.buffer. It takes them
+// from the spill file if the chunk is one run of blocks, and the file's copy has the chunk's checksum.
+func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
+	reference := current.chunks[0]
+	blocks := blockRange{reference.firstBlock, reference.lastBlock + 1}
+	buildChunk := func(file io.ReaderAt) ([]byte, error) {
+		if current.buffer == nil {
+			current.buffer = w.manager.acquireBuffer()
+		}
+		return w.getChunkStore().encodeChunk(*current.buffer, func(visit blockVisitor) error { return w.manager.visitFileBlocks(file, blocks, visit) })
+	}
+	if current.source != nil {
+		payload, err := buildChunk(current.source)
+		if err != nil {
+			return nil, err
+		}
+		return decodeDeltas(payload, nil)
+	}
+	if current.spill != nil && blocks.getCount() <= w.manager.limits.TransferBlockCount {
+		if payload, err := buildChunk(current.spill); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
+			return decodeDeltas(payload, nil)
+		}
+	}
+	return w.getChunkStore().downloadChunk(ctx, reference)
 }

@@ -21,6 +21,8 @@ func (*discardSession) GetLayout() placement.Layout                          { r
 func (*discardSession) WritePart(context.Context, []byte, bool) error        { return nil }
 func (*discardSession) SetCheckpoint(context.Context, wire.Checkpoint) error { return nil }
 func (*discardSession) Close(context.Context, *wire.Checkpoint) error        { return nil }
+func (*discardSession) GetCheckpointRequests() <-chan struct{}               { return nil }
+func (*discardSession) MoveLogHome(head wire.Position) wire.Position         { return head }
 
 func (s *discardSession) StartBatch(placement.ShardIndex, uint64, wire.Position) batch { return s }
 

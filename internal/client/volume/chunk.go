@@ -4,42 +4,41 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// readNextChunk returns the blocks of current.chunks[0], which may alias current.buffer. It takes them
-// from the spill file if the chunk is one run of blocks, and the file's copy has the chunk's checksum.
-func (v *Volume) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
-	reference := current.chunks[0]
-	blocks := blockRange{reference.firstBlock, reference.lastBlock + 1}
-	buildChunk := func(file io.ReaderAt) ([]byte, error) {
-		if current.buffer == nil {
-			current.buffer = v.manager.acquireBuffer()
-		}
-		return v.encodeChunk(*current.buffer, func(visit blockVisitor) error { return v.manager.visitFileBlocks(file, blocks, visit) })
+// chunkStore encodes, uploads and downloads the chunks of a database.
+type chunkStore struct{ *database }
+
+func (d *database) getChunkStore() chunkStore { return chunkStore{d} }
+
+// encodeChunk appends to dst the chunk of the blocks that visitBlocks supplies.
+func (s chunkStore) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
+	dst = append(dst, formatDeltas)
+	err := visitBlocks(func(index uint64, content []byte) {
+		dst = delta.AppendWholeBlock(dst, index, delta.ComputeChecksum(s.checksumSeed, index, content), content)
+	})
+	return dst, err
+}
+
+func (s chunkStore) uploadChunk(visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {
+	buffer := s.manager.acquireBuffer()
+	defer s.manager.transferBuffers.PutBuffer(buffer)
+	payload, err := s.encodeChunk(*buffer, visitBlocks)
+	if err != nil {
+		return wire.ChunkID{}, err
 	}
-	if current.source != nil {
-		payload, err := buildChunk(current.source)
-		if err != nil {
-			return nil, err
-		}
-		return decodeDeltas(payload, nil)
-	}
-	if current.spill != nil && blocks.getCount() <= v.manager.limits.TransferBlockCount {
-		if payload, err := buildChunk(current.spill); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
-			return decodeDeltas(payload, nil)
-		}
-	}
-	return v.downloadChunk(ctx, reference)
+	s.counters.chunkBytes.Add(uint64(len(payload)))
+	return s.session.WriteChunk(payload)
 }
 
 // downloadChunk returns the blocks of a chunk in ascending order.
-func (v *Volume) downloadChunk(ctx context.Context, reference chunkReference) ([]change, error) {
-	payload, err := v.session.ReadChunk(ctx, reference.id)
+func (s chunkStore) downloadChunk(ctx context.Context, reference chunkReference) ([]change, error) {
+	payload, err := s.session.ReadChunk(ctx, reference.id)
 	if isCorruptEverywhere(err) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -64,7 +63,7 @@ type chunkCache [8]atomic.Pointer[loadedChunk]
 
 // chunkFinder looks up ascending blocks of one shard in sealed layers.
 type chunkFinder struct {
-	volume *Volume
+	chunkStore
 	// loaded keeps each chunk that was used, whatever the shared cache evicts.
 	loaded []*loadedChunk
 }
@@ -74,7 +73,7 @@ func (f *chunkFinder) findChange(source *layer, block uint64) (*change, error) {
 	if source.chunks == nil {
 		return source.getLatestChanges()[block], nil
 	}
-	references := source.chunks.chunksByShard[f.volume.layout.GetShard(block)]
+	references := source.chunks.chunksByShard[f.layout.GetShard(block)]
 	index, _ := slices.BinarySearchFunc(references, block, func(r chunkReference, block uint64) int { return cmp.Compare(r.lastBlock, block) })
 	if index == len(references) || block < references[index].firstBlock {
 		return nil, nil
@@ -96,15 +95,14 @@ func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) 
 			return chunk, nil
 		}
 	}
-	v := f.volume
-	slot := &v.manager.recentChunks[reference.id.Checksum%uint64(len(v.manager.recentChunks))]
+	slot := &f.manager.recentChunks[reference.id.Checksum%uint64(len(f.manager.recentChunks))]
 	chunk := slot.Load()
-	if chunk == nil || chunk.id != reference.id || chunk.name != v.name {
-		changes, err := v.downloadChunk(v.ctx, reference)
+	if chunk == nil || chunk.id != reference.id || chunk.name != f.name {
+		changes, err := f.downloadChunk(f.ctx, reference)
 		if err != nil {
 			return nil, err
 		}
-		chunk = &loadedChunk{name: v.name, id: reference.id, changes: changes}
+		chunk = &loadedChunk{name: f.name, id: reference.id, changes: changes}
 		slot.Store(chunk)
 	}
 	f.loaded = append(f.loaded, chunk)

@@ -18,8 +18,10 @@ const (
 
 // inlineEncoder turns a transaction's blocks into a payload in formatDeltas.
 type inlineEncoder struct {
-	volume *Volume
-	buffer []byte
+	*database
+	state       *committedState
+	dirtyBlocks *dirtyBlocks
+	buffer      []byte
 	// reservedSize is the part of the manager's backlogSize that the current payload holds.
 	reservedSize int64
 }
@@ -36,13 +38,13 @@ func (e *inlineEncoder) getPayload() []byte {
 
 // getUnreservedSize returns the size of the largest payload that needs no reservation.
 func (e *inlineEncoder) getUnreservedSize() int {
-	limits := &e.volume.manager.limits
+	limits := &e.manager.limits
 	return min(1+limits.ReservationBlockCount*delta.MaxWholeBlockSize, limits.InlinePayloadSize)
 }
 
 // tryAppendBlock adds the change to a block, unless the payload would then need a reservation.
 func (e *inlineEncoder) tryAppendBlock(index uint64, content []byte) bool {
-	extended := e.volume.appendDelta(e.buffer, index, content)
+	extended := e.appendDelta(e.buffer, index, content)
 	if len(extended) > e.getUnreservedSize() {
 		return false
 	}
@@ -53,7 +55,7 @@ func (e *inlineEncoder) tryAppendBlock(index uint64, content []byte) bool {
 // encodeDirtyBlocks returns the payload, unless it is too large for a record or for
 // the memory that is free. The caller calls releaseReservation once it is sent.
 func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err error) {
-	dirty, limits := &e.volume.dirtyBlocks, &e.volume.manager.limits
+	dirty, limits := e.dirtyBlocks, &e.manager.limits
 	if dirty.getCount() > limits.BufferedBlockCount {
 		return nil, false, nil
 	}
@@ -63,7 +65,7 @@ func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err 
 	indexes := slices.AppendSeq(make([]uint64, 0, 16), dirty.listBlocks())
 	err = dirty.visitBlocks(indexes, func(index uint64, content []byte) {
 		if isInline {
-			e.buffer = e.volume.appendDelta(e.buffer, index, content)
+			e.buffer = e.appendDelta(e.buffer, index, content)
 			isInline = len(e.buffer) <= limits.InlinePayloadSize && (len(e.buffer) <= unreservedSize || e.reserveMemory())
 		}
 	})
@@ -80,8 +82,8 @@ func (e *inlineEncoder) reserveMemory() bool {
 	if e.reservedSize > 0 {
 		return true
 	}
-	manager := e.volume.manager
-	maxSize := min(1+e.volume.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
+	manager := e.manager
+	maxSize := min(1+e.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
 	e.reservedSize = int64(payloadCopyCount * maxSize)
 	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize/largeRecordDivisor {
 		e.releaseReservation()
@@ -93,7 +95,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 
 func (e *inlineEncoder) releaseReservation() {
 	if e.reservedSize > 0 {
-		e.volume.manager.backlogSize.Add(-e.reservedSize)
+		e.manager.backlogSize.Add(-e.reservedSize)
 		e.reservedSize = 0
 	}
 }
@@ -115,12 +117,12 @@ func growForBlock(buffer []byte) []byte {
 
 // appendDelta appends the change to a block, if any. It never waits for a read:
 // a block that is not cached is logged whole.
-func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
+func (e *inlineEncoder) appendDelta(dst []byte, index uint64, content []byte) []byte {
 	dst = growForBlock(dst)
 	start, isCached := len(dst), false
 	// The cache can hold stale blocks past the committed size.
-	if index < v.countBlocks() {
-		isCached = v.cache.Inspect(v.getKey(index), func(previous []byte) {
+	if index < e.state.countBlocks() {
+		isCached = e.state.cache.Inspect(e.state.getKey(index), func(previous []byte) {
 			if !bytes.Equal(previous, content) {
 				dst = delta.AppendDifference(dst, index, 0, previous, content)
 			}
@@ -131,7 +133,7 @@ func (v *Volume) appendDelta(dst []byte, index uint64, content []byte) []byte {
 	}
 	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
 	if len(dst) > start {
-		delta.SetChecksum(dst[start:], delta.ComputeChecksum(v.checksumSeed, index, content))
+		delta.SetChecksum(dst[start:], delta.ComputeChecksum(e.checksumSeed, index, content))
 	}
 	return dst
 }

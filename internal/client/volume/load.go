@@ -24,7 +24,7 @@ const maxLoadAttemptCount = 8
 // commit adopts the blocks, and any other, such as a barrier, lets a checkpoint remove them.
 // No checkpoint runs in between. See journal/load.md.
 type Load struct {
-	volume *Volume
+	committer *committer
 	// target has the LSN of the intent and the size of the content.
 	target wire.Position
 }
@@ -42,7 +42,7 @@ func (v *Volume) StageLoad(ctx context.Context, source io.ReaderAt, size int64) 
 		return nil, err
 	}
 	v.AbortTransaction()
-	load := &Load{volume: v, target: wire.Position{Size: uint64(size)}}
+	load := &Load{committer: v.committer, target: wire.Position{Size: uint64(size)}}
 	err := load.appendIntent(ctx)
 	if err == nil {
 		err = load.writeShards(ctx, paddedReader{io.NewSectionReader(source, 0, size)})
@@ -54,41 +54,35 @@ func (v *Volume) StageLoad(ctx context.Context, source io.ReaderAt, size int64) 
 }
 
 func (l *Load) appendIntent(ctx context.Context) error {
-	v := l.volume
-	head, isIntent := v.getHead()
+	c := l.committer
+	head, isIntent := c.state.getHead()
 	if isIntent {
-		if err := v.appendRecord(quorum.Commit{Exists: head.Exists}); err != nil {
+		if err := c.appendRecord(quorum.Commit{Exists: head.Exists}); err != nil {
 			return err
 		}
 	}
 	// The commit drops the backlog, which may still have to shrink shards that the load does not write.
-	if err := v.checkpointer.runCheckpoint(ctx); err != nil {
+	if err := c.checkpointer.runCheckpoint(ctx); err != nil {
 		return err
 	}
-	err := v.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeLoadIntent(l.target.Size)})
-	l.target.LSN = v.session.GetStatus().LSN
+	err := c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeLoadIntent(l.target.Size)})
+	l.target.LSN = c.session.GetStatus().LSN
 	return err
 }
 
-func (v *Volume) getHead() (head wire.Position, isIntent bool) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.overlay.head, v.overlay.endsWithLoadIntent
-}
-
 func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
-	v := l.volume
-	chunksByShard := make([][]chunkReference, v.layout.CountShards(l.target.Size))
-	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = v.findTransfer(block).end {
-		shard := v.layout.GetShard(block)
-		chunksByShard[shard] = append(chunksByShard[shard], chunkReference{firstBlock: block, lastBlock: min(v.findTransfer(block).end, end) - 1})
+	c := l.committer
+	chunksByShard := make([][]chunkReference, c.layout.CountShards(l.target.Size))
+	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = c.findTransfer(block).end {
+		shard := c.layout.GetShard(block)
+		chunksByShard[shard] = append(chunksByShard[shard], chunkReference{firstBlock: block, lastBlock: min(c.findTransfer(block).end, end) - 1})
 	}
 	writers, ctx := errgroup.WithContext(ctx)
 	for shard, chunks := range chunksByShard {
 		writers.Go(func() error {
 			for attemptCount := 1; ; attemptCount++ {
 				plan := &batchPlan{shard: placement.ShardIndex(shard), target: l.target, cursors: []cursor{{chunks: chunks, source: source}}}
-				err := v.writeBatch(ctx, plan)
+				err := c.checkpointer.batches.writeBatch(ctx, plan)
 				if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxLoadAttemptCount {
 					return err
 				}
@@ -100,25 +94,21 @@ func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
 
 // Commit makes the content visible, atomically. It fails if another record has followed the intent.
 func (l *Load) Commit() error {
-	v, checkpointer := l.volume, l.volume.checkpointer
-	v.AbortTransaction()
-	if err := checkpointer.running.Acquire(v.ctx, 1); err != nil {
-		return fmt.Errorf("database %q: %w", v.name, ErrClosed)
-	}
-	defer checkpointer.running.Release(1)
-	if err := v.checkOpen(); err != nil {
+	l.committer.abortTransaction()
+	return l.committer.checkpointer.adoptLoad(l.appendCommit)
+}
+
+func (l *Load) appendCommit() error {
+	c := l.committer
+	if err := c.checkOpen(); err != nil {
 		return err
 	}
-	if head, _ := v.getHead(); head.LSN != l.target.LSN {
-		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, v.name, l.target.LSN)
+	if head, _ := c.state.getHead(); head.LSN != l.target.LSN {
+		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, c.name, l.target.LSN)
 	}
-	if err := v.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeLoadCommit()}); err != nil {
-		return fmt.Errorf("commit to database %q: %w", v.name, err)
+	if err := c.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeLoadCommit()}); err != nil {
+		return fmt.Errorf("commit to database %q: %w", c.name, err)
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	copy(checkpointer.shardVersions, v.overlay.checkpoint.ShardVersions)
-	checkpointer.requestCheckpointLocked()
 	return nil
 }
 

@@ -59,7 +59,7 @@ func TestNextOwnerStoresTheCheckpointOfALoad(t *testing.T) {
 // The overlay is empty by then, so no timer would repeat it.
 func TestFailedCheckpointOfALoadIsRepeated(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
-		checkError(t, v.appendRecord(quorum.Commit{Exists: true}), nil)
+		checkError(t, v.committer.appendRecord(quorum.Commit{Exists: true}), nil)
 		cluster.update(func() { cluster.failureRate = 1 })
 		_, err := v.StageLoad(t.Context(), bytes.NewReader(make([]byte, blockSize)), blockSize)
 		checkError(t, err, quorum.ErrUnavailable)

@@ -1,9 +1,11 @@
 package volume
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -205,3 +207,21 @@ func (h history) applyChanges(content []byte) {
 type blockRange struct{ first, end uint64 }
 
 func (r blockRange) getCount() int { return int(r.end - r.first) }
+
+func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
+	recovered := overlay{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+	records := recovery.Records
+	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.NeedsCheckpoint {
+		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
+		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
+		return recovered, nil
+	}
+	for _, record := range records {
+		content, err := decodePayload(record.Payload, layout, nil)
+		if err != nil {
+			return overlay{}, fmt.Errorf("decode record %d: %w", record.LSN, err)
+		}
+		recovered.addRecord(record.Position, content)
+	}
+	return recovered, nil
+}

@@ -23,10 +23,7 @@ type pageList struct {
 	readCount, requestedCount int
 }
 
-// AddPageList enables read-ahead for scattered pages of pageSize bytes, such as the children of a B-tree
-// node. appendIndexes appends their offsets in units of pageSize. A wrong list only wastes requests.
-func (v *Volume) AddPageList(pageSize int, appendIndexes func([]uint32) []uint32) {
-	r := &v.readAhead
+func (r *readAhead) addPageList(pageSize int, appendIndexes func([]uint32) []uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	list := r.moveListToFront(pageListCount - 1)
@@ -81,15 +78,14 @@ func (l *pageList) startScan(block uint64) bool {
 
 // advanceListScanLocked records a read of block and, if it is part of the scan of a list, requests the pages that follow.
 // Only a miss searches whole lists, which would slow a sequential scan down.
-func (v *Volume) advanceListScanLocked(block uint64, isMiss bool) {
-	r := &v.readAhead
+func (r *readAhead) advanceListScanLocked(block uint64, isMiss bool) {
 	for index := range r.pageLists {
 		if list := &r.pageLists[index]; list.continueScan(block) {
 			if isMiss {
 				// The cache may have evicted the whole window, and a scan that waits for each page would lose the next one too.
 				list.requestedCount = 0
 			}
-			v.fillListWindowLocked(r.moveListToFront(index))
+			r.fillListWindowLocked(r.moveListToFront(index))
 			return
 		}
 	}
@@ -101,23 +97,23 @@ func (v *Volume) advanceListScanLocked(block uint64, isMiss bool) {
 	}
 }
 
-func (v *Volume) fillListWindowLocked(list *pageList) {
-	if list.readCount < minScanReadCount || v.isClosed.Load() {
+func (r *readAhead) fillListWindowLocked(list *pageList) {
+	if list.readCount < minScanReadCount || r.isClosed.Load() {
 		return
 	}
 	// The windows of all volumes must fit in the cache together.
-	cacheShare := v.cache.GetProbationBlockCount() / int(max(v.manager.openCount.Load(), 1)) / list.getBlocks(list.listIndex).getCount()
+	cacheShare := r.state.cache.GetProbationBlockCount() / int(max(r.manager.openCount.Load(), 1)) / list.getBlocks(list.listIndex).getCount()
 	for window := min(windowGrowth*list.readCount, maxListWindow, cacheShare); list.requestedCount < window; list.requestedCount++ {
 		listIndex := list.listIndex + list.direction*(list.requestedCount+1)
 		if !list.hasListIndex(listIndex) {
 			return
 		}
 		blocks := list.getBlocks(listIndex)
-		if v.cache.Contains(v.getKey(blocks.first)) || v.readAhead.findRequestLocked(blocks.first) != nil {
+		if r.state.cache.Contains(r.state.getKey(blocks.first)) || r.findRequestLocked(blocks.first) != nil {
 			continue
 		}
-		blocks.end = min(blocks.end, v.findTransfer(blocks.first).end)
-		if !v.startReadAheadLocked(blocks, v.manager.pageReadSlots) {
+		blocks.end = min(blocks.end, r.findTransfer(blocks.first).end)
+		if !r.startReadAheadLocked(blocks, r.manager.pageReadSlots) {
 			return
 		}
 	}

@@ -20,7 +20,7 @@ const maxInvalidatedRatio = 4
 // Members keep a chunk that no record indexes until a checkpoint passes its
 // LSN. So only one transaction per LSN uploads early, however many roll back.
 type preuploader struct {
-	volume *Volume
+	committer *committer
 	// usedLSN is that of the last early chunks.
 	usedLSN uint64
 
@@ -42,55 +42,55 @@ type earlyChunk struct {
 
 // uploadCompleteRanges starts an upload for each range that includes one of spilled and is now complete in the spill file.
 func (p *preuploader) uploadCompleteRanges(spilled []blockRange) {
-	v := p.volume
+	c := p.committer
 	if !p.admitUploads() {
 		return
 	}
 	var added []*earlyChunk
 	for _, run := range spilled {
-		for block := run.first; block < run.end; block = v.findTransfer(block).end {
-			blocks := v.findTransfer(block)
-			if blocks.getCount() == v.manager.limits.TransferBlockCount && p.chunks[blocks.first] == nil && v.dirtyBlocks.spill.hasBlocks(blocks) {
+		for block := run.first; block < run.end; block = c.findTransfer(block).end {
+			blocks := c.findTransfer(block)
+			if blocks.getCount() == c.manager.limits.TransferBlockCount && p.chunks[blocks.first] == nil && c.dirtyBlocks.spill.hasBlocks(blocks) {
 				p.chunks[blocks.first] = &earlyChunk{blocks: blocks}
 				added = append(added, p.chunks[blocks.first])
 			}
 		}
 	}
-	if ctx, cancel, file := p.ctx, p.cancel, v.dirtyBlocks.spill.file; len(added) > 0 {
+	if ctx, cancel, file := p.ctx, p.cancel, c.dirtyBlocks.spill.file; len(added) > 0 {
 		p.uploads.Go(func() { p.uploadChunks(ctx, cancel, file, added) })
 	}
 }
 
 func (p *preuploader) admitUploads() bool {
-	v := p.volume
+	c := p.committer
 	if p.chunks != nil {
 		return p.ctx.Err() == nil && p.invalidatedCount*maxInvalidatedRatio <= len(p.chunks)
 	}
-	v.mutex.Lock()
-	lsn, hasCapacity := v.overlay.head.LSN+1, v.checkpointer.hasCapacityLocked(false)
-	v.mutex.Unlock()
+	c.state.mutex.Lock()
+	lsn, hasCapacity := c.state.overlay.head.LSN+1, c.checkpointer.hasCapacityLocked(false)
+	c.state.mutex.Unlock()
 	if lsn == p.usedLSN || !hasCapacity {
 		return false
 	}
 	p.usedLSN, p.chunks = lsn, map[uint64]*earlyChunk{}
-	p.ctx, p.cancel = context.WithCancel(v.ctx)
+	p.ctx, p.cancel = context.WithCancel(c.ctx)
 	return true
 }
 
 // uploadChunks runs beside the transaction, which invalidates a chunk before it overwrites the chunk's blocks in file.
 func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFunc, file *spillfile.File, chunks []*earlyChunk) {
-	v := p.volume
+	c := p.committer
 	for _, chunk := range chunks {
-		if acquireSlot(ctx, v.manager.uploadSlots) != nil {
+		if acquireSlot(ctx, c.manager.uploadSlots) != nil {
 			return
 		}
 		p.uploads.Go(func() {
-			defer v.manager.uploadSlots.Release(1)
+			defer c.manager.uploadSlots.Release(1)
 			if chunk.isInvalidated.Load() {
 				return
 			}
 			if err := p.uploadChunk(file, chunk); err != nil {
-				v.manager.logger.Debug("early upload failed", "database", v.name, "block", chunk.blocks.first, "error", err)
+				c.manager.logger.Debug("early upload failed", "database", c.name, "block", chunk.blocks.first, "error", err)
 				p.lastError.Store(&err)
 				cancel()
 			}
@@ -100,15 +100,15 @@ func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFun
 
 func (p *preuploader) uploadChunk(file *spillfile.File, chunk *earlyChunk) (err error) {
 	defer panics.Capture(&err)
-	chunk.id, err = p.volume.uploadChunk(func(visit blockVisitor) error {
-		return p.volume.manager.visitFileBlocks(file, chunk.blocks, visit)
+	chunk.id, err = p.committer.getChunkStore().uploadChunk(func(visit blockVisitor) error {
+		return p.committer.manager.visitFileBlocks(file, chunk.blocks, visit)
 	})
 	return err
 }
 
 // invalidateBlock excludes the early chunk that holds block, if any, from the commit.
 func (p *preuploader) invalidateBlock(block uint64) {
-	if chunk := p.chunks[p.volume.findTransfer(block).first]; chunk != nil && !chunk.isInvalidated.Swap(true) {
+	if chunk := p.chunks[p.committer.findTransfer(block).first]; chunk != nil && !chunk.isInvalidated.Swap(true) {
 		p.invalidatedCount++
 	}
 }

@@ -22,7 +22,7 @@ func beginLargeTransaction(t *testing.T, cluster *modelCluster, v *Volume, conte
 	if _, err := transaction.WriteAt(content, 0); err != nil {
 		t.Fatal(err)
 	}
-	v.dirtyBlocks.preuploader.uploads.Wait()
+	v.committer.dirtyBlocks.preuploader.uploads.Wait()
 	return transaction, cluster.takeCallCounts()["WriteChunk"]
 }
 
@@ -36,7 +36,7 @@ func TestCommitReplacesOnlyOutdatedEarlyChunks(t *testing.T) {
 		if _, err := transaction.WriteAt(content[stripeSize:][:1], stripeSize); err != nil {
 			t.Fatal(err)
 		}
-		v.dirtyBlocks.preuploader.uploads.Wait() // The write may have spilled more blocks.
+		v.committer.dirtyBlocks.preuploader.uploads.Wait() // The write may have spilled more blocks.
 		cluster.takeCallCounts()
 		if err := transaction.Truncate(truncatedSize); err != nil {
 			t.Fatal(err)
@@ -72,10 +72,10 @@ func TestCheckpointDownloadsOnlyChunksThatDifferFromTheSpillFile(t *testing.T) {
 	runWithVolume(t, getPreuploadLimits(), func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, largeTransactionSize)
 		transaction, _ := beginLargeTransaction(t, cluster, v, content)
-		if _, err := v.dirtyBlocks.spill.file.WriteAt([]byte{^content[0]}, 0); err != nil {
+		if _, err := v.committer.dirtyBlocks.spill.file.WriteAt([]byte{^content[0]}, 0); err != nil {
 			t.Fatal(err)
 		}
-		expectedCount := 1 + len(v.dirtyBlocks.buffered)/v.manager.limits.TransferBlockCount
+		expectedCount := 1 + len(v.committer.dirtyBlocks.buffered)/v.manager.limits.TransferBlockCount
 		if err := transaction.Commit(); err != nil {
 			t.Fatal(err)
 		}

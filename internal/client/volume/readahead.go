@@ -25,6 +25,10 @@ const (
 // readAhead detects scans among the reads that miss the cache or hit a
 // prefetched block. Other cache hits do not reach it.
 type readAhead struct {
+	*database
+	state  *committedState
+	reader *reader
+
 	mutex sync.Mutex
 	// descendingScans holds mirrored positions. PRAGMA integrity_check, for one, reads leaves in descending order.
 	ascendingScans, descendingScans scanList
@@ -86,29 +90,28 @@ func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
 	return &l[0]
 }
 
-// advanceReadAhead records a read and, if it is part of a scan, requests the blocks that follow.
-func (v *Volume) advanceReadAhead(blocks blockRange, isMiss bool) {
-	r := &v.readAhead
+// advanceScans records a read and, if it is part of a scan, requests the blocks that follow.
+func (r *readAhead) advanceScans(blocks blockRange, isMiss bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	v.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
-	v.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
-	v.advanceListScanLocked(blocks.first, isMiss)
+	r.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
+	r.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
+	r.advanceListScanLocked(blocks.first, isMiss)
 }
 
 // fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
-func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockRange) {
-	if current.readCount < minScanReadCount || v.isClosed.Load() {
+func (r *readAhead) fillWindowLocked(current *scan, convert func(blockRange) blockRange) {
+	if current.readCount < minScanReadCount || r.isClosed.Load() {
 		return
 	}
-	maxWindow := min(maxWindowTransferCount*v.manager.limits.TransferBlockCount, v.cache.GetProbationBlockCount()/4)
+	maxWindow := min(maxWindowTransferCount*r.manager.limits.TransferBlockCount, r.state.cache.GetProbationBlockCount()/4)
 	current.window = uint64(min(windowGrowth*current.blockCount, maxWindow))
-	volumeEnd := convert(blockRange{0, v.countBlocks()}).end
+	volumeEnd := convert(blockRange{0, r.state.countBlocks()}).end
 	for current.requestedEnd < volumeEnd {
 		first := current.requestedEnd
-		transfer := convert(v.findTransfer(convert(blockRange{first, first + 1}).first))
+		transfer := convert(r.findTransfer(convert(blockRange{first, first + 1}).first))
 		end := min(first+current.window/2, transfer.end, volumeEnd)
-		if end <= first || end > current.readEnd+current.window || !v.startReadAheadLocked(convert(blockRange{first, end}), v.manager.readAheadSlots) {
+		if end <= first || end > current.readEnd+current.window || !r.startReadAheadLocked(convert(blockRange{first, end}), r.manager.readAheadSlots) {
 			return
 		}
 		current.requestedEnd = end
@@ -116,34 +119,33 @@ func (v *Volume) fillWindowLocked(current *scan, convert func(blockRange) blockR
 }
 
 // startReadAheadLocked requests blocks of one stripe, unless slots has none free.
-func (v *Volume) startReadAheadLocked(blocks blockRange, slots *semaphore.Weighted) (isStarted bool) {
+func (r *readAhead) startReadAheadLocked(blocks blockRange, slots *semaphore.Weighted) (isStarted bool) {
 	if !slots.TryAcquire(1) {
 		return false
 	}
 	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
-	v.readAhead.requests = append(v.readAhead.requests, request)
-	go v.runReadAhead(request, slots)
+	r.requests = append(r.requests, request)
+	go r.runReadAhead(request, slots)
 	return true
 }
 
-func (v *Volume) prefetchBlocks(blocks blockRange) (err error) {
+func (r *readAhead) prefetchBlocks(blocks blockRange) (err error) {
 	defer panics.Capture(&err)
-	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.first)) {
+	for blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.first)) {
 		blocks.first++
 	}
-	for blocks.first < blocks.end && v.cache.Contains(v.getKey(blocks.end-1)) {
+	for blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.end-1)) {
 		blocks.end--
 	}
-	return v.fetchBlocks(blocks, fetchAhead, func(uint64, []byte) {})
+	return r.reader.fetchBlocks(blocks, fetchAhead, func(uint64, []byte) {})
 }
 
-func (v *Volume) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
+func (r *readAhead) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
 	// A read that needs one of these blocks fetches it again and reports the error.
-	if err := v.prefetchBlocks(request.blocks); err != nil {
-		v.manager.logger.Debug("read-ahead failed", "database", v.name, "block", request.blocks.first, "error", err)
+	if err := r.prefetchBlocks(request.blocks); err != nil {
+		r.manager.logger.Debug("read-ahead failed", "database", r.name, "block", request.blocks.first, "error", err)
 	}
 	slots.Release(1)
-	r := &v.readAhead
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requests = slices.DeleteFunc(r.requests, func(other *readAheadRequest) bool { return other == request })

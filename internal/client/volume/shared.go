@@ -16,13 +16,13 @@ type SharedState struct {
 
 // GetSharedState returns addresses that stay the same for the life of v.
 func (v *Volume) GetSharedState() SharedState {
-	return SharedState{v.cache.GetSharedIndex(), &v.namespace, &v.counters.cacheHits, &v.size}
+	return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size}
 }
 
 // PeekAt reports whether it has filled p from the cache alone. It counts as no read.
 func (v *Volume) PeekAt(p []byte, offset int64) bool {
 	for part := range splitSegments(p, offset) {
-		if !v.cache.Inspect(v.getKey(part.block), part.copyFrom) {
+		if !v.state.cache.Inspect(v.state.getKey(part.block), part.copyFrom) {
 			return false
 		}
 	}
@@ -31,5 +31,5 @@ func (v *Volume) PeekAt(p []byte, offset int64) bool {
 
 // ReportPrefetchedRead continues read-ahead after the first read of a prefetched block through SharedState.
 func (v *Volume) ReportPrefetchedRead(block uint64) {
-	v.advanceReadAhead(blockRange{block, block + 1}, false)
+	v.reader.readAhead.advanceScans(blockRange{block, block + 1}, false)
 }

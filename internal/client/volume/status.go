@@ -54,7 +54,7 @@ func (v *Volume) GetStatus() Status {
 		Epoch:                sessionStatus.Epoch,
 		LSN:                  sessionStatus.LSN,
 		LogGroup:             sessionStatus.LogGroup,
-		Size:                 v.GetSize(),
+		Size:                 v.state.getSize(),
 		CommitCount:          v.counters.commits.Load(),
 		HedgeCount:           sessionStatus.HedgeCount,
 		TwoCopyCommitCount:   sessionStatus.TwoCopyCommitCount,
@@ -67,10 +67,10 @@ func (v *Volume) GetStatus() Status {
 		CacheMissCount:       v.counters.cacheMisses.Load(),
 		FetchedBlockCount:    v.counters.fetchedBlocks.Load(),
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	status.CheckpointLSN = v.overlay.checkpoint.LSN
-	status.BacklogSize = v.overlay.memorySize + int64(v.overlay.chunkedBlockCount*blockSize)
+	v.state.mutex.Lock()
+	defer v.state.mutex.Unlock()
+	status.CheckpointLSN = v.state.overlay.checkpoint.LSN
+	status.BacklogSize = v.state.overlay.memorySize + int64(v.state.overlay.chunkedBlockCount*blockSize)
 	if err := v.checkpointer.lastError; err != nil {
 		status.CheckpointError = err.Error()
 	}

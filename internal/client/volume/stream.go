@@ -30,8 +30,8 @@ func (t *Transaction) StreamBlock(content []byte, offset int64) (isWritten bool)
 func (t *Transaction) streamSegment(part segment) (isEncoded bool) {
 	stream := &t.stream
 	if stream.isEnded || len(part.data) < blockSize || part.block < stream.nextBlock ||
-		part.block > placement.CountBlocks(uint64(t.size)) || stream.blockCount == t.volume.manager.limits.BufferedBlockCount ||
-		!t.volume.encoder.tryAppendBlock(part.block, part.data) {
+		part.block > placement.CountBlocks(uint64(t.size)) || stream.blockCount == t.committer.manager.limits.BufferedBlockCount ||
+		!t.committer.encoder.tryAppendBlock(part.block, part.data) {
 		return false
 	}
 	stream.nextBlock = part.block + 1
@@ -45,30 +45,30 @@ func (t *Transaction) endStream() error {
 	if t.stream.isEnded {
 		return nil
 	}
-	v := t.volume
-	if err := v.bufferDeltas(v.encoder.getPayload()); err != nil {
-		v.dirtyBlocks.reset()
+	c := t.committer
+	if err := c.bufferDeltas(c.encoder.getPayload()); err != nil {
+		c.dirtyBlocks.reset()
 		return err
 	}
 	t.stream.isEnded = true
 	return nil
 }
 
-func (v *Volume) bufferDeltas(payload []byte) error {
-	decoded, err := decodePayload(payload, v.layout, nil)
+func (c *committer) bufferDeltas(payload []byte) error {
+	decoded, err := decodePayload(payload, c.layout, nil)
 	if err != nil {
 		return err
 	}
-	content := v.manager.blockPool.Get().(*[blockSize]byte)
-	defer v.manager.blockPool.Put(content)
+	content := c.manager.blockPool.Get().(*[blockSize]byte)
+	defer c.manager.blockPool.Put(content)
 	for _, streamed := range decoded.changes {
 		if !streamed.isWhole {
-			if err := v.readCommitted(content[:], int64(streamed.Index*blockSize)); err != nil {
+			if err := c.reader.readCommitted(content[:], int64(streamed.Index*blockSize)); err != nil {
 				return err
 			}
 		}
 		streamed.Apply(content[:])
-		if err := v.dirtyBlocks.putBlock(streamed.Index, content[:]); err != nil {
+		if err := c.dirtyBlocks.putBlock(streamed.Index, content[:]); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ func TestStreamSurvivesEvictionAndFailedFetch(t *testing.T) {
 		transaction := v.Begin()
 		_, err := transaction.WriteAt(changed, 0)
 		require.NoError(t, err)
-		v.cache.Remove(v.getKey(1))
+		v.state.cache.Remove(v.state.getKey(1))
 		actual := make([]byte, len(content))
 		cluster.update(func() { cluster.failureRate = 1 })
 		_, err = transaction.ReadAt(actual, 0)
@@ -38,7 +38,7 @@ func TestStreamSurvivesEvictionAndFailedFetch(t *testing.T) {
 
 func TestLargeCommitIsCachedWhileNoBlockIsProtected(t *testing.T) {
 	runWithVolume(t, ComputeLimits(16<<20), func(t *testing.T, _ *modelCluster, v *Volume) {
-		content := generateBytes(1, 2*v.cache.GetProbationBlockCount()*blockSize)
+		content := generateBytes(1, 2*v.state.cache.GetProbationBlockCount()*blockSize)
 		commitBytes(t, v, content, 0)
 		checkContent(t, v, content)
 		require.Zero(t, v.counters.cacheMisses.Load())
@@ -54,7 +54,7 @@ func TestDecodedChangesRetainNoPayload(t *testing.T) {
 				block[0]++
 			}
 			commitBytes(t, v, content, 0)
-			require.Equal(t, make([]change, cap(v.decodedChanges)), v.decodedChanges[:cap(v.decodedChanges)])
+			require.Equal(t, make([]change, cap(v.committer.decodedChanges)), v.committer.decodedChanges[:cap(v.committer.decodedChanges)])
 		}
 		checkContent(t, v, content)
 	})

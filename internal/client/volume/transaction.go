@@ -12,45 +12,30 @@ import (
 // Bytes that the volume gains without a write are zeros. The bytes of the last
 // block that lie past the size are always zeros, so growth need not touch it.
 type Transaction struct {
-	volume *Volume
-	size   int64
+	committer *committer
+	size      int64
 	// inheritedBlockCount is the number of committed blocks that no truncation
 	// has removed. A later block is zeros unless it is dirty.
 	inheritedBlockCount uint64
 	stream              blockStream
 }
 
-// Begin starts a transaction. It rolls back the previous one if that is still open.
-func (v *Volume) Begin() *Transaction {
-	v.AbortTransaction()
-	v.encoder.startPayload()
-	v.transaction = &Transaction{volume: v, size: v.GetSize(), inheritedBlockCount: v.countBlocks()}
-	return v.transaction
-}
-
-// AbortTransaction rolls back the open transaction, if there is one.
-func (v *Volume) AbortTransaction() {
-	if v.transaction != nil {
-		v.transaction.Rollback()
-	}
-}
-
 // Rollback discards the writes. It does nothing if the transaction has finished.
 func (t *Transaction) Rollback() {
-	if v := t.volume; v.transaction == t {
+	if c := t.committer; c.transaction == t {
 		if t.stream.isEnded {
-			v.dirtyBlocks.reset()
+			c.dirtyBlocks.reset()
 		}
-		v.encoder.releaseMemory()
-		v.transaction = nil
+		c.encoder.releaseMemory()
+		c.transaction = nil
 	}
 }
 
 func (t *Transaction) checkOpen() error {
-	if t.volume.transaction != t {
-		return fmt.Errorf("finished transaction on database %q: %w", t.volume.name, ErrClosed)
+	if t.committer.transaction != t {
+		return fmt.Errorf("finished transaction on database %q: %w", t.committer.name, ErrClosed)
 	}
-	return t.volume.checkOpen()
+	return t.committer.checkOpen()
 }
 
 // GetSize returns the size in bytes that a commit would give the volume.
@@ -71,7 +56,7 @@ func (t *Transaction) readBytes(p []byte, offset int64) error {
 	// p[start:end] is a run of committed blocks, which one request can fetch.
 	start, end := 0, 0
 	for part := range splitSegments(p, offset) {
-		isDirty, err := t.volume.dirtyBlocks.readSegment(part)
+		isDirty, err := t.committer.dirtyBlocks.readSegment(part)
 		if err != nil {
 			return err
 		}
@@ -82,13 +67,13 @@ func (t *Transaction) readBytes(p []byte, offset int64) error {
 		if !isDirty {
 			clear(part.data)
 		}
-		if err := t.volume.readCommitted(p[start:end], offset+int64(start)); err != nil {
+		if err := t.committer.reader.readCommitted(p[start:end], offset+int64(start)); err != nil {
 			return err
 		}
 		end += len(part.data)
 		start = end
 	}
-	return t.volume.readCommitted(p[start:end], offset+int64(start))
+	return t.committer.reader.readCommitted(p[start:end], offset+int64(start))
 }
 
 // WriteAt buffers a write, and extends the size if necessary. It may have to read blocks.
@@ -109,10 +94,10 @@ func (t *Transaction) WriteAt(p []byte, offset int64) (int, error) {
 
 func (t *Transaction) checkExtent(offset, length int64) error {
 	if offset < 0 {
-		return fmt.Errorf("write to database %q at negative offset %d", t.volume.name, offset)
+		return fmt.Errorf("write to database %q at negative offset %d", t.committer.name, offset)
 	}
 	if offset > MaxSize-length {
-		return fmt.Errorf("%w: offset %d plus %d bytes in database %q is above %d", ErrTooLarge, offset, length, t.volume.name, int64(MaxSize))
+		return fmt.Errorf("%w: offset %d plus %d bytes in database %q is above %d", ErrTooLarge, offset, length, t.committer.name, int64(MaxSize))
 	}
 	return t.checkOpen()
 }
@@ -124,7 +109,7 @@ func (t *Transaction) writeSegment(part segment) error {
 	if err := t.endStream(); err != nil {
 		return err
 	}
-	dirty := &t.volume.dirtyBlocks
+	dirty := &t.committer.dirtyBlocks
 	if len(part.data) == blockSize {
 		return dirty.putBlock(part.block, part.data)
 	}
@@ -132,8 +117,8 @@ func (t *Transaction) writeSegment(part segment) error {
 		copy(content[part.offset:], part.data)
 		return nil
 	}
-	content := t.volume.manager.blockPool.Get().(*[blockSize]byte)
-	defer t.volume.manager.blockPool.Put(content)
+	content := t.committer.manager.blockPool.Get().(*[blockSize]byte)
+	defer t.committer.manager.blockPool.Put(content)
 	if err := t.readBytes(content[:], int64(part.block*blockSize)); err != nil {
 		return err
 	}
@@ -157,7 +142,7 @@ func (t *Transaction) Truncate(size int64) error {
 			}
 		}
 		blockCount := placement.CountBlocks(uint64(size))
-		t.volume.dirtyBlocks.truncateBlocks(blockCount)
+		t.committer.dirtyBlocks.truncateBlocks(blockCount)
 		t.inheritedBlockCount = min(t.inheritedBlockCount, blockCount)
 	}
 	t.size = size
@@ -172,50 +157,50 @@ func (t *Transaction) Commit() error {
 		return err
 	}
 	if err := t.commitBlocks(); err != nil {
-		return fmt.Errorf("commit to database %q: %w", t.volume.name, err)
+		return fmt.Errorf("commit to database %q: %w", t.committer.name, err)
 	}
 	t.Rollback()
 	return nil
 }
 
 func (t *Transaction) commitBlocks() error {
-	v := t.volume
+	c := t.committer
 	payload, isInline, err := t.encodeDeltas()
-	defer v.encoder.releaseReservation()
+	defer c.encoder.releaseReservation()
 	if err != nil {
 		return err
 	}
-	if isInline && len(payload) == 0 && t.size == v.GetSize() {
+	if isInline && len(payload) == 0 && t.size == c.state.getSize() {
 		return nil
 	}
-	if err := v.checkpointer.waitForCapacity(isInline); err != nil {
+	if err := c.checkpointer.waitForCapacity(isInline); err != nil {
 		return err
 	}
 	if !isInline {
-		if payload, err = v.uploadChunks(); err != nil {
+		if payload, err = c.uploadChunks(); err != nil {
 			return err
 		}
 	}
-	return v.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
+	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
 }
 
 // encodeDeltas returns the payload, unless the commit needs chunks.
 func (t *Transaction) encodeDeltas() (payload []byte, isInline bool, err error) {
-	v := t.volume
+	c := t.committer
 	if !t.stream.isEnded {
-		return v.encoder.getPayload(), true, nil
+		return c.encoder.getPayload(), true, nil
 	}
 	if err := t.fillHoles(); err != nil {
 		return nil, false, err
 	}
-	v.dirtyBlocks.sortBuffered()
-	return v.encoder.encodeDirtyBlocks()
+	c.dirtyBlocks.sortBuffered()
+	return c.encoder.encodeDirtyBlocks()
 }
 
 // fillHoles writes zeros to the new blocks that the transaction skipped, so
 // that a block that a replica lacks is always an error.
 func (t *Transaction) fillHoles() error {
-	dirty := &t.volume.dirtyBlocks
+	dirty := &t.committer.dirtyBlocks
 	blockCount := placement.CountBlocks(uint64(t.size))
 	checkLimit := func(changedCount uint64) error {
 		if changedCount*blockSize > MaxTransactionSize {

@@ -32,8 +32,10 @@ const (
 // checkpointer decides when a volume's backlog is written to the stripes, and
 // holds commits back when it is full. With an empty backlog it has no timer.
 type checkpointer struct {
-	volume *Volume
-	random *rand.Rand
+	*database
+	state   *committedState
+	batches batchWriter
+	random  *rand.Rand
 	// wake makes the goroutine examine the backlog, stop ends it through stopCtx, and it closes done.
 	wake, done chan struct{}
 	stopCtx    context.Context
@@ -44,7 +46,7 @@ type checkpointer struct {
 	// shardVersions is ahead of the overlay's checkpoint after a checkpoint that failed on other shards.
 	shardVersions []uint64
 
-	// volume.mutex guards the remaining fields.
+	// state.mutex guards the remaining fields.
 
 	// thresholdFactor randomizes the size at which the next checkpoint starts.
 	thresholdFactor float64
@@ -55,18 +57,20 @@ type checkpointer struct {
 	finished chan struct{}
 }
 
-func newCheckpointer(v *Volume) *checkpointer {
+func newCheckpointer(d *database, state *committedState) *checkpointer {
 	c := &checkpointer{
-		volume:        v,
-		random:        rand.New(rand.NewPCG(v.checksumSeed, v.overlay.head.LSN)),
+		database:      d,
+		state:         state,
+		random:        rand.New(rand.NewPCG(d.checksumSeed, state.overlay.head.LSN)),
 		wake:          make(chan struct{}, 1),
 		done:          make(chan struct{}),
 		running:       semaphore.NewWeighted(1),
-		shardVersions: make([]uint64, v.layout.ShardCount),
+		shardVersions: make([]uint64, d.layout.ShardCount),
 		finished:      make(chan struct{}),
 	}
 	c.stopCtx, c.stop = context.WithCancel(context.Background())
-	copy(c.shardVersions, v.overlay.checkpoint.ShardVersions)
+	c.batches = batchWriter{d, c.stopCtx}
+	copy(c.shardVersions, c.state.overlay.checkpoint.ShardVersions)
 	c.scheduleNextLocked()
 	return c
 }
@@ -79,13 +83,13 @@ func (c *checkpointer) scheduleNextLocked() {
 // getThreshold returns the mean backlog size at which a checkpoint starts. The
 // backlogs are half full on average, which leaves room to absorb a stall.
 func (c *checkpointer) getThreshold() int64 {
-	manager := c.volume.manager
+	manager := c.manager
 	fairShare := manager.limits.TotalBacklogSize / max(manager.backlogCount.Load(), 1)
 	return min(manager.limits.CheckpointSize, fairShare*3/4)
 }
 
 func (c *checkpointer) isDueLocked() bool {
-	backlog := &c.volume.overlay
+	backlog := &c.state.overlay
 	return backlog.chunkedBlockCount > 0 || float64(backlog.memorySize) > c.thresholdFactor*float64(c.getThreshold())
 }
 
@@ -103,65 +107,19 @@ func (c *checkpointer) requestCheckpointLocked() {
 	channels.Notify(c.wake)
 }
 
-// waitForCapacity waits until the backlog has room for a commit. It waits for
-// a checkpoint that makes progress however large that is.
-func (c *checkpointer) waitForCapacity(isInline bool) error {
-	var timeout <-chan time.Time
-	var stalled <-chan struct{}
-	for hasTimedOut := false; ; {
-		c.volume.mutex.Lock()
-		hasCapacity, lastError, finished := c.hasCapacityLocked(isInline), c.lastError, c.finished
-		if !hasCapacity {
-			c.requestCheckpointLocked()
-		}
-		c.volume.mutex.Unlock()
-		switch {
-		case hasCapacity:
-			return nil
-		case errors.Is(lastError, quorum.ErrFailed):
-			return lastError
-		case hasTimedOut && lastError != nil:
-			return fmt.Errorf("%w: the backlog is full: %w", quorum.ErrUnavailable, lastError)
-		case timeout == nil:
-			c.volume.counters.throttledCommits.Add(1)
-			ctx, cancel := c.volume.manager.progress.withStallDeadline(context.Background())
-			defer cancel()
-			timeout, stalled = time.After(backPressureTimeout), ctx.Done()
-		}
-		select {
-		case <-finished:
-		case <-timeout:
-			hasTimedOut, timeout = true, time.After(backPressureTimeout)
-		case <-stalled:
-			return fmt.Errorf("the backlog is full: %w", errStalled)
-		case <-c.stopCtx.Done():
-			return ErrClosed
-		}
-	}
-}
-
-func (c *checkpointer) hasCapacityLocked(isInline bool) bool {
-	manager, backlog := c.volume.manager, &c.volume.overlay
-	if !isInline && backlog.chunkedBlockCount > manager.limits.ChunkedBacklogBlockCount {
-		return false
-	}
-	return backlog.memorySize < manager.limits.BacklogSize &&
-		(manager.backlogSize.Load() < manager.limits.TotalBacklogSize || backlog.memorySize <= c.getThreshold())
-}
-
 func (c *checkpointer) runCheckpoints() {
 	defer close(c.done)
 	for c.waitUntilDue() {
 		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-			err := c.runCheckpoint(c.volume.ctx)
+			err := c.runCheckpoint(c.ctx)
 			if err == nil {
 				break
 			}
-			if errors.Is(err, quorum.ErrFailed) || c.volume.isClosed.Load() {
+			if errors.Is(err, quorum.ErrFailed) || c.isClosed.Load() {
 				return
 			}
 			if delay == minRetryDelay {
-				c.volume.manager.logger.Warn("checkpoint failed and will be retried", "database", c.volume.name, "error", err)
+				c.manager.logger.Warn("checkpoint failed and will be retried", "database", c.name, "error", err)
 			}
 			select {
 			case <-c.startTimer(delay):
@@ -173,8 +131,8 @@ func (c *checkpointer) runCheckpoints() {
 }
 
 func (c *checkpointer) startTimer(meanDelay time.Duration) <-chan time.Time {
-	c.volume.mutex.Lock()
-	defer c.volume.mutex.Unlock()
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
 	return time.After(time.Duration((0.5 + c.random.Float64()) * float64(meanDelay)))
 }
 
@@ -183,14 +141,14 @@ func (c *checkpointer) waitUntilDue() bool {
 	var timer <-chan time.Time
 	var timerLSN uint64
 	// The sum of the timers alone varies too little: volumes that start together would stay in step for minutes.
-	c.volume.mutex.Lock()
+	c.state.mutex.Lock()
 	intervalLimit := (maxIntervalCount+1)/2 + c.random.IntN(maxIntervalCount)
-	c.volume.mutex.Unlock()
-	for intervalCount := 0; !c.volume.isClosed.Load(); {
-		c.volume.mutex.Lock()
-		isRequested, isEmpty, lsn := c.isRequested, c.volume.overlay.isEmpty(), c.volume.overlay.head.LSN
-		isSmall := c.volume.overlay.memorySize < min(c.volume.manager.limits.IdleCheckpointSize, c.getThreshold())
-		c.volume.mutex.Unlock()
+	c.state.mutex.Unlock()
+	for intervalCount := 0; !c.isClosed.Load(); {
+		c.state.mutex.Lock()
+		isRequested, isEmpty, lsn := c.isRequested, c.state.overlay.isEmpty(), c.state.overlay.head.LSN
+		isSmall := c.state.overlay.memorySize < min(c.manager.limits.IdleCheckpointSize, c.getThreshold())
+		c.state.mutex.Unlock()
 		if isRequested {
 			return true
 		}
@@ -202,7 +160,7 @@ func (c *checkpointer) waitUntilDue() bool {
 		}
 		select {
 		case <-c.wake:
-		case <-c.volume.session.GetCheckpointRequests():
+		case <-c.session.GetCheckpointRequests():
 			return true
 		case <-timer:
 			timer = nil
@@ -219,12 +177,11 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 		return fmt.Errorf("wait for the running checkpoint: %w", err)
 	}
 	defer c.running.Release(1)
-	v := c.volume
 	checkpoint, err := c.storeCheckpoint(ctx)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
 	if err == nil {
-		v.counters.checkpoints.Add(1)
+		c.counters.checkpoints.Add(1)
 		c.scheduleNextLocked()
 	} else {
 		err = fmt.Errorf("checkpoint at LSN %d: %w", checkpoint.LSN, err)
@@ -244,38 +201,38 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context) (checkpoint wire.Che
 	if checkpoint, err = c.writeBacklog(ctx); err != nil {
 		return checkpoint, err
 	}
-	return checkpoint, c.volume.session.SetCheckpoint(ctx, checkpoint)
-}
-
-func (v *Volume) sealBacklog() ([]*layer, wire.Checkpoint) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.overlay.endsWithLoadIntent {
-		// The load may be running, or have a commit of which the overlay does not know.
-		return nil, v.overlay.checkpoint
-	}
-	return v.overlay.sealLayers(), wire.Checkpoint{Position: v.overlay.head}
+	return checkpoint, c.session.SetCheckpoint(ctx, checkpoint)
 }
 
 // writeBacklog writes the whole backlog to the stripes and drops it. That comes
 // before the lock object learns of it, because members then free the chunks.
 func (c *checkpointer) writeBacklog(ctx context.Context) (wire.Checkpoint, error) {
-	v := c.volume
-	layers, checkpoint := v.sealBacklog()
-	err := v.writeBatches(ctx, planBatches(v.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
+	layers, checkpoint := c.state.sealBacklog()
+	err := c.batches.writeBatches(ctx, planBatches(c.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
 		c.shardVersions[shard] = checkpoint.LSN
 	})
 	if err != nil {
 		return checkpoint, err
 	}
 	checkpoint.ShardVersions = slices.Clone(c.shardVersions)
-
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	previousSize := v.overlay.memorySize
-	v.overlay.advanceCheckpoint(checkpoint)
-	v.accountBacklog(previousSize, v.overlay.memorySize)
+	c.state.advanceCheckpoint(checkpoint)
 	return checkpoint, nil
+}
+
+// adoptLoad calls appendCommit while no checkpoint runs, then requests the checkpoint that stores the load's shard versions.
+func (c *checkpointer) adoptLoad(appendCommit func() error) error {
+	if err := c.running.Acquire(c.ctx, 1); err != nil {
+		return fmt.Errorf("database %q: %w", c.name, ErrClosed)
+	}
+	defer c.running.Release(1)
+	if err := appendCommit(); err != nil {
+		return err
+	}
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	copy(c.shardVersions, c.state.overlay.checkpoint.ShardVersions)
+	c.requestCheckpointLocked()
+	return nil
 }
 
 // drainBacklog ends the goroutine and makes one attempt to write the backlog. The volume must be closed.
@@ -287,18 +244,18 @@ func (c *checkpointer) drainBacklog() error {
 		// A running attempt has just failed. Another would double the time to close.
 		return err
 	}
-	if err := c.running.Acquire(c.volume.ctx, 1); err != nil {
+	if err := c.running.Acquire(c.ctx, 1); err != nil {
 		return fmt.Errorf("write the backlog: %w", err)
 	}
 	defer c.running.Release(1)
-	if _, err := c.writeBacklog(c.volume.ctx); err != nil {
+	if _, err := c.writeBacklog(c.ctx); err != nil {
 		return fmt.Errorf("write the backlog: %w", err)
 	}
 	return nil
 }
 
 func (c *checkpointer) getLastResult() (finished <-chan struct{}, err error) {
-	c.volume.mutex.Lock()
-	defer c.volume.mutex.Unlock()
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
 	return c.finished, c.lastError
 }

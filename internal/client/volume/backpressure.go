@@ -1,0 +1,56 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+)
+
+// waitForCapacity waits until the backlog has room for a commit. It waits for
+// a checkpoint that makes progress however large that is.
+func (c *checkpointer) waitForCapacity(isInline bool) error {
+	var timeout <-chan time.Time
+	var stalled <-chan struct{}
+	for hasTimedOut := false; ; {
+		c.state.mutex.Lock()
+		hasCapacity, lastError, finished := c.hasCapacityLocked(isInline), c.lastError, c.finished
+		if !hasCapacity {
+			c.requestCheckpointLocked()
+		}
+		c.state.mutex.Unlock()
+		switch {
+		case hasCapacity:
+			return nil
+		case errors.Is(lastError, quorum.ErrFailed):
+			return lastError
+		case hasTimedOut && lastError != nil:
+			return fmt.Errorf("%w: the backlog is full: %w", quorum.ErrUnavailable, lastError)
+		case timeout == nil:
+			c.counters.throttledCommits.Add(1)
+			ctx, cancel := c.manager.progress.withStallDeadline(context.Background())
+			defer cancel()
+			timeout, stalled = time.After(backPressureTimeout), ctx.Done()
+		}
+		select {
+		case <-finished:
+		case <-timeout:
+			hasTimedOut, timeout = true, time.After(backPressureTimeout)
+		case <-stalled:
+			return fmt.Errorf("the backlog is full: %w", errStalled)
+		case <-c.stopCtx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+func (c *checkpointer) hasCapacityLocked(isInline bool) bool {
+	manager, backlog := c.manager, &c.state.overlay
+	if !isInline && backlog.chunkedBlockCount > manager.limits.ChunkedBacklogBlockCount {
+		return false
+	}
+	return backlog.memorySize < manager.limits.BacklogSize &&
+		(manager.backlogSize.Load() < manager.limits.TotalBacklogSize || backlog.memorySize <= c.getThreshold())
+}

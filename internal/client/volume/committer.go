@@ -1,0 +1,134 @@
+package volume
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// committer turns transactions into records, and installs them in the committed state. One goroutine uses it at a time.
+//
+// The payload of a record comes from one of four sources, and each ends in appendRecord:
+//   - blockStream encodes the deltas of whole, ascending blocks as they are written;
+//   - inlineEncoder encodes those of any other small transaction from dirtyBlocks;
+//   - uploadChunks stores a large transaction in chunks, and the record indexes them;
+//   - a Load writes to the shards, and its two records hold no blocks.
+type committer struct {
+	*database
+	state        *committedState
+	reader       *reader
+	checkpointer *checkpointer
+
+	// transaction is the open transaction, or nil.
+	transaction *Transaction
+	// dirtyBlocks, encoder and decodedChanges belong to transaction. They are kept for their allocations.
+	dirtyBlocks    dirtyBlocks
+	encoder        inlineEncoder
+	decodedChanges []change
+}
+
+func newCommitter(d *database, state *committedState, reader *reader, checkpointer *checkpointer) *committer {
+	c := &committer{database: d, state: state, reader: reader, checkpointer: checkpointer}
+	c.dirtyBlocks.manager, c.dirtyBlocks.preuploader.committer = d.manager, c
+	c.encoder = inlineEncoder{database: d, state: state, dirtyBlocks: &c.dirtyBlocks}
+	return c
+}
+
+func (c *committer) beginTransaction() *Transaction {
+	c.abortTransaction()
+	c.encoder.startPayload()
+	c.transaction = &Transaction{committer: c, size: c.state.getSize(), inheritedBlockCount: c.state.countBlocks()}
+	return c.transaction
+}
+
+func (c *committer) abortTransaction() {
+	if c.transaction != nil {
+		c.transaction.Rollback()
+	}
+}
+
+// maxRetainedChangeCount caps the decoded changes whose memory a volume keeps between commits.
+const maxRetainedChangeCount = 512
+
+// appendRecord commits the record of the current transaction, and makes it visible to reads.
+func (c *committer) appendRecord(record quorum.Commit) error {
+	content, err := decodePayload(record.Payload, c.layout, c.decodedChanges)
+	if err != nil {
+		return err
+	}
+	if count := len(content.changes); count > len(c.decodedChanges) && count <= maxRetainedChangeCount {
+		c.decodedChanges = content.changes
+	}
+	defer clear(c.decodedChanges[:min(len(content.changes), cap(c.decodedChanges))])
+	position, err := c.session.Append(record)
+	if err != nil {
+		return err
+	}
+	c.counters.commits.Add(1)
+	c.counters.recordBytes.Add(uint64(len(record.Payload)))
+	c.installRecord(position, content)
+	return nil
+}
+
+func (c *committer) installRecord(position wire.Position, content commit) {
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	if c.isClosed.Load() {
+		// Close may have handed the cached blocks on. The next open finds this record in the log.
+		return
+	}
+	c.updateCacheLocked(content)
+	if content.chunks != nil {
+		content.spill, c.dirtyBlocks.spill = c.dirtyBlocks.spill.file, spillFile{}
+	}
+	isFirstRecord := c.state.addRecordLocked(position, content)
+	c.checkpointer.notifyRecordLocked(isFirstRecord)
+}
+
+// updateCacheLocked gives each block that content changes its new bytes in the cache, or removes it.
+func (c *committer) updateCacheLocked(content commit) {
+	if content.commitsLoad {
+		c.state.dropCacheLocked()
+	}
+	if content.chunks != nil {
+		for index := range c.dirtyBlocks.listBlocks() {
+			c.replaceCachedBlock(index, blockcache.UsedOnce)
+		}
+		c.cacheSpilledBlocksLocked()
+	}
+	for index := range content.changes {
+		c.cacheChange(&content.changes[index])
+	}
+}
+
+func (c *committer) cacheChange(changed *change) {
+	key := c.state.getKey(changed.Index)
+	if changed.isWhole {
+		var content [blockSize]byte
+		changed.Apply(content[:])
+		c.state.cache.Put(key, content[:], blockcache.Written)
+	} else if !c.state.cache.Update(key, changed.Apply) {
+		c.replaceCachedBlock(changed.Index, blockcache.Written)
+	}
+}
+
+// cacheSpilledBlocksLocked caches the spilled blocks of a transaction that is too small to displace protected blocks.
+func (c *committer) cacheSpilledBlocksLocked() {
+	dirty := &c.dirtyBlocks
+	if dirty.getCount() <= max(c.state.cache.GetProbationBlockCount(), c.state.cache.CountUnprotectedBlocks()) {
+		// After a read error the remaining blocks stay uncached.
+		_ = dirty.visitBlocks(slices.Collect(dirty.spill.listBlocks()), func(index uint64, content []byte) {
+			c.state.cache.Put(c.state.getKey(index), content, blockcache.UsedOnce)
+		})
+	}
+}
+
+func (c *committer) replaceCachedBlock(index uint64, priority blockcache.Priority) {
+	if content := c.dirtyBlocks.contents[index]; content != nil {
+		c.state.cache.Put(c.state.getKey(index), content[:], priority)
+	} else {
+		c.state.cache.Remove(c.state.getKey(index))
+	}
+}

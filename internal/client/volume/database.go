@@ -1,0 +1,36 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// database is what all parts of one open volume share.
+type database struct {
+	manager      *Manager
+	session      session
+	name         string
+	layout       placement.Layout
+	checksumSeed uint64
+	// ctx bounds reads and background work. Volume.Close cancels it.
+	ctx      context.Context
+	isClosed atomic.Bool
+	counters counters
+}
+
+func (d *database) checkOpen() error {
+	if d.isClosed.Load() {
+		return fmt.Errorf("database %q: %w", d.name, ErrClosed)
+	}
+	return nil
+}
+
+// findTransfer returns the largest request that includes block. It is aligned, and within one stripe.
+func (d *database) findTransfer(block uint64) blockRange {
+	stripeBlockCount, transferBlockCount := uint64(d.layout.StripeBlockCount), uint64(d.manager.limits.TransferBlockCount)
+	stripeFirst, transferFirst := block-block%stripeBlockCount, block-block%transferBlockCount
+	return blockRange{max(stripeFirst, transferFirst), min(stripeFirst+stripeBlockCount, transferFirst+transferBlockCount)}
+}

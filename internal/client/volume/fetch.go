@@ -1,0 +1,163 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxFetchAttemptCount bounds the attempts of a read that checkpoints keep overtaking.
+const maxFetchAttemptCount = 32
+
+type fetchMode uint8
+
+const (
+	fetchOnDemand fetchMode = iota
+	fetchAhead
+	fetchUncached
+)
+
+// fetchBlocks reads and verifies blocks of one stripe, caches them as mode says, and passes
+// them to receive. It skips the blocks from the end of the volume on.
+func (r *reader) fetchBlocks(blocks blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
+	scratch := r.manager.blockPool.Get().(*[blockSize]byte)
+	defer r.manager.blockPool.Put(scratch)
+	for attemptCount := 1; ; attemptCount++ {
+		r.state.mutex.Lock()
+		attempt := fetch{reader: r, snapshot: r.state.overlay.takeSnapshot(blocks), mode: mode, receive: receive, scratch: scratch[:]}
+		r.state.mutex.Unlock()
+		err := attempt.readBlocks(blocks.first)
+		r.state.mutex.Lock()
+		r.state.overlay.releaseSnapshot()
+		r.state.mutex.Unlock()
+		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isOvertaken(err) {
+			return err
+		}
+	}
+}
+
+// fetch is one attempt to read blocks as of a snapshot.
+type fetch struct {
+	reader *reader
+	snapshot
+	mode    fetchMode
+	receive func(block uint64, content []byte)
+	scratch []byte
+	// pending lists, in ascending order, the blocks that need a replica's copy.
+	pending []pendingBlock
+	// hasChunkError is set if a chunk could not be loaded.
+	hasChunkError bool
+}
+
+type pendingBlock struct {
+	index   uint64
+	history history
+}
+
+func (f *fetch) readBlocks(firstBlock uint64) error {
+	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
+	chunks := chunkFinder{chunkStore: f.reader.getChunkStore()}
+	for offset, latest := range f.activeChanges {
+		block := pendingBlock{index: firstBlock + uint64(offset), history: history(nil).addOlderChanges(latest)}
+		for _, older := range slices.Backward(f.sealedLayers) {
+			if block.history.isComplete() {
+				break
+			}
+			latest, err := chunks.findChange(older, block.index)
+			if err != nil {
+				f.hasChunkError = true
+				return err
+			}
+			block.history = block.history.addOlderChanges(latest)
+		}
+		if !block.history.isComplete() {
+			f.pending = append(f.pending, block)
+		} else if !f.completeBlock(block, nil, 0) {
+			return fmt.Errorf("%w: the commit log's copy of block %d has a wrong checksum", ErrCorrupt, block.index)
+		}
+	}
+	if len(f.pending) == 0 {
+		return nil
+	}
+	return f.readReplicas()
+}
+
+// readReplicas completes the pending blocks, each from any replica that has a valid copy.
+func (f *fetch) readReplicas() error {
+	r := f.reader
+	first := f.pending[0].index
+	read := quorum.BlockRead{
+		FirstBlock: first,
+		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
+		MinVersion: f.checkpoint.GetShardVersion(r.layout.GetShard(first)),
+		MaxVersion: f.head.LSN,
+		IsPrefetch: f.mode != fetchOnDemand,
+	}
+	r.counters.fetchedBlocks.Add(uint64(read.BlockCount))
+	err := r.session.ReadBlocks(r.ctx, read, func(reply *wire.BlockRange) error {
+		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
+			offset := block.index - first
+			return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
+		})
+		if len(f.pending) > 0 {
+			return &quorum.CorruptBlockError{Block: f.pending[0].index}
+		}
+		return nil
+	})
+	if isCorruptEverywhere(err) {
+		block := f.pending[0].index
+		return fmt.Errorf("%w: no valid copy of block %d in stripe %d of shard %d: %w",
+			ErrCorrupt, block, r.layout.GetStripe(block), r.layout.GetShard(block), err)
+	}
+	return err
+}
+
+// completeBlock applies the block's history to a replica's copy, and delivers
+// the result if it has the expected checksum.
+func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint64) bool {
+	r := f.reader
+	if len(block.history) > 0 {
+		copy(f.scratch, content)
+		content, checksum = f.scratch, block.history[0].Checksum
+		block.history.applyChanges(content)
+	}
+	if delta.ComputeChecksum(r.checksumSeed, block.index, content) != checksum {
+		return false
+	}
+	f.receive(block.index, content)
+	if f.mode == fetchUncached {
+		return true
+	}
+	r.state.mutex.Lock()
+	defer r.state.mutex.Unlock()
+	if !r.isClosed.Load() && r.state.overlay.isUnchangedSince(block.index, f.head.LSN) {
+		priority := blockcache.UsedOnce
+		if f.mode == fetchAhead {
+			priority = blockcache.Prefetched
+		}
+		r.state.cache.Put(r.state.getKey(block.index), content, priority)
+	}
+	return true
+}
+
+// isOvertaken reports whether this owner's own checkpoint can explain err, by
+// writing past the snapshot or freeing its chunks.
+func (f *fetch) isOvertaken(err error) bool {
+	f.reader.state.mutex.Lock()
+	defer f.reader.state.mutex.Unlock()
+	current := &f.reader.state.overlay
+	if f.hasChunkError {
+		return current.checkpoint.LSN > f.checkpoint.LSN
+	}
+	return current.head.LSN > f.head.LSN && (errors.Is(err, wire.StatusShardAhead) || errors.Is(err, ErrCorrupt))
+}
+
+// isCorruptEverywhere reports whether err means that every copy is bad, and not that the good ones are unreachable.
+func isCorruptEverywhere(err error) bool {
+	return errors.Is(err, wire.StatusCorrupt) && !errors.Is(err, quorum.ErrUnavailable)
+}

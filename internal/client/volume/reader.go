@@ -1,0 +1,102 @@
+package volume
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+)
+
+// headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
+const headBlockCount = 4
+
+// reader serves reads of the committed content: from the cache, or else from the stripes and the overlay.
+type reader struct {
+	*database
+	state     *committedState
+	readAhead readAhead
+}
+
+func newReader(d *database, state *committedState) *reader {
+	r := &reader{database: d, state: state}
+	r.readAhead = readAhead{database: d, state: state, reader: r}
+	return r
+}
+
+func (r *reader) readCommitted(p []byte, offset int64) error {
+	if err := r.checkOpen(); err != nil {
+		return err
+	}
+	var missing []segment
+	for part := range splitSegments(p, offset) {
+		if !r.readCached(part) {
+			missing = append(missing, part)
+		}
+	}
+	return r.fetchSegments(missing, fetchOnDemand)
+}
+
+func (r *reader) readUncached(p []byte, offset int64) error {
+	if err := r.checkOpen(); err != nil {
+		return err
+	}
+	return r.fetchSegments(slices.Collect(splitSegments(p, offset)), fetchUncached)
+}
+
+// fetchSegments fills the ascending segments in missing, one request after another.
+func (r *reader) fetchSegments(missing []segment, mode fetchMode) error {
+	for len(missing) > 0 {
+		limit := r.findTransfer(missing[0].block).end
+		count := 1
+		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
+			count++
+		}
+		if err := r.readMissing(missing[:count], mode); err != nil {
+			return fmt.Errorf("read database %q at block %d: %w", r.name, missing[0].block, err)
+		}
+		missing = missing[count:]
+	}
+	return nil
+}
+
+// readCached fills part from the cache, or from a read-ahead request in flight.
+func (r *reader) readCached(part segment) bool {
+	key := r.state.getKey(part.block)
+	priority, isFound := r.state.cache.Visit(key, part.copyFrom)
+	if !isFound && r.readAhead.waitForBlock(part.block) {
+		priority, isFound = r.state.cache.Visit(key, part.copyFrom)
+	}
+	if !isFound {
+		r.counters.cacheMisses.Add(1)
+		return false
+	}
+	r.counters.cacheHits.Add(1)
+	if priority == blockcache.Prefetched {
+		r.readAhead.advanceScans(blockRange{part.block, part.block + 1}, false)
+	}
+	return true
+}
+
+// readMissing fills the segments of consecutive blocks that one request can fetch.
+func (r *reader) readMissing(parts []segment, mode fetchMode) error {
+	blocks := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
+	if mode != fetchUncached {
+		r.readAhead.advanceScans(blocks, true)
+	}
+	for _, part := range parts {
+		clear(part.data) // A concurrent commit can truncate the block.
+	}
+	if blocks.first == 0 {
+		blocks.end = max(blocks.end, min(headBlockCount, r.findTransfer(0).end))
+	}
+	err := r.fetchBlocks(blocks, mode, func(block uint64, content []byte) {
+		if index := int(block - blocks.first); index < len(parts) {
+			parts[index].copyFrom(content)
+			parts[index].data = nil
+		}
+	})
+	if !slices.ContainsFunc(parts, func(part segment) bool { return part.data != nil }) {
+		return nil // Any error concerns a block that was not requested.
+	}
+	return err
+}
