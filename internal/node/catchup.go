@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// copyConcurrency is the number of databases that a node catch-ups at a time.
+	// copyConcurrency is the number of databases that a node copies at a time.
 	copyConcurrency = 4
 	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
 	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.

@@ -113,7 +113,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 	}
 }
 
-// dropGroup deletes the lock objects of a group that the node has left and its successor has caught up.
+// dropGroup deletes the lock objects of a group that the node has left, once its successor has caught up.
 func (n *Node) dropGroup(index placement.GroupIndex) error {
 	g := &n.groups[index]
 	g.mutex.Lock()

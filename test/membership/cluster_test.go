@@ -87,7 +87,7 @@ func compareReplicas(t *testing.T, network transport.Network, m *placement.Map, 
 		}
 		versions := map[string]uint64{}
 		for _, shard := range list.Shards {
-			versions[fmt.Sprint(shard.Name, "/", shard.Shard)] = shard.Version
+			versions[fmt.Sprint(shard.Name, "/", shard.Shard)] = shard.AppliedLSN
 		}
 		if first != nil && !maps.Equal(versions, first) {
 			return 0, fmt.Errorf("node %d has %v, but the first replica has %v", node.ID, versions, first)

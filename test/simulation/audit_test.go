@@ -140,7 +140,7 @@ func (c *cluster) checkShardVersions(name string) error {
 				return err
 			}
 			isCurrent := func(state wire.ShardState) bool {
-				return state.Name == name && state.Shard == shard && state.Version >= version
+				return state.Name == name && state.Shard == shard && state.AppliedLSN >= version
 			}
 			if !slices.ContainsFunc(list.Shards, isCurrent) {
 				return fmt.Errorf("node %d lacks version %d of shard %d of %s: it has %+v", replica.Node, version, shard, name, list.Shards)

@@ -227,7 +227,7 @@ func (s *scenario) corruptLastCopy(writeShards func(owner *session)) (version ui
 	time.Sleep(time.Minute)
 	list, err := callNode[*wire.ShardList](s.cluster, s.getMember('A').id, &wire.ListShards{Groups: []placement.GroupIndex{0}})
 	s.requireSuccess("list the shards of A", err)
-	return list.Shards[0].Version
+	return list.Shards[0].AppliedLSN
 }
 
 func (s *scenario) zeroShardFiles(letter rune) {

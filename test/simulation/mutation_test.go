@@ -44,7 +44,7 @@ func listMutations() []mutation {
 			Path: "internal/node/shardstore/write.go", Function: "WritePart", Statement: "part.Base = 0",
 		}, "TestRuleStaleReplicaRefusesBatches", "wrong bytes"},
 		{"shard version check of repair", harness.Patch{
-			Path: "internal/node/shardstore/damage.go", Function: "applyPatch", Statement: "page.State.Version = shard.header.Version",
+			Path: "internal/node/shardstore/damage.go", Function: "applyPatch", Statement: "page.State.AppliedLSN = shard.header.AppliedLSN",
 		}, "TestRuleCopyIsNotOlderThanDestination", "wrong bytes"},
 		{"upper version bound of reads", harness.Patch{
 			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",

@@ -162,7 +162,7 @@ func (a *statusAuditor) checkShardCopies(current topology, claim, name string, c
 			if err != nil {
 				return err
 			}
-			if state.Version >= version && (!hasLostBlock || expectedCount == 1) || current.mayBeCorrupt[holder-1] {
+			if state.AppliedLSN >= version && (!hasLostBlock || expectedCount == 1) || current.mayBeCorrupt[holder-1] {
 				copyCount++
 			}
 		}
@@ -196,7 +196,7 @@ func (c *cluster) findLostBlock(node placement.NodeID, group *placement.Group, s
 			Route:      wire.Route{Name: state.Name, Generation: group.Generation},
 			FirstBlock: first, BlockCount: uint32(min(stripeSize, state.BlockCount-first)), MaxVersion: math.MaxUint64,
 		})
-		if err != nil || blocks.Version != state.Version {
+		if err != nil || blocks.AppliedLSN != state.AppliedLSN {
 			return false, err
 		}
 		if slices.Contains(blocks.Checksums, 0) {

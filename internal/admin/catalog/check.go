@@ -51,7 +51,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	highestVersions := map[shardKey]uint64{}
 	for _, state := range shardStates {
 		key := shardKey{state.Name, state.Shard}
-		highestVersions[key] = max(highestVersions[key], state.Version)
+		highestVersions[key] = max(highestVersions[key], state.AppliedLSN)
 	}
 	findLostShards := func(state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int) {
 		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(checkpoint.Size, state.Last.Size))) {

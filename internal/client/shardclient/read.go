@@ -74,7 +74,7 @@ func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wi
 				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
 					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
 					c.cluster.PostRequest(view, response.Node, transport.LaneControl, report)
-					return fmt.Errorf("replica at version %d, begun %d: %w", blocks.Version, blocks.Begun, err)
+					return fmt.Errorf("replica with applied LSN %d and maximum written LSN %d: %w", blocks.AppliedLSN, blocks.MaxWrittenLSN, err)
 				}
 				return err
 			},

@@ -232,7 +232,7 @@ func (s *modelSession) ReadBlocks(_ context.Context, read quorum.BlockRead, veri
 }
 
 func (r *modelReplica) readBlocks(read quorum.BlockRead) *wire.BlockRange {
-	reply := &wire.BlockRange{Version: r.version, Begun: r.begun}
+	reply := &wire.BlockRange{AppliedLSN: r.version, MaxWrittenLSN: r.begun}
 	for offset := range uint64(read.BlockCount) {
 		block := r.blocks[read.FirstBlock+offset]
 		reply.Checksums, reply.Data = append(reply.Checksums, block.checksum), append(reply.Data, block.content[:]...)

@@ -19,7 +19,7 @@ import (
 // An owner's next batch resolves that state at less cost, so the database must have none.
 func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Key, peerVersion uint64) error {
 	own, _ := r.store.GetState(key)
-	if own.Version <= peerVersion {
+	if own.AppliedLSN <= peerVersion {
 		return nil
 	}
 	checkpoints, isOwned, err := r.readCheckpoints(ctx, key.Name)
@@ -29,7 +29,7 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 	if isOwned || slices.ContainsFunc(checkpoints, func(c wire.Checkpoint) bool { return c.GetShardVersion(key.Shard) > peerVersion }) {
 		return nil
 	}
-	return r.store.DiscardVersion(key, own.Version)
+	return r.store.DiscardVersion(key, own.AppliedLSN)
 }
 
 // readCheckpoints returns those of a majority of the database's voters, and those that a load in their logs implies.

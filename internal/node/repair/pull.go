@@ -28,7 +28,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	var failures error
 	isIncomplete := false
 	for _, source := range t.sources {
-		if state, _ := r.store.GetState(t.key); state.Version >= source.version {
+		if state, _ := r.store.GetState(t.key); state.AppliedLSN >= source.version {
 			continue
 		}
 		// A version that only one replica has may not be checkpointed. Its lost block must then not
@@ -56,7 +56,7 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
 		}
-		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.Version {
+		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.AppliedLSN {
 			return nil
 		}
 		if err != nil && clock.Sleep(ctx, inFlightDelay) != nil {
@@ -91,7 +91,7 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 	for rest := page.Deltas; len(rest) > 0 && err == nil; {
 		var block delta.Block
 		if block, rest, err = delta.ParseBlock(rest); err == nil && len(block.Ranges) == 0 {
-			err = fmt.Errorf("%w: block %d at version %d", errLostBlock, block.Index, page.State.Version)
+			err = fmt.Errorf("%w: block %d at version %d", errLostBlock, block.Index, page.State.AppliedLSN)
 		}
 	}
 	return err

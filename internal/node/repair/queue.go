@@ -81,7 +81,7 @@ func (r *Repairer) queueTasks(tasks []task) {
 	for _, t := range tasks {
 		switch state, _ := r.store.GetState(t.key); {
 		case r.shortQueue.isRunning(t.key) || r.copyQueue.isRunning(t.key):
-		case state.Version == 0:
+		case state.AppliedLSN == 0:
 			copyTasks = append(copyTasks, t)
 		default:
 			shortTasks = append(shortTasks, t)

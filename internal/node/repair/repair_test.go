@@ -109,7 +109,7 @@ func TestRateLimitCountsBlocksOfZeros(t *testing.T) {
 		}
 		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
 		time.Sleep(5 * time.Second)
-		if state, _ := c.nodes[4].store.GetState(testKey); state.Begun == 0 || state.Version > 0 {
+		if state, _ := c.nodes[4].store.GetState(testKey); state.MaxWrittenLSN == 0 || state.AppliedLSN > 0 {
 			t.Errorf("after 5 s at 1 MiB/s the copy of 10 MiB has state %+v, expected an unfinished transfer", state)
 		}
 	})
@@ -122,8 +122,8 @@ func TestNodeThatServesCommitsStoresPagesInParts(t *testing.T) {
 		c.nodes[4].isServingCommits.Store(true)
 		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
 		for storedSize := uint64(0); storedSize < blockCount*placement.BlockSize; time.Sleep(time.Millisecond) {
-			if state, _ := c.nodes[4].store.GetState(testKey); state.Version > 0 && c.getCounter(4, "repair_pulled_bytes") < blockCount*placement.BlockSize {
-				t.Fatalf("the replica has version %d after %d bytes", state.Version, storedSize)
+			if state, _ := c.nodes[4].store.GetState(testKey); state.AppliedLSN > 0 && c.getCounter(4, "repair_pulled_bytes") < blockCount*placement.BlockSize {
+				t.Fatalf("the replica has version %d after %d bytes", state.AppliedLSN, storedSize)
 			}
 			previousSize := storedSize
 			if storedSize = c.getCounter(4, "repair_pulled_bytes"); storedSize > previousSize+partSize {

@@ -72,12 +72,12 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 		for _, state := range answer.shards {
 			key := shardstore.GetKey(&state)
 			local := cmp.Or(ownStates[key], &wire.ShardState{})
-			if tasks[key] == nil && (state.Version > local.Version || state.Epoch > local.Epoch) {
+			if tasks[key] == nil && (state.AppliedLSN > local.AppliedLSN || state.Epoch > local.Epoch) {
 				tasks[key] = &task{key: key}
 			}
 			if t := tasks[key]; t != nil {
-				t.version, t.epoch = max(t.version, state.Version), max(t.epoch, state.Epoch)
-				t.sources = append(t.sources, source{answer.node, state.Version})
+				t.version, t.epoch = max(t.version, state.AppliedLSN), max(t.epoch, state.Epoch)
+				t.sources = append(t.sources, source{answer.node, state.AppliedLSN})
 			}
 		}
 	}
@@ -102,7 +102,7 @@ func (r *Repairer) adoptEpoch(t *task) {
 
 func (r *Repairer) isBehind(t *task) bool {
 	state, _ := r.store.GetState(t.key)
-	return state.Version < t.version
+	return state.AppliedLSN < t.version
 }
 
 func (r *Repairer) isDamaged(key shardstore.Key) bool {
@@ -125,7 +125,7 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		}
 		replicaVersions[index] = make(map[shardstore.Key]uint64, len(answer.shards))
 		for _, state := range answer.shards {
-			replicaVersions[index][shardstore.GetKey(&state)] = state.Version
+			replicaVersions[index][shardstore.GetKey(&state)] = state.AppliedLSN
 		}
 	}
 	for _, state := range own {

@@ -44,7 +44,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				return
 			}
 			r.openStore(survivor.Load())
-			if version := r.getState().Version; version < acknowledged {
+			if version := r.getState().AppliedLSN; version < acknowledged {
 				t.Fatalf("crash at operation %d: version %d, expected at least %d", crashIndex, version, acknowledged)
 			}
 			r.requireLostBlocks(history)
@@ -97,7 +97,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 		case choice < 3:
 			history.CommitRandomly(120)
 		case choice < 5:
-			parts := history.CreateBatch(random.Uint64N(source.getState().Version+1), 10)
+			parts := history.CreateBatch(random.Uint64N(source.getState().AppliedLSN+1), 10)
 			steps = append(steps, func() (bool, error) {
 				part := parts[0]
 				parts = parts[1:]
@@ -128,7 +128,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 	}
 	history.CommitRandomly(120)
 	for _, target := range replicas {
-		require.NoError(t, history.WriteBatch(target.Store, target.getState().Version))
+		require.NoError(t, history.WriteBatch(target.Store, target.getState().AppliedLSN))
 		require.NoError(t, history.VerifyCurrent(target.Store))
 	}
 }

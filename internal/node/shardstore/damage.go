@@ -106,10 +106,10 @@ func (s *Store) PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) e
 
 func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) error {
 	next := shard.header
-	if page.State.Version < next.Version {
-		return fmt.Errorf("%w: the peer has version %d of %v, below %d", wire.StatusShardBehind, page.State.Version, shard.key, next.Version)
+	if page.State.AppliedLSN < next.AppliedLSN {
+		return fmt.Errorf("%w: the peer has version %d of %v, below %d", wire.StatusShardBehind, page.State.AppliedLSN, shard.key, next.AppliedLSN)
 	}
-	offered, err := shard.parseRun(page.Deltas, page.State.Begun)
+	offered, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
 	if err != nil {
 		return err
 	}
@@ -128,11 +128,11 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 		}
 	}
 	if len(deltas) > 0 {
-		patch, err := shard.parseRun(deltas, page.State.Begun)
+		patch, err := shard.parseRun(deltas, page.State.MaxWrittenLSN)
 		if err != nil {
 			return err
 		}
-		next.Begun = max(next.Begun, page.State.Begun)
+		next.MaxWrittenLSN = max(next.MaxWrittenLSN, page.State.MaxWrittenLSN)
 		if err := s.applyRun(shard, next, patch, next.BlockCount); err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 // DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.
 func (s *Store) DiscardVersion(key Key, version uint64) error {
 	return s.modifyShard(key, func(shard *shard) error {
-		if shard.header.Version != version {
+		if shard.header.AppliedLSN != version {
 			return nil
 		}
 		if err := s.resetShard(shard, errNoIntactCopy); err != nil {

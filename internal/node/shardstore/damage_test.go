@@ -104,7 +104,7 @@ func TestInvalidFileResetsVersion(t *testing.T) {
 				if _, err := history.VerifyReplica(r.Store); err != nil {
 					require.ErrorIs(t, err, wire.StatusCorrupt)
 				}
-				if state := r.getState(); state.Version != 0 || state.Epoch != 1 {
+				if state := r.getState(); state.AppliedLSN != 0 || state.Epoch != 1 {
 					t.Fatalf("state = %+v, expected version 0 and epoch 1", state)
 				}
 				require.NoError(t, r.pullFrom(peer))
@@ -138,7 +138,7 @@ func requireRecoveryFromLogDamage(t *testing.T, original, peer *replica, history
 			r := openReplica(t, fileSystem, lateFoldOptions)
 			_, err := history.VerifyReplica(r.Store)
 			require.NoError(t, err)
-			if r.getState().Version < history.GetLSN() {
+			if r.getState().AppliedLSN < history.GetLSN() {
 				loweredCount++
 				require.NoError(t, r.pullFrom(peer))
 			}
@@ -185,12 +185,12 @@ func TestLogOlderThanFileLosesNewerBlocks(t *testing.T) {
 	r.requireLostBlocks(history, 13)
 }
 
-func TestPatchFromNewerPeerRaisesBegun(t *testing.T) {
+func TestPatchFromNewerPeerRaisesMaxWrittenLSN(t *testing.T) {
 	r, peer, history := createPair(t, 48)
 	commitToAll(t, history, 13, peer)
 	r.ReportCorruption(testKey.Name, 13)
 	require.NoError(t, r.patchFrom(peer))
-	if state := r.getState(); state.Version != 1 || state.Begun != 2 {
+	if state := r.getState(); state.AppliedLSN != 1 || state.MaxWrittenLSN != 2 {
 		t.Errorf("state = %+v, expected version 1 and begun 2", state)
 	}
 	r.requireLostBlocks(history)

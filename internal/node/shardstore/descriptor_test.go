@@ -39,7 +39,7 @@ func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
 			require.Nil(t, r.ReadPointBlocks(request))
 			_, err := r.ReadBlocks(request)
 			require.ErrorIs(t, err, wire.StatusCorrupt)
-			require.Zero(t, r.getState().Version)
+			require.Zero(t, r.getState().AppliedLSN)
 		})
 	}
 }

@@ -49,8 +49,8 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &e.Name)
 	codec.CodeInteger(c, &e.Shard)
 	codec.CodeInteger(c, &e.Epoch)
-	codec.CodeInteger(c, &e.Version)
-	codec.CodeInteger(c, &e.Begun)
+	codec.CodeInteger(c, &e.AppliedLSN)
+	codec.CodeInteger(c, &e.MaxWrittenLSN)
 	codec.CodeInteger(c, &e.BlockCount)
 	codec.CodeInteger(c, &e.Serial)
 	codec.CodeInteger(c, &e.FoldedSerial)
@@ -71,7 +71,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		record.Stamp, record.Deltas = added.stamp, added.deltas
 	}
 	if record.FoldedSerial == record.Serial {
-		record.FoldedVersion = record.Version
+		record.FoldedVersion = record.AppliedLSN
 	}
 	const maxFieldsSize = 128
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
@@ -106,7 +106,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	if shard.headerLocation != nil {
 		obsolete = append(obsolete, *shard.headerLocation)
 	}
-	if next.Version != shard.header.Version {
+	if next.AppliedLSN != shard.header.AppliedLSN {
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
 	if next.FileExtent == 0 {

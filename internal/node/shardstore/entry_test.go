@@ -31,7 +31,7 @@ func TestSlotsNumberBlocksOfShardConsecutively(t *testing.T) {
 
 // FuzzReplayEntry opens a log with one arbitrary entry. A store that accepts it must serve the shard.
 func FuzzReplayEntry(f *testing.F) {
-	state := header{ShardState: wire.ShardState{Name: "name", Version: 1, Begun: 1, BlockCount: 2}, Serial: 1}
+	state := header{ShardState: wire.ShardState{Name: "name", AppliedLSN: 1, MaxWrittenLSN: 1, BlockCount: 2}, Serial: 1}
 	f.Add(codec.AppendValue(nil, &entry{header: state}))
 	f.Add(codec.AppendValue(nil, &entry{state, 1, delta.AppendWholeBlock(nil, 1, 1, make([]byte, blockSize))}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -53,7 +53,7 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, retainsSmallD
 	if len(retained) > 0 {
 		err = s.commitRetainedSlots(shard, next, retained)
 	} else {
-		next.FoldedVersion = folded.Version
+		next.FoldedVersion = folded.AppliedLSN
 		err = s.commitHeader(shard, next, nil, s.log.AppendCopy)
 	}
 	if err != nil {
@@ -100,7 +100,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 	}
 	defer file.closeFile()
 	noteTruncation(shard, file, state)
-	buffer := s.borrowWindow(shard, file, state.Begun, deltas)
+	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
 	if err := s.writeWindows(buffer, end, pace); err != nil {
 		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.

@@ -73,7 +73,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 		}
 	}
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
-	buffer := s.borrowWindow(shard, file, shard.header.Begun, newOverlay(shard.filter.selectRuns(shard.runs, blocks), blocks))
+	buffer := s.borrowWindow(shard, file, shard.header.MaxWrittenLSN, newOverlay(shard.filter.selectRuns(shard.runs, blocks), blocks))
 	defer s.returnWindow(buffer)
 	buffer.reportsDamage = mode.isByPath()
 	return read(buffer, blocks)
@@ -141,16 +141,16 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 	firstSlot := shard.countSlots(first)
 	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, mode, func(w *window, blocks span) error {
 		state := &shard.header
-		if state.Version < request.MinVersion {
+		if state.AppliedLSN < request.MinVersion {
 			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)
 		}
-		if state.Begun > request.MaxVersion {
-			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, request.MaxVersion)
+		if state.MaxWrittenLSN > request.MaxVersion {
+			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.MaxWrittenLSN, request.MaxVersion)
 		}
 		if data == nil {
 			data = make([]byte, count*blockSize)
 		}
-		result = &wire.BlockRange{Version: state.Version, Begun: state.Begun, Checksums: make([]uint64, count), Data: data}
+		result = &wire.BlockRange{AppliedLSN: state.AppliedLSN, MaxWrittenLSN: state.MaxWrittenLSN, Checksums: make([]uint64, count), Data: data}
 		for next := blocks.first; next < blocks.end; next = w.end {
 			offset := int(next - firstSlot)
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)

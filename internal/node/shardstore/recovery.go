@@ -77,7 +77,7 @@ func (s *Store) reconcileShards() error {
 			isReferenced[fileIndex] = true
 		}
 		if expectedCount := state.Serial - state.FoldedSerial; uint64(len(shard.runs)) != expectedCount {
-			state.Version = state.FoldedVersion
+			state.AppliedLSN = state.FoldedVersion
 			cause := fmt.Errorf("the log has %d of %d unfolded parts", len(shard.runs), expectedCount)
 			if err := s.lowerVersion(shard, state, cause); err != nil {
 				return err
@@ -110,7 +110,7 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 // resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
 	next := shard.header
-	next.Version, next.FileExtent = 0, 0
+	next.AppliedLSN, next.FileExtent = 0, 0
 	if err := s.lowerVersion(shard, next, cause); err != nil {
 		return err
 	}
@@ -120,9 +120,9 @@ func (s *Store) resetShard(shard *shard, cause error) error {
 // lowerVersion commits next without the shard's runs, and requests repair. The caller holds writeLock.
 func (s *Store) lowerVersion(shard *shard, next header, cause error) error {
 	s.options.Logger.Error("shard replica has lost data", "database", shard.key.Name, "shard", shard.key.Shard,
-		"version", shard.header.Version, "new_version", next.Version, "cause", cause)
+		"version", shard.header.AppliedLSN, "new_version", next.AppliedLSN, "cause", cause)
 	s.counters.loweredVersions.Add(1)
-	if next.FoldedSerial = next.Serial; next.Version == 0 {
+	if next.FoldedSerial = next.Serial; next.AppliedLSN == 0 {
 		next.BlockCount = 0
 	}
 	shard.stream = stream{}

@@ -49,7 +49,7 @@ func TestRetainedDeltasDoNotHideThoseThatArriveDuringTheFold(t *testing.T) {
 		for range 100 {
 			history.Commit(96, 12, 40, 88)
 		}
-		require.NoError(t, history.WriteBatch(r.Store, r.getState().Version))
+		require.NoError(t, history.WriteBatch(r.Store, r.getState().AppliedLSN))
 	})
 	r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
 		if operation == (memdisk.Operation{Kind: memdisk.OperationSync, Path: path}) {

@@ -28,14 +28,14 @@ type Transfer struct {
 	store   *Store
 	request wire.ReadChanges
 	// source is the peer's state in the first page. Blocks that the peer changes
-	// later are either copied or not, so they only raise Begun.
+	// later are either copied or not, so they only raise MaxWrittenLSN.
 	source *wire.ShardState
 }
 
 // StartTransfer begins a transfer at the replica's current version.
 func (s *Store) StartTransfer(key Key) *Transfer {
 	state, _ := s.GetState(key)
-	return &Transfer{store: s, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.Version}}
+	return &Transfer{store: s, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.AppliedLSN}}
 }
 
 // GetRequest returns the request for the next page.
@@ -56,7 +56,7 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 	if err := t.checkPageOrder(shard, page); err != nil {
 		return err
 	}
-	added, err := shard.parseRun(page.Deltas, page.State.Begun)
+	added, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
 	if err != nil {
 		return err
 	}
@@ -65,9 +65,9 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		t.source = &source
 	}
 	next := shard.header
-	next.Epoch, next.Begun = max(next.Epoch, page.State.Epoch), max(next.Begun, page.State.Begun)
+	next.Epoch, next.MaxWrittenLSN = max(next.Epoch, page.State.Epoch), max(next.MaxWrittenLSN, page.State.MaxWrittenLSN)
 	if page.IsLastPage {
-		next.Version, next.BlockCount = t.source.Version, t.source.BlockCount
+		next.AppliedLSN, next.BlockCount = t.source.AppliedLSN, t.source.BlockCount
 	}
 	if added != nil {
 		// The marks precede the version, so that no one sees the version without the damage.
@@ -87,14 +87,14 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 }
 
 func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
-	version := shard.header.Version
+	version := shard.header.AppliedLSN
 	switch {
-	case page.State.Version <= version:
-		return fmt.Errorf("%w: %v has version %d, and the peer %d", wire.StatusShardAhead, shard.key, version, page.State.Version)
+	case page.State.AppliedLSN <= version:
+		return fmt.Errorf("%w: %v has version %d, and the peer %d", wire.StatusShardAhead, shard.key, version, page.State.AppliedLSN)
 	case version < t.request.Since || t.source != nil && shard.stream.transfer != t:
 		return fmt.Errorf("%w: %v changed during a transfer since version %d", wire.StatusOutOfSequence, shard.key, t.request.Since)
-	case t.source != nil && page.State.Version < t.source.Version:
-		return fmt.Errorf("%w: the peer's version of %v fell from %d to %d", wire.StatusOutOfSequence, shard.key, t.source.Version, page.State.Version)
+	case t.source != nil && page.State.AppliedLSN < t.source.AppliedLSN:
+		return fmt.Errorf("%w: the peer's version of %v fell from %d to %d", wire.StatusOutOfSequence, shard.key, t.source.AppliedLSN, page.State.AppliedLSN)
 	case !page.IsLastPage && page.NextBlock <= t.request.FirstBlock:
 		return fmt.Errorf("%w: page from block %d continues at block %d", wire.StatusInvalid, t.request.FirstBlock, page.NextBlock)
 	}
@@ -104,7 +104,7 @@ func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
 // lockForPeer is lockShard for a write of blocks from page.
 func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
 	state := &page.State
-	if GetKey(state) != key || state.Version > state.Begun || state.Begun > maxStamp || state.BlockCount > maxBlockCount {
+	if GetKey(state) != key || state.AppliedLSN > state.MaxWrittenLSN || state.MaxWrittenLSN > maxStamp || state.BlockCount > maxBlockCount {
 		return nil, fmt.Errorf("%w: page for %v has state %+v", wire.StatusInvalid, key, *state)
 	}
 	if err := s.waitForMemory(len(page.Deltas)); err != nil {
@@ -124,7 +124,7 @@ func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
 // DropShard deletes a replica with its epoch, unless its version is above maxVersion.
 func (s *Store) DropShard(key Key, maxVersion uint64) error {
 	return s.modifyShard(key, func(shard *shard) error {
-		if version := shard.header.Version; version > maxVersion {
+		if version := shard.header.AppliedLSN; version > maxVersion {
 			return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
 		}
 		// The file goes first: once the drop is published, a new replica can create the same path.

@@ -36,5 +36,5 @@ func TestInspectionEmptiesReplicaWithInvalidHeader(t *testing.T) {
 	path, _, _ := r.GetBlockLocation(testKey, 40)
 	require.NoError(t, r.fileSystem.FlipBit(path, 0))
 	r.requireTruncation(false)
-	require.Zero(t, r.getState().Version)
+	require.Zero(t, r.getState().AppliedLSN)
 }

@@ -61,9 +61,9 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 		return err
 	}
 	next := shard.header
-	next.Begun = part.Target
+	next.MaxWrittenLSN = part.Target
 	if part.IsLast {
-		next.Version, next.BlockCount = part.Target, part.BlockCount
+		next.AppliedLSN, next.BlockCount = part.Target, part.BlockCount
 	}
 	if err := s.applyRun(shard, next, added, part.BlockCount); err != nil {
 		return err
@@ -79,12 +79,12 @@ func (s *Store) checkPartOrder(shard *shard, part *wire.ShardPart) (isApplied bo
 	state, current := &shard.header, &shard.stream
 	isSameStream := current.id == part.StreamID && current.target == part.Target
 	switch {
-	case state.Version >= part.Target:
+	case state.AppliedLSN >= part.Target:
 		return true, nil
-	case state.Version < part.Base:
+	case state.AppliedLSN < part.Base:
 		return false, s.refuseBehind(shard, part.Base, part.Target)
-	case state.Begun > part.Target:
-		return false, fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.Begun, part.Target)
+	case state.MaxWrittenLSN > part.Target:
+		return false, fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.MaxWrittenLSN, part.Target)
 	case isSameStream && part.Index < current.nextIndex:
 		return true, nil
 	case part.Index == 0 || isSameStream && part.Index == current.nextIndex:
@@ -99,7 +99,7 @@ func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
 	if shard.refusedTarget.Swap(target) != target {
 		channels.Notify(s.repairSignal)
 	}
-	return fmt.Errorf("%w: %v has version %d, below %d", wire.StatusShardBehind, shard.key, shard.header.Version, minVersion)
+	return fmt.Errorf("%w: %v has version %d, below %d", wire.StatusShardBehind, shard.key, shard.header.AppliedLSN, minVersion)
 }
 
 // applyRun durably applies added, which may be nil, as a step toward a version

@@ -228,7 +228,7 @@ func TestReadsAreSnapshotsDuringWritesAndFolds(t *testing.T) {
 	var goroutines sync.WaitGroup
 	for range 2 {
 		goroutines.Go(func() {
-			for !t.Failed() && r.getState().Version < history.GetLSN() {
+			for !t.Failed() && r.getState().AppliedLSN < history.GetLSN() {
 				if lostBlocks, err := history.VerifyReplica(r.Store); err != nil || len(lostBlocks) > 0 {
 					t.Errorf("concurrent read: lost blocks %v, error %v", lostBlocks, err)
 				}

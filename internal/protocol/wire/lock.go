@@ -212,7 +212,7 @@ func (*ListLocks) GetType() Type { return 16 }
 type LockList struct {
 	Locks      []LockState
 	IsLastPage bool
-	// IsVoter is false if the member answers from a disk that it has not caught up since its restart.
+	// IsVoter is false if the member answers from its disk and has not caught up since its restart.
 	IsVoter bool
 	// Disks is set in the answer to a node.
 	Disks DiskEvidence

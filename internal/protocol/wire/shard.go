@@ -6,14 +6,14 @@ import (
 )
 
 // ShardState describes one replica of a shard. Each of its blocks has the
-// content of some LSN in [Version, Begun].
+// content of some LSN in [AppliedLSN, MaxWrittenLSN].
 type ShardState struct {
-	Name    string
-	Shard   placement.ShardIndex
-	Epoch   uint64
-	Version uint64
-	Begun   uint64
-	// BlockCount is the size of the whole database at Version, in blocks.
+	Name          string
+	Shard         placement.ShardIndex
+	Epoch         uint64
+	AppliedLSN    uint64
+	MaxWrittenLSN uint64
+	// BlockCount is the size of the whole database at AppliedLSN, in blocks.
 	BlockCount uint64
 }
 
@@ -22,8 +22,8 @@ func (s *ShardState) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &s.Name)
 	codec.CodeInteger(c, &s.Shard)
 	codec.CodeInteger(c, &s.Epoch)
-	codec.CodeInteger(c, &s.Version)
-	codec.CodeInteger(c, &s.Begun)
+	codec.CodeInteger(c, &s.AppliedLSN)
+	codec.CodeInteger(c, &s.MaxWrittenLSN)
 	codec.CodeInteger(c, &s.BlockCount)
 }
 
@@ -94,7 +94,7 @@ type ReadBlocks struct {
 	BlockCount uint32
 	// MinVersion is the lowest ShardState.Version that may answer.
 	MinVersion uint64
-	// MaxVersion is the highest ShardState.Begun that may answer.
+	// MaxVersion is the highest ShardState.MaxWrittenLSN that may answer.
 	MaxVersion uint64
 }
 
@@ -110,10 +110,10 @@ func (r *ReadBlocks) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*ReadBlocks) GetType() Type { return 32 }
 
-// BlockRange holds consecutive blocks, each with the content of some LSN in [Version, Begun].
+// BlockRange holds consecutive blocks, each with the content of some LSN in [AppliedLSN, MaxWrittenLSN].
 type BlockRange struct {
-	Version uint64
-	Begun   uint64
+	AppliedLSN    uint64
+	MaxWrittenLSN uint64
 	// Checksums has one element for each requested block. It is 0 for a block
 	// that the replica lacks or found corrupt, whose bytes in Data are meaningless.
 	Checksums []uint64
@@ -122,8 +122,8 @@ type BlockRange struct {
 
 // CodeFields implements codec.Value.
 func (b *BlockRange) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &b.Version)
-	codec.CodeInteger(c, &b.Begun)
+	codec.CodeInteger(c, &b.AppliedLSN)
+	codec.CodeInteger(c, &b.MaxWrittenLSN)
 	codec.CodeSlice(c, &b.Checksums, codec.CodeFixed64)
 	codec.CodeBytes(c, &b.Data)
 }

@@ -118,7 +118,7 @@ func (h *History) WriteBatch(store *shardstore.Store, base uint64) error {
 }
 
 // VerifyReplica reads every block of the replica. It returns an error unless each
-// one is lost or has the content of some LSN in [Version, Begun]. A block that one
+// one is lost or has the content of some LSN in [Version, MaxWrittenLSN]. A block that one
 // of those versions lacks can have any content, since every reader overlays it whole.
 func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, err error) {
 	state, _ := store.GetState(h.Key)
@@ -132,7 +132,7 @@ func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, e
 		}
 		for offset, checksum := range result.Checksums {
 			index, content := first+uint64(offset), result.Data[offset*placement.BlockSize:][:placement.BlockSize]
-			versions := h.commits[result.Version : result.Begun+1]
+			versions := h.commits[result.AppliedLSN : result.MaxWrittenLSN+1]
 			switch {
 			case slices.ContainsFunc(versions, func(c commit) bool { return index >= uint64(len(c.blocks)) }):
 			case checksum == 0:
@@ -140,7 +140,7 @@ func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, e
 			case checksum != delta.ComputeChecksum(delta.GetSeed(h.Key.Name), index, content):
 				return nil, fmt.Errorf("block %d of %v does not match checksum %x", index, h.Key, checksum)
 			case !slices.ContainsFunc(versions, func(c commit) bool { return bytes.Equal(c.blocks[index], content) }):
-				return nil, fmt.Errorf("block %d of %v has no content of versions [%d, %d]", index, h.Key, result.Version, result.Begun)
+				return nil, fmt.Errorf("block %d of %v has no content of versions [%d, %d]", index, h.Key, result.AppliedLSN, result.MaxWrittenLSN)
 			}
 		}
 	}
@@ -149,7 +149,7 @@ func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, e
 
 // VerifyCurrent returns an error unless the replica has exactly the latest version, with no lost block.
 func (h *History) VerifyCurrent(store *shardstore.Store) error {
-	if state, _ := store.GetState(h.Key); state.Version != h.GetLSN() || state.BlockCount != uint64(h.GetBlockCount()) {
+	if state, _ := store.GetState(h.Key); state.AppliedLSN != h.GetLSN() || state.BlockCount != uint64(h.GetBlockCount()) {
 		return fmt.Errorf("replica has state %+v, expected version %d with %d blocks", state, h.GetLSN(), h.GetBlockCount())
 	}
 	lostBlocks, err := h.VerifyReplica(store)
