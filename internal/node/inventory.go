@@ -70,11 +70,10 @@ func (n *Node) isVoter(index placement.GroupIndex) bool {
 	return g.IsVoter(n.clusterMap.Load().Groups[index], n.options.ID)
 }
 
-// readRequiredCheckpoint returns the stored checkpoint, or the one that the commit of a load implies.
-// That commit is the second record above the checkpoint of an empty database.
+// readRequiredCheckpoint returns the stored checkpoint, or the one that the commit of a bulk load implies.
 func readRequiredCheckpoint(database *logstore.Database, layout placement.Layout) wire.Checkpoint {
 	_, checkpoint, last := database.GetState()
-	commitLSN := checkpoint.LSN + 2
+	commitLSN := checkpoint.GetBulkLoadCommitLSN()
 	if checkpoint.Size > 0 || last.LSN < commitLSN {
 		return checkpoint
 	}
@@ -84,8 +83,9 @@ func readRequiredCheckpoint(database *logstore.Database, layout placement.Layout
 	}
 	for _, entry := range page.Entries {
 		// The checksum identifies the payload without a read from the disk.
-		if entry.Record.Payload = wire.EncodeLoadCommit(); entry.Record.ComputeChecksum() == entry.Record.Checksum {
-			return page.Checkpoint.ApplyLoad(entry.Record.Position, layout)
+		entry.Record.RestoreBulkLoadCommit()
+		if implied := page.Checkpoint.FindBulkLoad(layout, entry.Record); implied != nil {
+			return *implied
 		}
 	}
 	return page.Checkpoint

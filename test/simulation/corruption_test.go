@@ -199,12 +199,12 @@ func TestRuleCorruptReplicaKeepsCheckpointedVersion(t *testing.T) {
 	})
 }
 
-// The same holds for a load of which only the log knows.
-func TestRuleCorruptReplicaKeepsLoadedVersion(t *testing.T) {
+// The same holds for a bulk load of which only the log knows.
+func TestRuleCorruptReplicaKeepsBulkLoadVersion(t *testing.T) {
 	runScenarioWith(t, foldImmediately, func(s *scenario) {
 		var intentLSN uint64
 		version := s.corruptLastCopy(func(owner *session) {
-			commit := owner.requireLoad()
+			commit := owner.requireBulkLoad()
 			intentLSN = owner.volume.GetStatus().LSN
 			s.blockCheckpoints()
 			s.requireSuccess("commit", commit())

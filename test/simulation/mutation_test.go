@@ -56,18 +56,18 @@ func listMutations() []mutation {
 		{"catch-up of chunks", harness.Patch{
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndCopied", "read the chunk"},
-		{"exclusion of checkpoints during a load", harness.Patch{
-			Path: "internal/client/volume/state.go", Function: "sealBacklog", Statement: "s.overlay.endsWithLoadIntent = false",
-		}, "TestRuleNoCheckpointRunsDuringLoad", "number of parts after the load"},
-		{"fence of a load's shards", harness.Patch{
+		{"exclusion of checkpoints during a bulk load", harness.Patch{
+			Path: "internal/client/volume/state.go", Function: "sealBacklog", Statement: "s.overlay.endsWithBulkLoadIntent = false",
+		}, "TestRuleNoCheckpointRunsDuringBulkLoad", "number of parts after the bulk load"},
+		{"fence of a bulk load's shards", harness.Patch{
 			Path: "internal/client/quorum/takeover.go", Function: "countUsedShards", Statement: "return s.lease.Layout.CountShards(recovery.Checkpoint.Size)",
-		}, "TestRuleTakeoverFencesLoad", "number of fences"},
-		{"shard versions of a load", harness.Patch{
-			Path: "internal/protocol/wire/load.go", Function: "ApplyLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
-		}, "TestRuleLoadSetsShardVersions", "A claims the checkpoint"},
+		}, "TestRuleTakeoverFencesBulkLoad", "number of fences"},
+		{"shard versions of a bulk load", harness.Patch{
+			Path: "internal/protocol/wire/bulk_load.go", Function: "ApplyBulkLoad", Statement: "return Checkpoint{Position: position, ShardVersions: v.ShardVersions}",
+		}, "TestRuleBulkLoadSetsShardVersions", "A claims the checkpoint"},
 		{"load check of a discard", harness.Patch{
 			Path: "internal/node/repair/discard.go", Function: "readCheckpoints", Statement: "return nil, false, nil",
-		}, "TestRuleCorruptReplicaKeepsLoadedVersion", "version of shard 0 on A"},
+		}, "TestRuleCorruptReplicaKeepsBulkLoadVersion", "version of shard 0 on A"},
 		{"audit before the end of a move", harness.Patch{
 			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
 		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},

@@ -25,7 +25,7 @@ type workload struct {
 	maxIdleTime time.Duration
 	// maxOperationCount bounds the length of a session.
 	maxOperationCount int
-	hasLoads          bool
+	hasBulkLoads      bool
 	// burstInterval, unless it is 0, aligns the operations on all databases, so that their records share frames.
 	burstInterval time.Duration
 	workers       sync.WaitGroup
@@ -36,11 +36,11 @@ type workload struct {
 	startCount int
 }
 
-func startWorkload(ctx context.Context, c *cluster, random generator, hasLoads bool) *workload {
+func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoads bool) *workload {
 	w := &workload{
 		cluster: c, ctx: ctx, isRecovered: make(chan struct{}), random: random, clients: make([]*client, 2+random.IntN(3)),
 		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
-		maxOperationCount: drawElement(random, 20, 120, 120), hasLoads: hasLoads,
+		maxOperationCount: drawElement(random, 20, 120, 120), hasBulkLoads: hasBulkLoads,
 	}
 	databaseCount := 1 + random.IntN(3)
 	if random.drawBool(0.2) {
@@ -160,8 +160,8 @@ func (w *worker) runSession(s *session) {
 			err = s.verifyContent()
 		case choice < 60:
 			err = s.verifyRange(w.random.IntN(len(s.content)+1), 1+w.random.drawSkewed(8*blockSize, 4), s.content)
-		case choice < 80 && w.hasLoads:
-			err = w.runLoad(s)
+		case choice < 80 && w.hasBulkLoads:
+			err = w.runBulkLoad(s)
 		default:
 			err = w.runTransaction(s)
 		}
@@ -211,12 +211,12 @@ func (w *worker) runTransaction(s *session) error {
 	})
 }
 
-// runLoad abandons a quarter of its loads.
-func (w *worker) runLoad(s *session) error {
+// runBulkLoad abandons a quarter of its bulk loads.
+func (w *worker) runBulkLoad(s *session) error {
 	if err := s.removeContent(); err != nil {
 		return err
 	}
-	commit, err := s.stageLoad(w.createBytes(headerSize + w.random.IntN(w.maxSize-headerSize)))
+	commit, err := s.stageBulkLoad(w.createBytes(headerSize + w.random.IntN(w.maxSize-headerSize)))
 	if err != nil || w.random.drawBool(0.25) || !w.sleepRandomly(w.maxIdleTime, 8) {
 		return err
 	}

@@ -73,10 +73,10 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 				if state.RemainingLease > 0 {
 					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
 				}
-				loadCheckpoint, err := c.client.VerifyLog(ctx, state.Name)
-				// A later load may have followed the listing of the shards.
-				if loadCheckpoint != nil && loadCheckpoint.LSN <= state.Last.LSN {
-					damage.LostShards = findLostShards(&state, loadCheckpoint)
+				bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name)
+				// A later bulk load may have followed the listing of the shards.
+				if bulkLoadCheckpoint != nil && bulkLoadCheckpoint.LSN <= state.Last.LSN {
+					damage.LostShards = findLostShards(&state, bulkLoadCheckpoint)
 				}
 				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
 					return nil

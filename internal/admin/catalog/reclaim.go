@@ -90,7 +90,7 @@ func isInterrupted(state wire.LockState) bool {
 	return isIncomplete(state) && state.RemainingLease == 0
 }
 
-// discardUpload frees the space of a transaction or a load that has not committed. The
+// discardUpload frees the space of a transaction or a bulk load that has not committed. The
 // barrier of another open takes the LSN of the commit, and its checkpoint then removes the data.
 func (c *Catalog) discardUpload(ctx context.Context, name string) error {
 	options := quorum.OpenOptions{Creates: true, DefersCreation: true, LockTimeout: new(time.Duration(0))}

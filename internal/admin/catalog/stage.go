@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// minLoadSize is the size in bytes from which a load is faster than a transaction; see journal/load.md.
-	minLoadSize        = 1 << 20
+	// minBulkLoadSize is the size in bytes from which a bulk load is faster than a transaction; see journal/load.md.
+	minBulkLoadSize    = 1 << 20
 	uploadPollInterval = 100 * time.Millisecond
 )
 
@@ -23,15 +23,15 @@ type stagedContent struct {
 	commit func() error
 }
 
-// stageContent uses a load if it can. The shards of a database that has content must keep that until the commit.
+// stageContent uses a bulk load if it can. The shards of a database that has content must keep that until the commit.
 func stageContent(ctx context.Context, database *volume.Volume, source *io.SectionReader, progress *Progress) (stagedContent, error) {
-	if database.GetSize() == 0 && source.Size() >= minLoadSize {
-		return stageLoad(ctx, database, source, progress)
+	if database.GetSize() == 0 && source.Size() >= minBulkLoadSize {
+		return stageBulkLoad(ctx, database, source, progress)
 	}
 	return stageTransaction(ctx, database, source, progress)
 }
 
-func stageLoad(ctx context.Context, database *volume.Volume, source *io.SectionReader, progress *Progress) (staged stagedContent, err error) {
+func stageBulkLoad(ctx context.Context, database *volume.Volume, source *io.SectionReader, progress *Progress) (staged stagedContent, err error) {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.Go(func() (err error) {
 		staged.hash, err = copyContent(ctx, copyPass{source: source, size: source.Size(), isSequential: true}, progress)
@@ -39,7 +39,7 @@ func stageLoad(ctx context.Context, database *volume.Volume, source *io.SectionR
 	})
 	readers.Go(func() error {
 		return runUpload(database, source.Size(), progress, func() error {
-			load, err := database.StageLoad(ctx, source, source.Size())
+			load, err := database.StageBulkLoad(ctx, source, source.Size())
 			staged.commit = load.Commit
 			return err
 		})

@@ -37,7 +37,7 @@ func (w *Writer) moveLog(next placement.LogGroup, timeout time.Duration) error {
 	return w.appendOwnRecord(next, timeout)
 }
 
-// isNextLSNReserved reports whether the next record may have to be the index of chunks, or a record of a load.
+// isNextLSNReserved reports whether the next record may have to be the index of chunks, or a record of a bulk load.
 func (w *Writer) isNextLSNReserved() bool {
 	last := w.getCommitted()
 	return w.chunkLSN > last.LSN || last.Size == 0

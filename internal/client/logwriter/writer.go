@@ -113,7 +113,7 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 	return record.Position, nil
 }
 
-// chooseNextGroup keeps the log of an empty database at home, where repair looks for the records of a load.
+// chooseNextGroup keeps the log of an empty database at home, where repair looks for the records of a bulk load.
 func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 	view := w.client.GetView()
 	if size == 0 || view.Settings.ClusterVersion < placement.MovableLogVersion {

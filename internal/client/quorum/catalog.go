@@ -73,15 +73,13 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 }
 
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
-// loadCheckpoint is the checkpoint that a load in the log implies, or nil.
-func (c *Client) VerifyLog(ctx context.Context, name string) (loadCheckpoint *wire.Checkpoint, err error) {
+// bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
+func (c *Client) VerifyLog(ctx context.Context, name string) (bulkLoadCheckpoint *wire.Checkpoint, err error) {
 	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false))
 	if log != nil {
-		if index := slices.IndexFunc(log.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }); index >= 0 {
-			loadCheckpoint = new(log.Checkpoint.ApplyLoad(log.Records[index].Position, c.cluster.GetView().Layout))
-		}
+		bulkLoadCheckpoint = log.Checkpoint.FindBulkLoad(c.cluster.GetView().Layout, log.Records...)
 	}
-	return loadCheckpoint, err
+	return bulkLoadCheckpoint, err
 }
 
 // ListShardStates returns the state of each shard on each of its holders. They must all answer,

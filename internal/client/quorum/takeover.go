@@ -50,11 +50,11 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, prefet
 }
 
 // countUsedShards returns how many shards an earlier owner can have written.
-// Batches hold only blocks below a committed size, or that of a load's intent.
+// Batches hold only blocks below a committed size, or that of a bulk load's intent.
 func (s *Session) countUsedShards(recovery *Recovery) int {
 	size := recovery.Checkpoint.Size
 	for _, record := range recovery.Records {
-		size = max(size, record.Size, wire.DecodeLoadIntent(record.Payload))
+		size = max(size, record.Size, wire.DecodeBulkLoadIntent(record.Payload))
 	}
 	count := s.lease.Layout.CountShards(size)
 	for shard, version := range recovery.Checkpoint.ShardVersions {

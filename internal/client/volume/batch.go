@@ -38,7 +38,7 @@ type cursor struct {
 	size int
 	// chunks supplies further changes.
 	chunks []chunkReference
-	// spill is that of the layer. source is set instead for a load, whose chunks exist only there and have no id.
+	// spill is that of the layer. source is set instead for a bulk load, whose chunks exist only there and have no id.
 	spill  *spillfile.File
 	source io.ReaderAt
 	// buffer holds the chunk last built from spill or source.
@@ -99,7 +99,7 @@ func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks 
 	return layout.GetStripe(blocks.first)+stripeDistance <= layout.GetStripe(blocks.end-1)
 }
 
-// batchWriter writes the batches of checkpoints and loads to the shards.
+// batchWriter writes the batches of checkpoints and bulk loads to the shards.
 type batchWriter struct {
 	*database
 	// stopCtx ends when the volume starts to close.

@@ -219,8 +219,8 @@ func (c *checkpointer) writeBacklog(ctx context.Context) (wire.Checkpoint, error
 	return checkpoint, nil
 }
 
-// adoptLoad calls appendCommit while no checkpoint runs, then requests the checkpoint that stores the load's shard versions.
-func (c *checkpointer) adoptLoad(appendCommit func() error) error {
+// adoptBulkLoad calls appendCommit while no checkpoint runs, then requests the checkpoint that stores the bulk load's shard versions.
+func (c *checkpointer) adoptBulkLoad(appendCommit func() error) error {
 	if err := c.running.Acquire(c.ctx, 1); err != nil {
 		return fmt.Errorf("database %q: %w", c.name, ErrClosed)
 	}

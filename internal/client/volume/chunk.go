@@ -18,7 +18,7 @@ func (d *database) getChunkStore() chunkStore { return chunkStore{d} }
 
 // encodeChunk appends to dst the chunk of the blocks that visitBlocks supplies.
 func (s chunkStore) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
-	dst = append(dst, formatDeltas)
+	dst = append(dst, byte(wire.RecordDeltas))
 	err := visitBlocks(func(index uint64, content []byte) {
 		dst = delta.AppendWholeBlock(dst, index, delta.ComputeChecksum(s.checksumSeed, index, content), content)
 	})

@@ -14,7 +14,7 @@ import (
 //   - blockStream encodes the deltas of whole, ascending blocks as they are written;
 //   - inlineEncoder encodes those of any other small transaction from dirtyBlocks;
 //   - uploadChunks stores a large transaction in chunks, and the record indexes them;
-//   - a Load writes to the shards, and its two records hold no blocks.
+//   - a BulkLoad writes to the shards, and its two records hold no blocks.
 type committer struct {
 	*database
 	state        *committedState
@@ -89,7 +89,7 @@ func (c *committer) installRecord(position wire.Position, content commit) {
 
 // updateCacheLocked gives each block that content changes its new bytes in the cache, or removes it.
 func (c *committer) updateCacheLocked(content commit) {
-	if content.commitsLoad {
+	if content.kind == wire.RecordBulkLoadCommit {
 		c.state.dropCacheLocked()
 	}
 	if content.chunks != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	maxRetainedBufferSize = 32 << 10
 )
 
-// inlineEncoder turns a transaction's blocks into a payload in formatDeltas.
+// inlineEncoder turns a transaction's blocks into a payload of kind wire.RecordDeltas.
 type inlineEncoder struct {
 	*database
 	state       *committedState
@@ -26,7 +27,7 @@ type inlineEncoder struct {
 	reservedSize int64
 }
 
-func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], formatDeltas) }
+func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], byte(wire.RecordDeltas)) }
 
 // getPayload returns the deltas since startPayload. They are valid until the next call of it.
 func (e *inlineEncoder) getPayload() []byte {

@@ -17,7 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-var seedCount = flag.Uint64("seeds", 120, "number of seeds for TestVolumeMatchesModel; every second run of 60 has loads")
+var seedCount = flag.Uint64("seeds", 120, "number of seeds for TestVolumeMatchesModel; every second run of 60 has bulk loads")
 
 const maxModelSize = 48 * blockSize
 
@@ -73,7 +73,7 @@ func runModel(t *testing.T, seed uint64) {
 	for range 80 {
 		switch choice := random.IntN(20); {
 		case choice < 2 && seed/60%2 == 1:
-			r.runLoad()
+			r.runBulkLoad()
 		case choice < 13:
 			r.runTransaction()
 		case choice < 16:
@@ -189,8 +189,8 @@ func (r *modelRun) runTransaction() {
 	}
 }
 
-// runLoad empties the volume first, and abandons a third of its loads.
-func (r *modelRun) runLoad() {
+// runBulkLoad empties the volume first, and abandons a third of its bulk loads.
+func (r *modelRun) runBulkLoad() {
 	transaction := r.volume.Begin()
 	defer transaction.Rollback()
 	if r.isSuccess(transaction.Truncate(0)) {
@@ -200,7 +200,7 @@ func (r *modelRun) runLoad() {
 		return
 	}
 	content := generateBytes(r.random.Uint64(), 1+r.random.IntN(maxModelSize))
-	load, err := r.volume.StageLoad(r.t.Context(), bytes.NewReader(content), int64(len(content)))
+	load, err := r.volume.StageBulkLoad(r.t.Context(), bytes.NewReader(content), int64(len(content)))
 	time.Sleep(time.Millisecond << r.random.IntN(18))
 	if r.isSuccess(err) && r.random.IntN(3) > 0 {
 		r.commitContent(load.Commit, content)

@@ -21,7 +21,7 @@ const (
 type layer struct {
 	// position is that of the last record.
 	position wire.Position
-	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, a load's intent included.
+	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, a bulk load's intent included.
 	initialSize, maxSize uint64
 	chunks               *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
@@ -57,8 +57,8 @@ type overlay struct {
 	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
 	checkpoint wire.Checkpoint
 	head       wire.Position
-	// endsWithLoadIntent says that the record at head is the intent of a load.
-	endsWithLoadIntent bool
+	// endsWithBulkLoadIntent says that the record at head is the intent of a bulk load.
+	endsWithBulkLoadIntent bool
 	// sealedLayers, oldest first, are immutable and may be used without a lock.
 	sealedLayers []*layer
 	// activeLayer, if not nil, follows sealedLayers and receives new records.
@@ -92,16 +92,16 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
 	active.memorySize += memorySize
 	o.memorySize += memorySize
-	active.maxSize = max(active.maxSize, position.Size, content.loadSize)
+	active.maxSize = max(active.maxSize, position.Size, content.bulkLoadSize)
 	active.position, o.head = position, position
 	if content.chunks != nil {
 		o.chunkedBlockCount += content.chunks.blockCount
 		o.sealLayers()
 	}
-	o.endsWithLoadIntent = content.loadSize > 0
-	if content.commitsLoad {
+	o.endsWithBulkLoadIntent = content.kind == wire.RecordBulkLoadIntent
+	if content.kind == wire.RecordBulkLoadCommit {
 		o.sealLayers()
-		o.advanceCheckpoint(o.checkpoint.ApplyLoad(position, o.layout))
+		o.advanceCheckpoint(o.checkpoint.ApplyBulkLoad(position, o.layout))
 	}
 }
 

@@ -10,17 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// The payload of a record is empty if no block changed. Otherwise its first
-// byte is one of these formats, or of a load's in package wire. The record's checksum covers the payload, and
-// a chunk's identifier covers the chunk.
-const (
-	// formatDeltas is followed by block deltas (package delta) in ascending
-	// block order. A chunk has this format too, with whole blocks of one shard.
-	formatDeltas = 1
-	// formatChunkIndex is followed by a chunkIndex (package codec).
-	formatChunkIndex = 2
-)
-
 // chunkReference says that a chunk holds some of the blocks in [firstBlock, lastBlock].
 type chunkReference struct {
 	id                    wire.ChunkID
@@ -55,13 +44,14 @@ type change struct {
 	previous *change
 }
 
-// commit is a decoded payload. At most one of changes, chunks, loadSize and commitsLoad is set.
+// commit is a decoded payload. kind says which of changes, chunks and bulkLoadSize is set.
 type commit struct {
+	kind    wire.RecordKind
 	changes []change
 	chunks  *chunkIndex
-	// loadSize is the size in bytes that the intent of a load names.
-	loadSize    uint64
-	commitsLoad bool
+	// bulkLoadSize is the size in bytes that the intent of a bulk load names.
+	bulkLoadSize uint64
+	commitsLoad  bool
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *spillfile.File
 	// payloadSize is the number of bytes in changes.
@@ -69,34 +59,35 @@ type commit struct {
 }
 
 // decodePayload decodes the payload of a record. The result aliases payload, and reuses the memory of scratch.
-func decodePayload(payload []byte, layout placement.Layout, scratch []change) (commit, error) {
-	if len(payload) == 0 {
-		return commit{}, nil
+func decodePayload(payload []byte, layout placement.Layout, scratch []change) (content commit, err error) {
+	content.kind = wire.GetRecordKind(payload)
+	switch content.kind {
+	case wire.RecordEmpty, wire.RecordBulkLoadCommit:
+	case wire.RecordBulkLoadIntent:
+		content.bulkLoadSize = wire.DecodeBulkLoadIntent(payload)
+	case wire.RecordChunkIndex:
+		content.chunks, err = decodeChunkIndex(payload[1:], layout)
+	default:
+		content.payloadSize = len(payload)
+		content.changes, err = decodeDeltas(payload, scratch)
 	}
-	if size, isCommit := wire.DecodeLoadIntent(payload), wire.IsLoadCommit(payload); size > 0 || isCommit {
-		return commit{loadSize: size, commitsLoad: isCommit}, nil
-	}
-	if payload[0] == formatChunkIndex {
-		return decodeChunkIndex(payload[1:], layout)
-	}
-	changes, err := decodeDeltas(payload, scratch)
-	return commit{changes: changes, payloadSize: len(payload)}, err
+	return content, err
 }
 
-func decodeChunkIndex(data []byte, layout placement.Layout) (commit, error) {
+func decodeChunkIndex(data []byte, layout placement.Layout) (*chunkIndex, error) {
 	var index chunkIndex
 	if err := codec.DecodeValue(data, &index); err != nil {
-		return commit{}, fmt.Errorf("%w: chunk index: %w", ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: chunk index: %w", ErrCorrupt, err)
 	}
 	if len(index.chunksByShard) != int(layout.ShardCount) {
-		return commit{}, fmt.Errorf("%w: chunk index has %d shards, expected %d", ErrCorrupt, len(index.chunksByShard), layout.ShardCount)
+		return nil, fmt.Errorf("%w: chunk index has %d shards, expected %d", ErrCorrupt, len(index.chunksByShard), layout.ShardCount)
 	}
-	return commit{chunks: &index}, nil
+	return &index, nil
 }
 
-// decodeDeltas decodes a payload in formatDeltas. The result aliases payload, and reuses the memory of scratch.
+// decodeDeltas decodes a payload of kind wire.RecordDeltas. The result aliases payload, and reuses the memory of scratch.
 func decodeDeltas(payload []byte, scratch []change) ([]change, error) {
-	if len(payload) == 0 || payload[0] != formatDeltas {
+	if wire.GetRecordKind(payload) != wire.RecordDeltas {
 		return nil, fmt.Errorf("payload has unknown format %x: a newer version of Picket may have written it", payload[:min(len(payload), 1)])
 	}
 	changes := scratch[:0]

@@ -105,7 +105,7 @@ func readFileBytes(file io.ReaderAt, p []byte, first uint64, offset int) error {
 	return nil
 }
 
-// visitFileBlocks reads blocks from a spill file, or from the source of a load.
+// visitFileBlocks reads blocks from a spill file, or from the source of a bulk load.
 func (m *Manager) visitFileBlocks(file io.ReaderAt, blocks blockRange, visit blockVisitor) error {
 	buffer := m.runPool.Get().(*spillRun)
 	defer m.runPool.Put(buffer)

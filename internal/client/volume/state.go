@@ -75,8 +75,8 @@ func (s *committedState) advanceCheckpoint(checkpoint wire.Checkpoint) {
 func (s *committedState) sealBacklog() ([]*layer, wire.Checkpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.overlay.endsWithLoadIntent {
-		// The load may be running, or have a commit of which the overlay does not know.
+	if s.overlay.endsWithBulkLoadIntent {
+		// The bulk load may be running, or have a commit of which the overlay does not know.
 		return nil, s.overlay.checkpoint
 	}
 	return s.overlay.sealLayers(), wire.Checkpoint{Position: s.overlay.head}
@@ -85,7 +85,7 @@ func (s *committedState) sealBacklog() ([]*layer, wire.Checkpoint) {
 func (s *committedState) getHead() (head wire.Position, isIntent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.overlay.head, s.overlay.endsWithLoadIntent
+	return s.overlay.head, s.overlay.endsWithBulkLoadIntent
 }
 
 func (s *committedState) countBlocks() uint64 { return placement.CountBlocks(uint64(s.getSize())) }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // uploadChunks stores the dirty blocks in chunks, and returns the payload that indexes them.
@@ -73,5 +74,5 @@ func (c *committer) uploadChunks() ([]byte, error) {
 			index.chunksByShard[shard] = append(index.chunksByShard[shard], *reference)
 		}
 	}
-	return codec.AppendValue([]byte{formatChunkIndex}, &index), nil
+	return codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &index), nil
 }

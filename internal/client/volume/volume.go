@@ -10,12 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // releaseTimeout bounds the release of the lease after Close has failed to write the backlog or its context has ended.
@@ -32,7 +30,7 @@ var (
 )
 
 // Volume is an open database. It is safe for concurrent use, except that the
-// caller serializes transactions, loads and Delete.
+// caller serializes transactions, bulk loads and Delete.
 type Volume struct {
 	database
 	cancel       context.CancelFunc
@@ -52,7 +50,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)
 	v.committer = newCommitter(&v.database, &v.state, v.reader, v.checkpointer)
-	if slices.ContainsFunc(recovery.Records, func(record wire.Record) bool { return wire.IsLoadCommit(record.Payload) }) {
+	if recovery.Checkpoint.FindBulkLoad(v.layout, recovery.Records...) != nil {
 		// While the database has an owner, only a stored checkpoint tells others which shard versions it needs.
 		v.checkpointer.isRequested = true
 	}

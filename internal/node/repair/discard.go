@@ -13,7 +13,7 @@ import (
 )
 
 // discardUnneededVersion empties a damaged replica that is ahead of peerVersion, the highest
-// of its peers, if no checkpoint or load needs more than that. Such a version, of a batch that reached one
+// of its peers, if no checkpoint or bulk load needs more than that. Such a version, of a batch that reached one
 // replica, can be neither patched nor copied. The commit log still has its changes.
 //
 // An owner's next batch resolves that state at less cost, so the database must have none.
@@ -32,7 +32,7 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 	return r.store.DiscardVersion(key, own.AppliedLSN)
 }
 
-// readCheckpoints returns those of a majority of the database's voters, and those that a load in their logs implies.
+// readCheckpoints returns those of a majority of the database's voters, and those that a bulk load in their logs implies.
 func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoints []wire.Checkpoint, isOwned bool, err error) {
 	clusterMap := r.options.GetMap()
 	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
@@ -64,8 +64,7 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 		}
 		checkpoints = append(checkpoints, state.Checkpoint)
 		voter, _ := group.FindMember(probe.Node)
-		// The commit of a load is the second record above the checkpoint.
-		voters, commitLSN = append(voters, voter), max(commitLSN, state.Checkpoint.LSN+2)
+		voters, commitLSN = append(voters, voter), max(commitLSN, state.Checkpoint.GetBulkLoadCommitLSN())
 	}
 	pages, err := queryMembers(voters, fanout.RequireBody[*wire.LogPage], func(route wire.Route) wire.Message {
 		return &wire.ReadLog{Route: route, FirstLSN: commitLSN, LastLSN: commitLSN}
@@ -73,8 +72,10 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 	for _, response := range pages {
 		page := response.Reply.Body.(*wire.LogPage)
 		checkpoints = append(checkpoints, page.Checkpoint)
-		if len(page.Entries) > 0 && wire.IsLoadCommit(page.Entries[0].Record.Payload) {
-			checkpoints = append(checkpoints, page.Checkpoint.ApplyLoad(page.Entries[0].Record.Position, clusterMap.Layout))
+		for _, entry := range page.Entries {
+			if implied := page.Checkpoint.FindBulkLoad(clusterMap.Layout, entry.Record); implied != nil {
+				checkpoints = append(checkpoints, *implied)
+			}
 		}
 	}
 	return checkpoints, false, err

@@ -49,7 +49,7 @@ type Record struct {
 	PreviousChecksum uint64
 	// OriginEpoch is the epoch of the owner that built the record.
 	OriginEpoch uint64
-	// Payload is opaque to the storage nodes, except for that of a load. It is empty in a barrier.
+	// Payload is opaque to the storage nodes, except for that of a bulk load. It is empty in a barrier.
 	Payload []byte
 }
 

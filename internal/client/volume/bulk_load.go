@@ -13,47 +13,47 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxLoadAttemptCount bounds the batches for one shard. A batch fails when a replica restarts
+// maxBulkLoadAttemptCount bounds the batches for one shard. A batch fails when a replica restarts
 // after another has been left behind, so one rolling restart can take three.
-const maxLoadAttemptCount = 8
+const maxBulkLoadAttemptCount = 8
 
-// Load fills an empty volume by writing to its shards directly, which stores each byte three
+// BulkLoad fills an empty volume by writing to its shards directly, which stores each byte three
 // times instead of six. Until Commit the blocks lie beyond the volume's size, where nothing reads them.
 //
 // An intent record precedes the batches, and its LSN is their version. The next record decides: a
 // commit adopts the blocks, and any other, such as a barrier, lets a checkpoint remove them.
 // No checkpoint runs in between. See journal/load.md.
-type Load struct {
+type BulkLoad struct {
 	committer *committer
 	// target has the LSN of the intent and the size of the content.
 	target wire.Position
 }
 
-// StageLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
-// many replicas as after a checkpoint. A load that is not committed keeps its space until a checkpoint after the next record.
-func (v *Volume) StageLoad(ctx context.Context, source io.ReaderAt, size int64) (*Load, error) {
+// StageBulkLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
+// many replicas as after a checkpoint. A bulk load that is not committed keeps its space until a checkpoint after the next record.
+func (v *Volume) StageBulkLoad(ctx context.Context, source io.ReaderAt, size int64) (*BulkLoad, error) {
 	if size > MaxSize {
 		return nil, fmt.Errorf("%w: %d bytes for database %q, expected at most %d", ErrTooLarge, size, v.name, int64(MaxSize))
 	}
 	if size <= 0 || v.GetSize() > 0 {
-		return nil, fmt.Errorf("load of %d bytes into database %q of %d bytes, expected content for an empty one", size, v.name, v.GetSize())
+		return nil, fmt.Errorf("bulk load of %d bytes into database %q of %d bytes, expected content for an empty one", size, v.name, v.GetSize())
 	}
 	if err := v.checkOpen(); err != nil {
 		return nil, err
 	}
 	v.AbortTransaction()
-	load := &Load{committer: v.committer, target: wire.Position{Size: uint64(size)}}
+	load := &BulkLoad{committer: v.committer, target: wire.Position{Size: uint64(size)}}
 	err := load.appendIntent(ctx)
 	if err == nil {
 		err = load.writeShards(ctx, paddedReader{io.NewSectionReader(source, 0, size)})
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load database %q: %w", v.name, err)
+		return nil, fmt.Errorf("bulk load of database %q: %w", v.name, err)
 	}
 	return load, nil
 }
 
-func (l *Load) appendIntent(ctx context.Context) error {
+func (l *BulkLoad) appendIntent(ctx context.Context) error {
 	c := l.committer
 	head, isIntent := c.state.getHead()
 	if isIntent {
@@ -61,16 +61,16 @@ func (l *Load) appendIntent(ctx context.Context) error {
 			return err
 		}
 	}
-	// The commit drops the backlog, which may still have to shrink shards that the load does not write.
+	// The commit drops the backlog, which may still have to shrink shards that the bulk load does not write.
 	if err := c.checkpointer.runCheckpoint(ctx); err != nil {
 		return err
 	}
-	err := c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeLoadIntent(l.target.Size)})
+	err := c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeBulkLoadIntent(l.target.Size)})
 	l.target.LSN = c.session.GetStatus().LSN
 	return err
 }
 
-func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
+func (l *BulkLoad) writeShards(ctx context.Context, source io.ReaderAt) error {
 	c := l.committer
 	chunksByShard := make([][]chunkReference, c.layout.CountShards(l.target.Size))
 	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = c.findTransfer(block).end {
@@ -83,7 +83,7 @@ func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
 			for attemptCount := 1; ; attemptCount++ {
 				plan := &batchPlan{shard: placement.ShardIndex(shard), target: l.target, cursors: []cursor{{chunks: chunks, source: source}}}
 				err := c.checkpointer.batches.writeBatch(ctx, plan)
-				if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxLoadAttemptCount {
+				if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxBulkLoadAttemptCount {
 					return err
 				}
 			}
@@ -93,20 +93,20 @@ func (l *Load) writeShards(ctx context.Context, source io.ReaderAt) error {
 }
 
 // Commit makes the content visible, atomically. It fails if another record has followed the intent.
-func (l *Load) Commit() error {
+func (l *BulkLoad) Commit() error {
 	l.committer.abortTransaction()
-	return l.committer.checkpointer.adoptLoad(l.appendCommit)
+	return l.committer.checkpointer.adoptBulkLoad(l.appendCommit)
 }
 
-func (l *Load) appendCommit() error {
+func (l *BulkLoad) appendCommit() error {
 	c := l.committer
 	if err := c.checkOpen(); err != nil {
 		return err
 	}
 	if head, _ := c.state.getHead(); head.LSN != l.target.LSN {
-		return fmt.Errorf("%w: record %d of database %q has followed the load at LSN %d", ErrClosed, head.LSN, c.name, l.target.LSN)
+		return fmt.Errorf("%w: record %d of database %q has followed the bulk load at LSN %d", ErrClosed, head.LSN, c.name, l.target.LSN)
 	}
-	if err := c.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeLoadCommit()}); err != nil {
+	if err := c.appendRecord(quorum.Commit{Size: l.target.Size, Exists: true, Payload: wire.EncodeBulkLoadCommit()}); err != nil {
 		return fmt.Errorf("commit to database %q: %w", c.name, err)
 	}
 	return nil

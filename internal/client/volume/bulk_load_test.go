@@ -15,9 +15,9 @@ type uncachedReader struct{ *Volume }
 
 func (r uncachedReader) ReadAt(p []byte, offset int64) (int, error) { return r.ReadUncached(p, offset) }
 
-func stageLoad(t *testing.T, v *Volume, content []byte) *Load {
+func stageBulkLoad(t *testing.T, v *Volume, content []byte) *BulkLoad {
 	t.Helper()
-	load, err := v.StageLoad(t.Context(), bytes.NewReader(content), int64(len(content)))
+	load, err := v.StageBulkLoad(t.Context(), bytes.NewReader(content), int64(len(content)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,20 +31,20 @@ func checkStoredBlockCount(t *testing.T, cluster *modelCluster, expected int) {
 	}
 }
 
-func TestLoadWritesEachBlockOnce(t *testing.T) {
+func TestBulkLoadWritesEachBlockOnce(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, 9*stripeSize+100)
-		checkError(t, stageLoad(t, v, content).Commit(), nil)
+		checkError(t, stageBulkLoad(t, v, content).Commit(), nil)
 		time.Sleep(time.Second)
 		checkCalls(t, cluster, map[string]int{"Append": 2, "StartBatch": 4, "WritePart": 4, "SetCheckpoint": 2})
 		checkContent(t, takeOverVolume(t, cluster), content)
 	})
 }
 
-func TestNextOwnerStoresTheCheckpointOfALoad(t *testing.T) {
+func TestNextOwnerStoresTheCheckpointOfABulkLoad(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
-		load := stageLoad(t, v, generateBytes(1, stripeSize))
-		_, err := v.session.Append(quorum.Commit{Size: stripeSize, Exists: true, Payload: wire.EncodeLoadCommit()})
+		load := stageBulkLoad(t, v, generateBytes(1, stripeSize))
+		_, err := v.session.Append(quorum.Commit{Size: stripeSize, Exists: true, Payload: wire.EncodeBulkLoadCommit()})
 		checkError(t, err, nil)
 		takeOverVolume(t, cluster)
 		time.Sleep(time.Second)
@@ -57,11 +57,11 @@ func TestNextOwnerStoresTheCheckpointOfALoad(t *testing.T) {
 }
 
 // The overlay is empty by then, so no timer would repeat it.
-func TestFailedCheckpointOfALoadIsRepeated(t *testing.T) {
+func TestFailedCheckpointOfABulkLoadIsRepeated(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		checkError(t, v.committer.appendRecord(quorum.Commit{Exists: true}), nil)
 		cluster.update(func() { cluster.failureRate = 1 })
-		_, err := v.StageLoad(t.Context(), bytes.NewReader(make([]byte, blockSize)), blockSize)
+		_, err := v.StageBulkLoad(t.Context(), bytes.NewReader(make([]byte, blockSize)), blockSize)
 		checkError(t, err, quorum.ErrUnavailable)
 		cluster.update(func() { cluster.failureRate = 0 })
 		time.Sleep(5 * time.Minute)
@@ -73,7 +73,7 @@ func TestFailedCheckpointOfALoadIsRepeated(t *testing.T) {
 	})
 }
 
-func TestAbandonedLoadIsRemoved(t *testing.T) {
+func TestAbandonedBulkLoadIsRemoved(t *testing.T) {
 	followers := map[string]func(*testing.T, *modelCluster, *Volume) (blockCount int){
 		"takeover": func(t *testing.T, cluster *modelCluster, _ *Volume) int {
 			closeVolume(t, takeOverVolume(t, cluster))
@@ -83,19 +83,19 @@ func TestAbandonedLoadIsRemoved(t *testing.T) {
 			commitBytes(t, v, []byte("new"), 0)
 			return 1
 		},
-		"smaller load": func(t *testing.T, _ *modelCluster, v *Volume) int {
-			checkError(t, stageLoad(t, v, generateBytes(2, 2*blockSize)).Commit(), nil)
+		"smaller bulk load": func(t *testing.T, _ *modelCluster, v *Volume) int {
+			checkError(t, stageBulkLoad(t, v, generateBytes(2, 2*blockSize)).Commit(), nil)
 			return 2
 		},
 	}
 	for name, follow := range followers {
 		t.Run(name, func(t *testing.T) {
 			runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
-				abandoned := stageLoad(t, v, generateBytes(1, 4*stripeSize))
+				abandoned := stageBulkLoad(t, v, generateBytes(1, 4*stripeSize))
 				checkStoredBlockCount(t, cluster, 4*stripeSize/blockSize)
 				blockCount := follow(t, cluster, v)
 				if abandoned.Commit() == nil {
-					t.Error("the abandoned load has committed")
+					t.Error("the abandoned bulk load has committed")
 				}
 				time.Sleep(5 * time.Minute)
 				checkStoredBlockCount(t, cluster, blockCount)
@@ -105,10 +105,10 @@ func TestAbandonedLoadIsRemoved(t *testing.T) {
 }
 
 // The overlay of a closed volume does not receive the commit, and so still says that the blocks are surplus.
-func TestCloseDuringTheCommitKeepsALoad(t *testing.T) {
+func TestCloseDuringTheCommitKeepsABulkLoad(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, 2*stripeSize)
-		load := stageLoad(t, v, content)
+		load := stageBulkLoad(t, v, content)
 		cluster.update(func() { cluster.maxLatency = time.Second })
 		result := make(chan error)
 		go func() { result <- load.Commit() }()
@@ -119,7 +119,7 @@ func TestCloseDuringTheCommitKeepsALoad(t *testing.T) {
 	})
 }
 
-func TestLoadRepeatsOnlyABatchThatHasProgressed(t *testing.T) {
+func TestBulkLoadRepeatsOnlyABatchThatHasProgressed(t *testing.T) {
 	limits := ComputeLimits(0)
 	limits.TransferBlockCount = 4
 	runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
@@ -136,26 +136,26 @@ func TestLoadRepeatsOnlyABatchThatHasProgressed(t *testing.T) {
 		content := generateBytes(1, stripeSize)
 		firstFailure.Store(2)
 		lastFailure.Store(3)
-		_, err := v.StageLoad(t.Context(), bytes.NewReader(content), stripeSize)
+		_, err := v.StageBulkLoad(t.Context(), bytes.NewReader(content), stripeSize)
 		checkError(t, err, quorum.ErrUnavailable)
 
 		partCount.Store(0)
 		lastFailure.Store(2)
-		checkError(t, stageLoad(t, v, content).Commit(), nil)
+		checkError(t, stageBulkLoad(t, v, content).Commit(), nil)
 		checkContent(t, v, content)
 	})
 }
 
-func TestLoadRefusesInvalidInput(t *testing.T) {
+func TestBulkLoadRefusesInvalidInput(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
 		source := bytes.NewReader(generateBytes(1, blockSize))
-		_, err := v.StageLoad(t.Context(), source, MaxSize+1)
+		_, err := v.StageBulkLoad(t.Context(), source, MaxSize+1)
 		checkError(t, err, ErrTooLarge)
-		_, err = v.StageLoad(t.Context(), source, blockSize+1)
+		_, err = v.StageBulkLoad(t.Context(), source, blockSize+1)
 		checkError(t, err, io.EOF)
 		commitBytes(t, v, []byte("old"), 0)
-		if _, err := v.StageLoad(t.Context(), source, blockSize); err == nil {
-			t.Error("a load into a volume with content has no error")
+		if _, err := v.StageBulkLoad(t.Context(), source, blockSize); err == nil {
+			t.Error("a bulk load into a volume with content has no error")
 		}
 		checkContent(t, v, []byte("old"))
 	})

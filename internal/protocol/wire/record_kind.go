@@ -1,0 +1,34 @@
+package wire
+
+// RecordKind classifies the payload of a record. Unless the payload is empty, its first byte is its kind.
+// The values are stored, and the record's checksum covers them.
+type RecordKind byte
+
+const (
+	// RecordEmpty has no payload and changes no block: a barrier, a move, a truncation or a deletion.
+	RecordEmpty RecordKind = 0
+	// RecordDeltas is followed by block deltas (package delta) in ascending
+	// block order. A chunk has this format too, with whole blocks of one shard.
+	RecordDeltas RecordKind = 1
+	// RecordChunkIndex is followed by the index of a large commit's chunks (package volume).
+	RecordChunkIndex RecordKind = 2
+	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint.
+	RecordBulkLoadIntent RecordKind = 3
+	// RecordBulkLoadCommit is the whole payload.
+	RecordBulkLoadCommit RecordKind = 4
+	// RecordUnknown stands for every other payload. It is never stored.
+	RecordUnknown RecordKind = 255
+)
+
+// GetRecordKind returns the kind of payload. It does not validate deltas or a chunk index.
+func GetRecordKind(payload []byte) RecordKind {
+	if len(payload) == 0 {
+		return RecordEmpty
+	}
+	switch kind := RecordKind(payload[0]); {
+	case kind == RecordDeltas, kind == RecordChunkIndex, DecodeBulkLoadIntent(payload) > 0, kind == RecordBulkLoadCommit && len(payload) == 1:
+		return kind
+	default:
+		return RecordUnknown
+	}
+}
