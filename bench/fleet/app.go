@@ -165,7 +165,7 @@ func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
 	if err != nil {
 		return err
 	}
-	d.record.BacklogSize = initialStatus.BacklogSize
+	d.record.BacklogSize = initialStatus.MemtableSize
 	rate, endTime := d.record.Assignment.Rate, s.getTime(s.Duration)
 	next := firstTime.Add(rand.N(s.getPeriod(rate, firstTime) + 1))
 	for ; next.Before(endTime) && time.Now().Before(endTime); next = next.Add(s.getPeriod(rate, next)) {

@@ -48,7 +48,7 @@ func listMutations() []mutation {
 		}, "TestRuleCopyIsNotOlderThanDestination", "wrong bytes"},
 		{"upper version bound of reads", harness.Patch{
 			Path: "internal/node/shardstore/read.go", Function: "ReadBlocks", Statement: "request.MaxVersion = 1 << 60",
-		}, "TestRuleReplicaRefusesOvertakenReader", "wrong bytes"},
+		}, "TestRuleReplicaRefusesSupersededReader", "wrong bytes"},
 		{"rewrite of the last record", harness.Patch{
 			Path: "internal/client/logwriter/writer.go", Function: "replicateRecord",
 			Statement: "if record.OriginEpoch != w.lease.GetEpoch() { w.setCommitted(record.Position, false); return nil }",
@@ -57,7 +57,7 @@ func listMutations() []mutation {
 			Path: "internal/node/logcopy.go", Function: "copyChunks", Statement: "return nil",
 		}, "TestRuleChunksAreKeptAndCopied", "read the chunk"},
 		{"exclusion of checkpoints during a bulk load", harness.Patch{
-			Path: "internal/client/volume/state.go", Function: "sealBacklog", Statement: "s.overlay.endsWithBulkLoadIntent = false",
+			Path: "internal/client/volume/state.go", Function: "sealMemtable", Statement: "s.memtable.endsWithBulkLoadIntent = false",
 		}, "TestRuleNoCheckpointRunsDuringBulkLoad", "number of parts after the bulk load"},
 		{"fence of a bulk load's shards", harness.Patch{
 			Path: "internal/client/quorum/takeover.go", Function: "countUsedShards", Statement: "return s.lease.Layout.CountShards(recovery.Checkpoint.Size)",

@@ -324,7 +324,7 @@ func TestRegressionBulkReadAvoidsSilentReplicaAfterSlowTransfer(t *testing.T) {
 	})
 }
 
-// Each failing batch keeps a slot for 10 s, so a commit with a full backlog waited that long for every other database.
+// Each failing batch keeps a slot for 10 s, so a commit with a full memtable waited that long for every other database.
 func TestRegressionCommitBehindFailingBatchesHasBoundedTime(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockCheckpoints()
@@ -336,7 +336,7 @@ func TestRegressionCommitBehindFailingBatchesHasBoundedTime(t *testing.T) {
 		for value := byte(1); err == nil; value++ {
 			err = sessions[len(sessions)-1].fillBlocks(0, 1, value)
 		}
-		s.requireError("commit with a full backlog", err, quorum.ErrUnavailable)
+		s.requireError("commit with a full memtable", err, quorum.ErrUnavailable)
 	})
 }
 

@@ -47,7 +47,7 @@ func TestRuleTruncationWritesZeros(t *testing.T) {
 }
 
 // A checkpoint drops the overlay while the reply with the older block is in flight.
-func TestRuleReadPinsOverlay(t *testing.T) {
+func TestRuleReadPinsMemtable(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
 		unblock := s.blockCheckpoints()
@@ -120,14 +120,14 @@ func TestRuleCopyIsNotOlderThanDestination(t *testing.T) {
 }
 
 // The first owner's clock stops, so it trusts its lease while its successor changes the stripes.
-func TestRuleReplicaRefusesOvertakenReader(t *testing.T) {
+func TestRuleReplicaRefusesSupersededReader(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		overtaken := s.openFrozenOwner()
+		superseded := s.openFrozenOwner()
 		successor := s.openOn(memberLetters)
 		successor.requireCommit(5, "successor")
 		s.requireSuccess("close", successor.closeSession())
-		s.requireError("read", overtaken.verifyRange(5*blockSize, blockSize, overtaken.content), wire.StatusShardAhead)
+		s.requireError("read", superseded.verifyRange(5*blockSize, blockSize, superseded.content), wire.StatusShardAhead)
 	})
 }
 

@@ -26,7 +26,7 @@ func TestRegressionLargeCommitPassesStalledCheckpoint(t *testing.T) {
 	})
 }
 
-// openDatabasesWithFailingBatches opens count databases in one process. Each has a large backlog, which all but the last cannot write.
+// openDatabasesWithFailingBatches opens count databases in one process. Each has a large memtable, which all but the last cannot write.
 func (s *scenario) openDatabasesWithFailingBatches(count int) []*session {
 	sessions := s.openDatabases(count)
 	s.network.AddFilter(func(message *simnet.Message) simnet.Action {

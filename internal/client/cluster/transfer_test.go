@@ -87,7 +87,7 @@ func TestTransfersToSilentNodesFailTogetherAndDelayNoOthers(t *testing.T) {
 	})
 }
 
-func TestTransferWithMajorityOvertakesThoseWithout(t *testing.T) {
+func TestTransferWithMajorityIsAdmittedBeforeThoseWithout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, start := newTestLimiter(false), time.Now()
 		wait := startTransfers(t, limiter, 1, func() error { time.Sleep(time.Minute); return errTestTimeout }, errTestTimeout)

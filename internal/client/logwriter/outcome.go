@@ -57,7 +57,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 	return nil
 }
 
-// finishRound makes later writes avoid each member that a standby has overtaken.
+// finishRound makes later writes avoid each member that a standby has superseded.
 func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

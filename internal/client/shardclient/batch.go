@@ -23,8 +23,8 @@ type Batch struct {
 	client *Client
 	shard  placement.ShardIndex
 	part   wire.ShardPart
-	// leftBehind lists the replicas that missed a part. They repair from the others.
-	leftBehind []placement.NodeID
+	// lagging lists the replicas that missed a part. They repair from the others.
+	lagging []placement.NodeID
 }
 
 // StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
@@ -49,7 +49,7 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 			acknowledged, generation = nil, group.Generation
 		}
 		receivers := slices.DeleteFunc(group.ListShardHolders(), func(node placement.NodeID) bool {
-			return slices.Contains(acknowledged, node) || slices.Contains(b.leftBehind, node)
+			return slices.Contains(acknowledged, node) || slices.Contains(b.lagging, node)
 		})
 		start := time.Now()
 		collector := b.sendPart(view, group, receivers)
@@ -67,7 +67,7 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 			correctionCount++
 			return errors.New("a replica refused the deadline or the generation")
 		}
-		b.leftBehind = append(b.leftBehind, slices.DeleteFunc(receivers, func(node placement.NodeID) bool {
+		b.lagging = append(b.lagging, slices.DeleteFunc(receivers, func(node placement.NodeID) bool {
 			return slices.Contains(acknowledged, node)
 		})...)
 		return nil

@@ -13,7 +13,7 @@ const (
 	rangeSlabCapacity  = 8 * delta.MaxWholeBlockSize
 )
 
-// slabPools recycles the memory of checkpointed layers. Without it the backlog is
+// slabPools recycles the memory of checkpointed layers. Without it the memtable is
 // most of the client's garbage, and collections set the p99; see journal/commit-latency.md.
 type slabPools struct{ changes, ranges sync.Pool }
 

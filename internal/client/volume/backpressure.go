@@ -9,7 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 )
 
-// waitForCapacity waits until the backlog has room for a commit. It waits for
+// waitForCapacity waits until the memtable has room for a commit. It waits for
 // a checkpoint that makes progress however large that is.
 func (c *checkpointer) waitForCapacity(isInline bool) error {
 	var timeout <-chan time.Time
@@ -47,10 +47,10 @@ func (c *checkpointer) waitForCapacity(isInline bool) error {
 }
 
 func (c *checkpointer) hasCapacityLocked(isInline bool) bool {
-	manager, backlog := c.manager, &c.state.overlay
-	if !isInline && backlog.chunkedBlockCount > manager.limits.ChunkedBacklogBlockCount {
+	manager, memtable := c.manager, &c.state.memtable
+	if !isInline && memtable.chunkedBlockCount > manager.limits.ChunkedBlockCount {
 		return false
 	}
-	return backlog.memorySize < manager.limits.BacklogSize &&
-		(manager.backlogSize.Load() < manager.limits.TotalBacklogSize || backlog.memorySize <= c.getThreshold())
+	return memtable.memorySize < manager.limits.MemtableSize &&
+		(manager.memtableSize.Load() < manager.limits.TotalMemtableSize || memtable.memorySize <= c.getThreshold())
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // maxBulkLoadAttemptCount bounds the batches for one shard. A batch fails when a replica restarts
-// after another has been left behind, so one rolling restart can take three.
+// while another is lagging, so one rolling restart can take three.
 const maxBulkLoadAttemptCount = 8
 
 // BulkLoad fills an empty volume by writing to its shards directly, which stores each byte three
@@ -61,7 +61,7 @@ func (l *BulkLoad) appendIntent(ctx context.Context) error {
 			return err
 		}
 	}
-	// The commit drops the backlog, which may still have to shrink shards that the bulk load does not write.
+	// The commit drops the memtable, which may still have to shrink shards that the bulk load does not write.
 	if err := c.checkpointer.runCheckpoint(ctx); err != nil {
 		return err
 	}

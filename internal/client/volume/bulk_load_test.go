@@ -56,7 +56,7 @@ func TestNextOwnerStoresTheCheckpointOfABulkLoad(t *testing.T) {
 	})
 }
 
-// The overlay is empty by then, so no timer would repeat it.
+// The memtable is empty by then, so no timer would repeat it.
 func TestFailedCheckpointOfABulkLoadIsRepeated(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		checkError(t, v.committer.appendRecord(quorum.Commit{Exists: true}), nil)
@@ -104,7 +104,7 @@ func TestAbandonedBulkLoadIsRemoved(t *testing.T) {
 	}
 }
 
-// The overlay of a closed volume does not receive the commit, and so still says that the blocks are surplus.
+// The memtable of a closed volume does not receive the commit, and so still says that the blocks are surplus.
 func TestCloseDuringTheCommitKeepsABulkLoad(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		content := generateBytes(1, 2*stripeSize)

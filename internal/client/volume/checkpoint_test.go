@@ -29,13 +29,13 @@ func TestIdleVolumeCheckpointsTouchedShardsOnce(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		checkCalls(t, cluster, map[string]int{"Append": 100, "StartBatch": 1, "WritePart": 1, "SetCheckpoint": 1})
-		if status := v.GetStatus(); status.CheckpointBytes > before+20 || status.BacklogSize != 0 {
+		if status := v.GetStatus(); status.CheckpointBytes > before+20 || status.MemtableSize != 0 {
 			t.Errorf("100 commits to 2 bytes took the checkpoint bytes from %d to the status %+v", before, status)
 		}
 	})
 }
 
-func TestSlowlyGrowingBacklogIsCheckpointed(t *testing.T) {
+func TestSlowlyGrowingMemtableIsCheckpointed(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
 		for value := range byte(8 * maxIntervalCount) {
 			commitBytes(t, v, []byte{value}, 0)
@@ -47,7 +47,7 @@ func TestSlowlyGrowingBacklogIsCheckpointed(t *testing.T) {
 	})
 }
 
-func TestPauseDoesNotCheckpointSmallBacklog(t *testing.T) {
+func TestPauseDoesNotCheckpointSmallMemtable(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, []byte{1}, 0)
 		time.Sleep(maxIntervalCount * idleInterval / 4)
@@ -57,7 +57,7 @@ func TestPauseDoesNotCheckpointSmallBacklog(t *testing.T) {
 	})
 }
 
-func TestAgeOfCheckpointedBacklogVariesWidely(t *testing.T) {
+func TestAgeOfCheckpointedMemtableVariesWidely(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
 		const meanAge, checkpointCount = maxIntervalCount * idleInterval, 60
 		outlierCount, value := 0, byte(0)
@@ -85,7 +85,7 @@ func TestBatchCorrectsReplicaAtIntermediateVersion(t *testing.T) {
 		closeVolume(t, v)
 		v = cluster.openVolume(v.manager)
 		commitBytes(t, v, []byte("intermediate"), 0)
-		if _, err := v.checkpointer.writeBacklog(t.Context()); err != nil {
+		if _, err := v.checkpointer.writeMemtable(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		crashed := v
@@ -103,7 +103,7 @@ func TestBatchCorrectsReplicaAtIntermediateVersion(t *testing.T) {
 	})
 }
 
-func TestFullBacklogFailsCommitsButNotDelete(t *testing.T) {
+func TestFullMemtableFailsCommitsButNotDelete(t *testing.T) {
 	limits := ComputeLimits(1 << 20)
 	runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, generateBytes(0, 8*stripeSize), 0)
@@ -121,7 +121,7 @@ func TestFullBacklogFailsCommitsButNotDelete(t *testing.T) {
 		}
 		checkError(t, err, quorum.ErrUnavailable)
 		checkError(t, err, wire.StatusDiskFull)
-		if status := v.GetStatus(); time.Since(start) != backPressureTimeout || status.BacklogSize > limits.BacklogSize+2*blockSize {
+		if status := v.GetStatus(); time.Since(start) != backPressureTimeout || status.MemtableSize > limits.MemtableSize+2*blockSize {
 			t.Errorf("commits failed after %v with the status %+v", time.Since(start), status)
 		}
 		if count := cluster.takeCallCounts()["StartBatch"]; count > 20 {
@@ -137,7 +137,7 @@ func TestFullBacklogFailsCommitsButNotDelete(t *testing.T) {
 
 func TestCommitsWaitForSlowCheckpoint(t *testing.T) {
 	limits := ComputeLimits(1 << 20)
-	limits.ChunkedBacklogBlockCount = 100
+	limits.ChunkedBlockCount = 100
 	runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		const partLatency = 3 * backPressureTimeout
 		setPartCheck(cluster, func([]byte) error {

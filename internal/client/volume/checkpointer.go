@@ -19,9 +19,9 @@ import (
 
 // The timers are randomized by up to half their value, so that volumes do not checkpoint in step.
 const (
-	// idleInterval is the time without a commit after which a backlog of Limits.IdleCheckpointSize is written.
+	// idleInterval is the time without a commit after which a memtable of Limits.IdleCheckpointSize is written.
 	idleInterval = 2 * time.Second
-	// maxIntervalCount is the mean age, in idle intervals, at which any backlog is written.
+	// maxIntervalCount is the mean age, in idle intervals, at which any memtable is written.
 	maxIntervalCount = 30
 	minRetryDelay    = 20 * time.Millisecond
 	maxRetryDelay    = 2 * time.Second
@@ -29,21 +29,21 @@ const (
 	backPressureTimeout = 4 * time.Second
 )
 
-// checkpointer decides when a volume's backlog is written to the stripes, and
-// holds commits back when it is full. With an empty backlog it has no timer.
+// checkpointer decides when a volume's memtable is written to the stripes, and
+// holds commits back when it is full. With an empty memtable it has no timer.
 type checkpointer struct {
 	*database
 	state   *committedState
 	batches batchWriter
 	random  *rand.Rand
-	// wake makes the goroutine examine the backlog, stop ends it through stopCtx, and it closes done.
+	// wake makes the goroutine examine the memtable, stop ends it through stopCtx, and it closes done.
 	wake, done chan struct{}
 	stopCtx    context.Context
 	stop       context.CancelFunc
 
 	// running is held for a whole checkpoint, and guards shardVersions.
 	running *semaphore.Weighted
-	// shardVersions is ahead of the overlay's checkpoint after a checkpoint that failed on other shards.
+	// shardVersions is ahead of the memtable's checkpoint after a checkpoint that failed on other shards.
 	shardVersions []uint64
 
 	// state.mutex guards the remaining fields.
@@ -61,7 +61,7 @@ func newCheckpointer(d *database, state *committedState) *checkpointer {
 	c := &checkpointer{
 		database:      d,
 		state:         state,
-		random:        rand.New(rand.NewPCG(d.checksumSeed, state.overlay.head.LSN)),
+		random:        rand.New(rand.NewPCG(d.checksumSeed, state.memtable.head.LSN)),
 		wake:          make(chan struct{}, 1),
 		done:          make(chan struct{}),
 		running:       semaphore.NewWeighted(1),
@@ -70,7 +70,7 @@ func newCheckpointer(d *database, state *committedState) *checkpointer {
 	}
 	c.stopCtx, c.stop = context.WithCancel(context.Background())
 	c.batches = batchWriter{d, c.stopCtx}
-	copy(c.shardVersions, c.state.overlay.checkpoint.ShardVersions)
+	copy(c.shardVersions, c.state.memtable.checkpoint.ShardVersions)
 	c.scheduleNextLocked()
 	return c
 }
@@ -80,20 +80,20 @@ func (c *checkpointer) scheduleNextLocked() {
 	c.isRequested = c.isDueLocked()
 }
 
-// getThreshold returns the mean backlog size at which a checkpoint starts. The
-// backlogs are half full on average, which leaves room to absorb a stall.
+// getThreshold returns the mean memtable size at which a checkpoint starts. The
+// memtables are half full on average, which leaves room to absorb a stall.
 func (c *checkpointer) getThreshold() int64 {
 	manager := c.manager
-	fairShare := manager.limits.TotalBacklogSize / max(manager.backlogCount.Load(), 1)
+	fairShare := manager.limits.TotalMemtableSize / max(manager.memtableCount.Load(), 1)
 	return min(manager.limits.CheckpointSize, fairShare*3/4)
 }
 
 func (c *checkpointer) isDueLocked() bool {
-	backlog := &c.state.overlay
-	return backlog.chunkedBlockCount > 0 || float64(backlog.memorySize) > c.thresholdFactor*float64(c.getThreshold())
+	memtable := &c.state.memtable
+	return memtable.chunkedBlockCount > 0 || float64(memtable.memorySize) > c.thresholdFactor*float64(c.getThreshold())
 }
 
-// notifyRecordLocked is called after a record joins the backlog. It wakes the goroutine at most twice per checkpoint.
+// notifyRecordLocked is called after a record joins the memtable. It wakes the goroutine at most twice per checkpoint.
 func (c *checkpointer) notifyRecordLocked(isFirstRecord bool) {
 	if !c.isRequested && c.isDueLocked() {
 		c.requestCheckpointLocked()
@@ -136,7 +136,7 @@ func (c *checkpointer) startTimer(meanDelay time.Duration) <-chan time.Time {
 	return time.After(time.Duration((0.5 + c.random.Float64()) * float64(meanDelay)))
 }
 
-// waitUntilDue waits until the backlog is large, idle or old. It returns false if the volume is closed first.
+// waitUntilDue waits until the memtable is large, idle or old. It returns false if the volume is closed first.
 func (c *checkpointer) waitUntilDue() bool {
 	var timer <-chan time.Time
 	var timerLSN uint64
@@ -146,8 +146,8 @@ func (c *checkpointer) waitUntilDue() bool {
 	c.state.mutex.Unlock()
 	for intervalCount := 0; !c.isClosed.Load(); {
 		c.state.mutex.Lock()
-		isRequested, isEmpty, lsn := c.isRequested, c.state.overlay.isEmpty(), c.state.overlay.head.LSN
-		isSmall := c.state.overlay.memorySize < min(c.manager.limits.IdleCheckpointSize, c.getThreshold())
+		isRequested, isEmpty, lsn := c.isRequested, c.state.memtable.isEmpty(), c.state.memtable.head.LSN
+		isSmall := c.state.memtable.memorySize < min(c.manager.limits.IdleCheckpointSize, c.getThreshold())
 		c.state.mutex.Unlock()
 		if isRequested {
 			return true
@@ -171,7 +171,7 @@ func (c *checkpointer) waitUntilDue() bool {
 	return false
 }
 
-// runCheckpoint writes the backlog to the stripes, then records that in the lock object.
+// runCheckpoint writes the memtable to the stripes, then records that in the lock object.
 func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 	if err := c.running.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("wait for the running checkpoint: %w", err)
@@ -186,7 +186,7 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 	} else {
 		err = fmt.Errorf("checkpoint at LSN %d: %w", checkpoint.LSN, err)
 		if !c.isRequested {
-			// The caller may not repeat it, and the backlog that would start a timer may be gone.
+			// The caller may not repeat it, and the memtable may be empty, and so start no timer.
 			c.requestCheckpointLocked()
 		}
 	}
@@ -198,16 +198,16 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 
 func (c *checkpointer) storeCheckpoint(ctx context.Context) (checkpoint wire.Checkpoint, err error) {
 	defer panics.Capture(&err)
-	if checkpoint, err = c.writeBacklog(ctx); err != nil {
+	if checkpoint, err = c.writeMemtable(ctx); err != nil {
 		return checkpoint, err
 	}
 	return checkpoint, c.session.SetCheckpoint(ctx, checkpoint)
 }
 
-// writeBacklog writes the whole backlog to the stripes and drops it. That comes
+// writeMemtable writes the whole memtable to the stripes and drops it. That comes
 // before the lock object learns of it, because members then free the chunks.
-func (c *checkpointer) writeBacklog(ctx context.Context) (wire.Checkpoint, error) {
-	layers, checkpoint := c.state.sealBacklog()
+func (c *checkpointer) writeMemtable(ctx context.Context) (wire.Checkpoint, error) {
+	layers, checkpoint := c.state.sealMemtable()
 	err := c.batches.writeBatches(ctx, planBatches(c.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
 		c.shardVersions[shard] = checkpoint.LSN
 	})
@@ -230,13 +230,13 @@ func (c *checkpointer) adoptBulkLoad(appendCommit func() error) error {
 	}
 	c.state.mutex.Lock()
 	defer c.state.mutex.Unlock()
-	copy(c.shardVersions, c.state.overlay.checkpoint.ShardVersions)
+	copy(c.shardVersions, c.state.memtable.checkpoint.ShardVersions)
 	c.requestCheckpointLocked()
 	return nil
 }
 
-// drainBacklog ends the goroutine and makes one attempt to write the backlog. The volume must be closed.
-func (c *checkpointer) drainBacklog() error {
+// drainMemtable ends the goroutine and makes one attempt to write the memtable. The volume must be closed.
+func (c *checkpointer) drainMemtable() error {
 	finished, _ := c.getLastResult()
 	c.stop()
 	<-c.done
@@ -245,11 +245,11 @@ func (c *checkpointer) drainBacklog() error {
 		return err
 	}
 	if err := c.running.Acquire(c.ctx, 1); err != nil {
-		return fmt.Errorf("write the backlog: %w", err)
+		return fmt.Errorf("write the memtable: %w", err)
 	}
 	defer c.running.Release(1)
-	if _, err := c.writeBacklog(c.ctx); err != nil {
-		return fmt.Errorf("write the backlog: %w", err)
+	if _, err := c.writeMemtable(c.ctx); err != nil {
+		return fmt.Errorf("write the memtable: %w", err)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ type inlineEncoder struct {
 	state       *committedState
 	dirtyBlocks *dirtyBlocks
 	buffer      []byte
-	// reservedSize is the part of the manager's backlogSize that the current payload holds.
+	// reservedSize is the part of the manager's memtableSize that the current payload holds.
 	reservedSize int64
 }
 
@@ -78,7 +78,7 @@ func (e *inlineEncoder) encodeDirtyBlocks() (payload []byte, isInline bool, err 
 }
 
 // reserveMemory reserves room for the largest payload that the dirty blocks can
-// give. It never waits: chunks are the alternative, and they leave no backlog in memory.
+// give. It never waits: chunks are the alternative, and they leave no deltas in memory.
 func (e *inlineEncoder) reserveMemory() bool {
 	if e.reservedSize > 0 {
 		return true
@@ -86,7 +86,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 	manager := e.manager
 	maxSize := min(1+e.dirtyBlocks.getCount()*delta.MaxWholeBlockSize, manager.limits.InlinePayloadSize)
 	e.reservedSize = int64(payloadCopyCount * maxSize)
-	if manager.backlogSize.Add(e.reservedSize) > manager.limits.TotalBacklogSize/largeRecordDivisor {
+	if manager.memtableSize.Add(e.reservedSize) > manager.limits.TotalMemtableSize/largeRecordDivisor {
 		e.releaseReservation()
 		return false
 	}
@@ -96,7 +96,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 
 func (e *inlineEncoder) releaseReservation() {
 	if e.reservedSize > 0 {
-		e.manager.backlogSize.Add(-e.reservedSize)
+		e.manager.memtableSize.Add(-e.reservedSize)
 		e.reservedSize = 0
 	}
 }

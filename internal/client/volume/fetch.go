@@ -11,7 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxFetchAttemptCount bounds the attempts of a read that checkpoints keep overtaking.
+// maxFetchAttemptCount bounds the attempts of a read that checkpoints keep superseding.
 const maxFetchAttemptCount = 32
 
 type fetchMode uint8
@@ -29,13 +29,13 @@ func (r *reader) fetchBlocks(blocks blockRange, mode fetchMode, receive func(blo
 	defer r.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
-		attempt := fetch{reader: r, snapshot: r.state.overlay.takeSnapshot(blocks), mode: mode, receive: receive, scratch: scratch[:]}
+		attempt := fetch{reader: r, snapshot: r.state.memtable.takeSnapshot(blocks), mode: mode, receive: receive, scratch: scratch[:]}
 		r.state.mutex.Unlock()
 		err := attempt.readBlocks(blocks.first)
 		r.state.mutex.Lock()
-		r.state.overlay.releaseSnapshot()
+		r.state.memtable.releaseSnapshot()
 		r.state.mutex.Unlock()
-		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isOvertaken(err) {
+		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isSuperseded(err) {
 			return err
 		}
 	}
@@ -135,7 +135,7 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	}
 	r.state.mutex.Lock()
 	defer r.state.mutex.Unlock()
-	if !r.isClosed.Load() && r.state.overlay.isUnchangedSince(block.index, f.head.LSN) {
+	if !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block.index, f.head.LSN) {
 		priority := blockcache.UsedOnce
 		if f.mode == fetchAhead {
 			priority = blockcache.Prefetched
@@ -145,12 +145,12 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	return true
 }
 
-// isOvertaken reports whether this owner's own checkpoint can explain err, by
+// isSuperseded reports whether this owner's own checkpoint can explain err, by
 // writing past the snapshot or freeing its chunks.
-func (f *fetch) isOvertaken(err error) bool {
+func (f *fetch) isSuperseded(err error) bool {
 	f.reader.state.mutex.Lock()
 	defer f.reader.state.mutex.Unlock()
-	current := &f.reader.state.overlay
+	current := &f.reader.state.memtable
 	if f.hasChunkError {
 		return current.checkpoint.LSN > f.checkpoint.LSN
 	}

@@ -26,16 +26,16 @@ type Limits struct {
 	// The cache starts at CacheSize. If MaxCacheSize is larger, it grows to that with the number of open volumes.
 	CacheSize, MaxCacheSize int64
 
-	// TotalBacklogSize caps the inline deltas of all volumes, large records in flight included, and BacklogSize those of one.
-	TotalBacklogSize, BacklogSize int64
-	// CheckpointSize is the mean backlog at which a volume starts a checkpoint,
-	// unless its share of TotalBacklogSize is smaller.
+	// TotalMemtableSize caps the inline deltas of all volumes, large records in flight included, and MemtableSize those of one.
+	TotalMemtableSize, MemtableSize int64
+	// CheckpointSize is the mean memtable size at which a volume starts a checkpoint,
+	// unless its share of TotalMemtableSize is smaller.
 	CheckpointSize int64
-	// IdleCheckpointSize is the backlog from which a pause starts a checkpoint. A checkpoint costs
-	// as many messages as three commits, so a smaller backlog waits for its maximum age.
+	// IdleCheckpointSize is the memtable size from which a pause starts a checkpoint. A checkpoint costs
+	// as many messages as three commits, so a smaller memtable waits for its maximum age.
 	IdleCheckpointSize int64
-	// ChunkedBacklogBlockCount is the backlog of chunked commits above which the next one waits.
-	ChunkedBacklogBlockCount uint64
+	// ChunkedBlockCount is the number of a memtable's blocks in chunked commits above which the next one waits.
+	ChunkedBlockCount uint64
 
 	// ReservationBlockCount is the unit in which a transaction reserves memory. Its first unit is free.
 	ReservationBlockCount int
@@ -55,20 +55,20 @@ type Limits struct {
 // ComputeLimits returns the limits for a memory budget in bytes.
 func ComputeLimits(budget int64) Limits {
 	budget = max(budget, minMemoryBudget)
-	totalBacklogSize := budget * 5 / 16
+	totalMemtableSize := budget * 5 / 16
 	totalBufferedBlockCount := budget / 16 / blockSize
 	return Limits{
-		CacheSize:                budget * 10 / 16,
-		TotalBacklogSize:         totalBacklogSize,
-		BacklogSize:              min(8<<20, totalBacklogSize),
-		CheckpointSize:           min(2<<20, totalBacklogSize/4),
-		IdleCheckpointSize:       min(64<<10, budget>>12),
-		ChunkedBacklogBlockCount: 64 << 20 / blockSize,
-		ReservationBlockCount:    int(min(32, totalBufferedBlockCount)),
-		TotalBufferedBlockCount:  totalBufferedBlockCount,
-		BufferedBlockCount:       int(min(4096, 4*totalBufferedBlockCount)),
-		InlinePayloadSize:        int(min(3<<20, totalBacklogSize/8)),
-		TransferBlockCount:       256,
-		TransferCount:            min(max(budget>>25, 2), 32),
+		CacheSize:               budget * 10 / 16,
+		TotalMemtableSize:       totalMemtableSize,
+		MemtableSize:            min(8<<20, totalMemtableSize),
+		CheckpointSize:          min(2<<20, totalMemtableSize/4),
+		IdleCheckpointSize:      min(64<<10, budget>>12),
+		ChunkedBlockCount:       64 << 20 / blockSize,
+		ReservationBlockCount:   int(min(32, totalBufferedBlockCount)),
+		TotalBufferedBlockCount: totalBufferedBlockCount,
+		BufferedBlockCount:      int(min(4096, 4*totalBufferedBlockCount)),
+		InlinePayloadSize:       int(min(3<<20, totalMemtableSize/8)),
+		TransferBlockCount:      256,
+		TransferCount:           min(max(budget>>25, 2), 32),
 	}
 }

@@ -25,7 +25,7 @@ const maxClosedVolumeCount = 4096
 
 // Options configures a Manager.
 type Options struct {
-	// MemoryBudget is the number of bytes for the block cache, backlogs and
+	// MemoryBudget is the number of bytes for the block cache, memtables and
 	// transaction buffers of all volumes. 0 means DefaultMemoryBudget, with a cache that grows for many volumes.
 	MemoryBudget int64
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
@@ -57,9 +57,9 @@ type Manager struct {
 	pageReadSlots                           *semaphore.Weighted
 	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
 	batchQueue *semaphore.Weighted
-	// backlogSize is the memory of all overlays and large records in flight, and backlogCount the number that are not empty.
-	backlogSize, backlogCount atomic.Int64
-	progress                  checkpointProgress
+	// memtableSize is the memory of all memtables and large records in flight, and memtableCount the number that are not empty.
+	memtableSize, memtableCount atomic.Int64
+	progress                    checkpointProgress
 
 	lastNamespace atomic.Uint64
 	// openCount changes only under mutex.

@@ -47,12 +47,12 @@ func TestVolumeMatchesModel(t *testing.T) {
 }
 
 func generateLimits(random *rand.Rand) Limits {
-	backlogSize := int64(blockSize << random.IntN(8))
+	memtableSize := int64(blockSize << random.IntN(8))
 	return Limits{
-		CacheSize:        int64(blockSize << random.IntN(8)),
-		TotalBacklogSize: 2 * backlogSize, BacklogSize: backlogSize, CheckpointSize: backlogSize / 2,
-		ChunkedBacklogBlockCount: 1 << random.IntN(8),
-		ReservationBlockCount:    1 + random.IntN(4), TotalBufferedBlockCount: 1 << random.IntN(6), BufferedBlockCount: 4 << random.IntN(5),
+		CacheSize:         int64(blockSize << random.IntN(8)),
+		TotalMemtableSize: 2 * memtableSize, MemtableSize: memtableSize, CheckpointSize: memtableSize / 2,
+		ChunkedBlockCount:     1 << random.IntN(8),
+		ReservationBlockCount: 1 + random.IntN(4), TotalBufferedBlockCount: 1 << random.IntN(6), BufferedBlockCount: 4 << random.IntN(5),
 		InlinePayloadSize:  blockSize << random.IntN(6),
 		TransferBlockCount: 1 + random.IntN(8), TransferCount: 1 + random.Int64N(4),
 	}
@@ -104,8 +104,8 @@ func (r *modelRun) checkFinalState() {
 		r.t.Errorf("%d intact replicas were reported as corrupt", count)
 	}
 	for _, manager := range r.managers {
-		if size, count := manager.backlogSize.Load(), manager.backlogCount.Load(); size != 0 || count != 0 {
-			r.t.Errorf("a manager with no volume counts %d backlogs of %d bytes", count, size)
+		if size, count := manager.memtableSize.Load(), manager.memtableCount.Load(); size != 0 || count != 0 {
+			r.t.Errorf("a manager with no volume counts %d memtables of %d bytes", count, size)
 		}
 		if !manager.bufferedBlocks.TryAcquire(manager.limits.TotalBufferedBlockCount) {
 			r.t.Error("a manager with no transaction has reserved memory")

@@ -67,7 +67,7 @@ func (p *preuploader) admitUploads() bool {
 		return p.ctx.Err() == nil && p.invalidatedCount*maxInvalidatedRatio <= len(p.chunks)
 	}
 	c.state.mutex.Lock()
-	lsn, hasCapacity := c.state.overlay.head.LSN+1, c.checkpointer.hasCapacityLocked(false)
+	lsn, hasCapacity := c.state.memtable.head.LSN+1, c.checkpointer.hasCapacityLocked(false)
 	c.state.mutex.Unlock()
 	if lsn == p.usedLSN || !hasCapacity {
 		return false

@@ -10,7 +10,7 @@ import (
 // headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
 const headBlockCount = 4
 
-// reader serves reads of the committed content: from the cache, or else from the stripes and the overlay.
+// reader serves reads of the committed content: from the cache, or else from the stripes and the memtable.
 type reader struct {
 	*database
 	state     *committedState

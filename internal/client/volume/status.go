@@ -15,8 +15,8 @@ type Status struct {
 	LSN            uint64 `json:"lsn"`
 	CheckpointLSN  uint64 `json:"checkpoint_lsn"`
 	Size           int64  `json:"size_bytes"`
-	// BacklogSize counts the deltas above the checkpoint, in memory and in chunks.
-	BacklogSize int64 `json:"backlog_bytes"`
+	// MemtableSize counts the deltas above the checkpoint, in memory and in chunks.
+	MemtableSize int64 `json:"backlog_bytes"`
 	// LogGroup is the placement group that will store the next commit.
 	LogGroup placement.GroupIndex `json:"log_group"`
 	// CheckpointError is the failure of the last checkpoint, if any.
@@ -69,8 +69,8 @@ func (v *Volume) GetStatus() Status {
 	}
 	v.state.mutex.Lock()
 	defer v.state.mutex.Unlock()
-	status.CheckpointLSN = v.state.overlay.checkpoint.LSN
-	status.BacklogSize = v.state.overlay.memorySize + int64(v.state.overlay.chunkedBlockCount*blockSize)
+	status.CheckpointLSN = v.state.memtable.checkpoint.LSN
+	status.MemtableSize = v.state.memtable.memorySize + int64(v.state.memtable.chunkedBlockCount*blockSize)
 	if err := v.checkpointer.lastError; err != nil {
 		status.CheckpointError = err.Error()
 	}

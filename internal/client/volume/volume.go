@@ -1,9 +1,9 @@
 // Package volume presents a database as a transactional byte array. It knows nothing of SQLite.
 //
 // A commit appends one record of byte-range deltas to the commit log. The
-// records above the checkpoint form an overlay in memory, which reads apply to
+// records above the checkpoint form a memtable in memory, which reads apply to
 // the blocks that they fetch from the stripes. In the background a checkpoint
-// writes the overlay to the stripes and drops it.
+// writes the memtable to the stripes and drops it.
 package volume
 
 import (
@@ -16,7 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
 
-// releaseTimeout bounds the release of the lease after Close has failed to write the backlog or its context has ended.
+// releaseTimeout bounds the release of the lease after Close has failed to write the memtable or its context has ended.
 const releaseTimeout = time.Second
 
 // Errors of this package. All others wrap those of package quorum or of the spill file.
@@ -88,14 +88,14 @@ func (v *Volume) Delete(ctx context.Context) error {
 	return nil
 }
 
-// Close writes the backlog to the stripes and releases the lease. An error
-// loses no commit: the next owner recovers the backlog from the commit log.
+// Close writes the memtable to the stripes and releases the lease. An error
+// loses no commit: the next owner recovers the memtable from the commit log.
 // An open transaction can no longer commit; the caller rolls it back.
 func (v *Volume) Close(ctx context.Context) error {
 	if v.isClosed.Swap(true) {
 		return nil
 	}
-	drainErr := v.drainBacklog(ctx)
+	drainErr := v.drainMemtable(ctx)
 	v.cancel()
 	v.reader.readAhead.waitForRequests()
 
@@ -113,12 +113,12 @@ func (v *Volume) Close(ctx context.Context) error {
 	return nil
 }
 
-// drainBacklog writes the backlog of a closed volume, unless ctx ends or the process's checkpoints stall first.
-func (v *Volume) drainBacklog(ctx context.Context) error {
+// drainMemtable writes the memtable of a closed volume, unless ctx ends or the process's checkpoints stall first.
+func (v *Volume) drainMemtable(ctx context.Context) error {
 	ctx, cancel := v.manager.progress.withStallDeadline(ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, v.cancel)()
-	err := v.checkpointer.drainBacklog()
+	err := v.checkpointer.drainMemtable()
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		return fmt.Errorf("%w: %w", errStalled, err)
 	}

@@ -124,7 +124,7 @@ func TestCommitLogsOnlyChangedBytes(t *testing.T) {
 	})
 }
 
-func TestLargeCommitsUseChunksWhenBacklogMemoryIsFull(t *testing.T) {
+func TestLargeCommitsUseChunksWhenMemtableMemoryIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := startManager(t, ComputeLimits(16<<20))
 		content := generateBytes(1, 100*blockSize)
@@ -136,8 +136,8 @@ func TestLargeCommitsUseChunksWhenBacklogMemoryIsFull(t *testing.T) {
 			commitBytes(t, v, content, 0)
 			chunkBytes += v.GetStatus().ChunkBytes
 		}
-		if size, limit := manager.backlogSize.Load(), manager.limits.TotalBacklogSize/largeRecordDivisor; size > limit || size < limit/3 || chunkBytes == 0 {
-			t.Errorf("backlogs take %d bytes with limit %d, and chunks %d", size, limit, chunkBytes)
+		if size, limit := manager.memtableSize.Load(), manager.limits.TotalMemtableSize/largeRecordDivisor; size > limit || size < limit/3 || chunkBytes == 0 {
+			t.Errorf("memtables take %d bytes with limit %d, and chunks %d", size, limit, chunkBytes)
 		}
 	})
 }
@@ -164,11 +164,11 @@ func TestTakeoverFetchesChunksOnDemand(t *testing.T) {
 		}
 		successor := takeOverVolume(t, cluster)
 		checkContent(t, successor, content)
-		if status := successor.GetStatus(); status.FetchedBlockCount > 0 || status.BacklogSize < int64(len(content)) {
-			t.Errorf("status is %+v, expected the whole content in the backlog", status)
+		if status := successor.GetStatus(); status.FetchedBlockCount > 0 || status.MemtableSize < int64(len(content)) {
+			t.Errorf("status is %+v, expected the whole content in the memtable", status)
 		}
-		if size := successor.manager.backlogSize.Load(); size > blockSize {
-			t.Errorf("the backlog takes %d bytes of memory, expected only an index", size)
+		if size := successor.manager.memtableSize.Load(); size > blockSize {
+			t.Errorf("the memtable takes %d bytes of memory, expected only an index", size)
 		}
 	})
 }
@@ -334,7 +334,7 @@ func FuzzDecodePayload(f *testing.F) {
 			return
 		}
 		target := wire.Position{LSN: 1, Size: MaxSize}
-		decoded := overlay{pools: &slabPools{}}
+		decoded := memtable{pools: &slabPools{}}
 		decoded.addRecord(target, content)
 		plans := planBatches(testLayout, decoded.sealLayers(), make([]uint64, testLayout.ShardCount), target)
 		hasValidBlock := slices.ContainsFunc(content.changes, func(c change) bool { return c.Index < MaxSize/blockSize })

@@ -20,7 +20,7 @@ type Client struct {
 	Monitors []string `json:"monitors,omitempty"`
 	// AddressOverrides maps a server's address to the one to dial instead, such as a proxy's.
 	AddressOverrides map[string]string `json:"address_overrides,omitempty"`
-	// MemoryBudgetMiB limits the process's block cache and checkpoint backlog. 0 selects the default.
+	// MemoryBudgetMiB limits the process's block cache and memtables. 0 selects the default.
 	MemoryBudgetMiB int `json:"memory_budget_mib,omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// Estimates in bytes of the memory that the overlay uses beside the payloads.
+// Estimates in bytes of the memory that the memtable uses beside the payloads.
 const (
 	recordOverhead = 64
 	changeOverhead = 96
@@ -52,8 +52,8 @@ func (l *layer) getLatestChanges() map[uint64]*change {
 	return l.latestChanges
 }
 
-// overlay holds the committed records above the checkpoint, also called the backlog.
-type overlay struct {
+// memtable holds the committed records above the checkpoint.
+type memtable struct {
 	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
 	checkpoint wire.Checkpoint
 	head       wire.Position
@@ -73,10 +73,10 @@ type overlay struct {
 	snapshotCount int
 }
 
-func (o *overlay) isEmpty() bool { return o.head.LSN == o.checkpoint.LSN }
+func (o *memtable) isEmpty() bool { return o.head.LSN == o.checkpoint.LSN }
 
 // addRecord adds the record at position, and copies its changes.
-func (o *overlay) addRecord(position wire.Position, content commit) {
+func (o *memtable) addRecord(position wire.Position, content commit) {
 	if content.chunks != nil {
 		o.sealLayers()
 	}
@@ -106,7 +106,7 @@ func (o *overlay) addRecord(position wire.Position, content commit) {
 }
 
 // sealLayers seals the active layer and returns all layers.
-func (o *overlay) sealLayers() []*layer {
+func (o *memtable) sealLayers() []*layer {
 	if o.activeLayer != nil {
 		o.sealedLayers = append(o.sealedLayers, o.activeLayer)
 		o.activeLayer = nil
@@ -115,7 +115,7 @@ func (o *overlay) sealLayers() []*layer {
 }
 
 // advanceCheckpoint drops the layers up to checkpoint, which must be the position of a sealed layer.
-func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
+func (o *memtable) advanceCheckpoint(checkpoint wire.Checkpoint) {
 	o.checkpoint = checkpoint
 	o.closeSpillFiles(checkpoint.LSN)
 	remaining := o.sealedLayers
@@ -134,7 +134,7 @@ func (o *overlay) advanceCheckpoint(checkpoint wire.Checkpoint) {
 }
 
 // closeSpillFiles closes those of the layers up to lastLSN. Freeing a large file takes long, so it does not wait.
-func (o *overlay) closeSpillFiles(lastLSN uint64) {
+func (o *memtable) closeSpillFiles(lastLSN uint64) {
 	for _, sealed := range o.sealedLayers {
 		if sealed.spill != nil && sealed.position.LSN <= lastLSN {
 			go sealed.spill.Close()
@@ -143,7 +143,7 @@ func (o *overlay) closeSpillFiles(lastLSN uint64) {
 }
 
 // isUnchangedSince reports whether block certainly has the content it had at lsn.
-func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
+func (o *memtable) isUnchangedSince(block, lsn uint64) bool {
 	if lsn == o.head.LSN {
 		return true
 	}
@@ -157,7 +157,7 @@ func (o *overlay) isUnchangedSince(block, lsn uint64) bool {
 	return lsn >= o.checkpoint.LSN && !isChangedBy(o.activeLayer) && !slices.ContainsFunc(o.sealedLayers, isChangedBy)
 }
 
-// snapshot is the immutable state of the overlay for some consecutive blocks.
+// snapshot is the immutable state of the memtable for some consecutive blocks.
 type snapshot struct {
 	checkpoint   wire.Checkpoint
 	head         wire.Position
@@ -166,8 +166,8 @@ type snapshot struct {
 	activeChanges []*change
 }
 
-// takeSnapshot pins the overlay until releaseSnapshot. The blocks from the end of the volume on are left out.
-func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
+// takeSnapshot pins the memtable until releaseSnapshot. The blocks from the end of the volume on are left out.
+func (o *memtable) takeSnapshot(blocks blockRange) snapshot {
 	o.snapshotCount++
 	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
 	activeChanges := make([]*change, blocks.getCount())
@@ -180,7 +180,7 @@ func (o *overlay) takeSnapshot(blocks blockRange) snapshot {
 	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}
 }
 
-func (o *overlay) releaseSnapshot() { o.snapshotCount-- }
+func (o *memtable) releaseSnapshot() { o.snapshotCount-- }
 
 // history lists the changes that determine a block's content, newest first.
 // Only the last can be whole.
@@ -208,8 +208,8 @@ type blockRange struct{ first, end uint64 }
 
 func (r blockRange) getCount() int { return int(r.end - r.first) }
 
-func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (overlay, error) {
-	recovered := overlay{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+func recoverMemtable(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (memtable, error) {
+	recovered := memtable{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
 	records := recovery.Records
 	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.NeedsCheckpoint {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
@@ -219,7 +219,7 @@ func recoverOverlay(recovery *quorum.Recovery, layout placement.Layout, pools *s
 	for _, record := range records {
 		content, err := decodePayload(record.Payload, layout, nil)
 		if err != nil {
-			return overlay{}, fmt.Errorf("decode record %d: %w", record.LSN, err)
+			return memtable{}, fmt.Errorf("decode record %d: %w", record.LSN, err)
 		}
 		recovered.addRecord(record.Position, content)
 	}
