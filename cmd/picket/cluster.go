@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
-	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 const (
@@ -59,9 +59,9 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *deployment.Settings) {
 	flags.Var((*sizeValue)(&initialMap.StripeSize), "stripe-size", "size of a stripe, a multiple of 4KiB")
 	flags.Uint8Var(&initialMap.ShardCount, "shards", defaultShardCount, "number of groups over which one database is striped")
 	flags.Uint32Var(&initialMap.GroupCount, "groups", 0, "number of placement groups; choose 32 per node of the largest planned size (default 32 per node)")
-	flags.DurationVar((*time.Duration)(&timeouts.DownTimeout), "down-timeout", monitor.DefaultDownTimeout, "silence after which a node is down")
-	flags.DurationVar((*time.Duration)(&timeouts.PromoteTimeout), "promote-timeout", monitor.DefaultPromoteTimeout,
+	flags.DurationVar((*time.Duration)(&timeouts.DownTimeout), "down-timeout", servertiming.DefaultDownTimeout, "silence after which a node is down")
+	flags.DurationVar((*time.Duration)(&timeouts.PromoteTimeout), "promote-timeout", servertiming.DefaultPromoteTimeout,
 		"silence after which standbys copy a node's stripes")
-	flags.DurationVar((*time.Duration)(&timeouts.LostTimeout), "lost-timeout", monitor.DefaultLostTimeout,
+	flags.DurationVar((*time.Duration)(&timeouts.LostTimeout), "lost-timeout", servertiming.DefaultLostTimeout,
 		"silence after which other nodes replace a node in its groups")
 }

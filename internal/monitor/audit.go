@@ -8,15 +8,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 const (
-	// The time between two audits grows with the numbers of nodes and of list entries, so that audits take a constant share of a core.
-	minAuditInterval      = 10 * time.Second
-	auditIntervalPerNode  = 50 * time.Millisecond
-	auditIntervalPerEntry = 40 * time.Microsecond
 	// These divide that time after a finding, and while a move or a wire.AuditCopies waits for the next audit.
 	findingAuditDivisor   = 4
 	moveAuditDivisor      = 16
@@ -34,7 +31,7 @@ func (l *leader) queueAuditRequest(request *command) error {
 
 // runAudits counts the copies of all data, periodically and on request, until ctx ends.
 func (m *Monitor) runAudits(ctx context.Context, l *leader) {
-	for interval := minAuditInterval / findingAuditDivisor; m.waitUntilAuditIsDue(ctx, l, interval); {
+	for interval := servertiming.MinAuditInterval / findingAuditDivisor; m.waitUntilAuditIsDue(ctx, l, interval); {
 		interval = m.runAudit(ctx, l)
 		waitForTimeout(ctx, interval/requestedAuditDivisor, nil)
 	}
@@ -80,7 +77,8 @@ func (m *Monitor) runAudit(ctx context.Context, l *leader) (interval time.Durati
 		ignoreReply := transport.CompletionFunc(func(*wire.Reply, error) {})
 		m.options.Network.Send(transport.GetNodeEndpoint(current.GetNode(repair.Node)), transport.LaneBulk, &repair.Request, ignoreReply)
 	}
-	return max(minAuditInterval, time.Duration(len(current.Nodes))*auditIntervalPerNode+time.Duration(result.EntryCount)*auditIntervalPerEntry)
+	return max(servertiming.MinAuditInterval,
+		time.Duration(len(current.Nodes))*servertiming.AuditIntervalPerNode+time.Duration(result.EntryCount)*servertiming.AuditIntervalPerEntry)
 }
 
 // needsLeavingNode reports whether the disk of group.Leaving may have a copy that the replicas lack. They have

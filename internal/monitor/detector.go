@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 // detector turns missing heartbeats into failures. It counts only the time
@@ -75,7 +76,7 @@ func countMembers(m *placement.Map, isSelected []bool) (count int) {
 }
 
 func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
-	if now.Sub(d.checkTime) > max(d.timeouts.Down/2, 2*tickInterval) {
+	if now.Sub(d.checkTime) > max(d.timeouts.Down/2, 2*servertiming.TickInterval) {
 		d.listenTime = now
 	}
 	d.checkTime = now

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -82,7 +83,7 @@ func (r *diskRegistry) awaitsWitness(m *placement.Map, node placement.NodeID, ti
 }
 
 func (m *Monitor) loadDiskRecords(ctx context.Context) (wire.DiskRecords, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	return m.options.Store.LoadDiskRecords(ctx)
 }
@@ -97,7 +98,7 @@ func (m *Monitor) saveDiskRecords(ctx context.Context, registry *diskRegistry) e
 	records := registry.positions.ListRecords()
 	registry.isUnsaved = false
 	m.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	return m.options.Store.AddDiskRecords(ctx, records)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -36,7 +37,7 @@ func TestEveryNodeHasDistinctWitnesses(t *testing.T) {
 
 func TestNewLeaderAwaitsWitnessesBeforeRegistration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		current := newLeader(createRunningMap(100), nil, Options{Timeouts: Timeouts{Down: DefaultDownTimeout}})
+		current := newLeader(createRunningMap(100), nil, Options{Timeouts: Timeouts{Down: servertiming.DefaultDownTimeout}})
 		sendHeartbeat := func(node placement.NodeID) (isRegistering bool) {
 			isRegistering, err := current.recordHeartbeat(&wire.Heartbeat{Report: wire.NodeReport{Node: node, BootID: 1, IsInitialized: true}}, time.Now())
 			require.NoError(t, err)
@@ -48,7 +49,7 @@ func TestNewLeaderAwaitsWitnessesBeforeRegistration(t *testing.T) {
 		}
 		require.True(t, sendHeartbeat(1))
 		require.False(t, sendHeartbeat(2))
-		time.Sleep(DefaultDownTimeout)
+		time.Sleep(servertiming.DefaultDownTimeout)
 		require.True(t, sendHeartbeat(2))
 	})
 }

@@ -1,6 +1,3 @@
 package monitor
 
-const (
-	TickInterval      = tickInterval
-	RestoreVersionGap = restoreVersionGap
-)
+const RestoreVersionGap = restoreVersionGap

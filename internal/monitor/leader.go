@@ -8,15 +8,12 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const (
-	// maxCommandCount bounds the requests that wait for the next map version.
-	maxCommandCount = 2 * placement.MaxNodeID
-	// replanInterval is the period of planning when nothing but free space and time has changed.
-	replanInterval = 5 * time.Second
-)
+// maxCommandCount bounds the requests that wait for the next map version.
+const maxCommandCount = 2 * placement.MaxNodeID
 
 var errMapObsolete = fmt.Errorf("%w: a node holds a newer map", wire.StatusNotLeader)
 
@@ -126,7 +123,7 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 // startChange takes the inputs of the next version, or returns nil if there is nothing to do.
 func (l *leader) startChange(now time.Time) *change {
 	failures := l.detector.detectFailures(l.current, now)
-	needsPlan := l.needsPlan || failures.isNew && !l.isMapObsolete || now.Sub(l.planTime) >= replanInterval
+	needsPlan := l.needsPlan || failures.isNew && !l.isMapObsolete || now.Sub(l.planTime) >= servertiming.ReplanInterval
 	if len(l.commands) == 0 && !needsPlan {
 		return nil
 	}

@@ -12,21 +12,9 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-)
-
-const (
-	// tickInterval is the period of the leadership and timeout checks.
-	tickInterval = 100 * time.Millisecond
-	// batchDelay is the minimum time between two map versions; it batches registrations and progress.
-	batchDelay = 20 * time.Millisecond
-	// batchDelayPerGroup lengthens that time for a large map, which every node and client copies for each version.
-	batchDelayPerGroup = 12 * time.Microsecond
-	// checksPerDownTimeout limits it, because the failure detector runs between two versions.
-	checksPerDownTimeout = 8
-	// storeTimeout bounds one MapStore call.
-	storeTimeout = 5 * time.Second
 )
 
 // Timeouts are measured from a node's last heartbeat. A zero field means its default.
@@ -38,13 +26,6 @@ type Timeouts struct {
 	// Lost gives the node's memberships to other nodes.
 	Lost time.Duration
 }
-
-// The default timeouts.
-const (
-	DefaultDownTimeout    = 3 * time.Second
-	DefaultPromoteTimeout = 15 * time.Second
-	DefaultLostTimeout    = 5 * time.Minute
-)
 
 // Options configures a Monitor.
 type Options struct {
@@ -72,9 +53,9 @@ type Monitor struct {
 func New(options Options) *Monitor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	timeouts := &options.Timeouts
-	timeouts.Down = cmp.Or(timeouts.Down, DefaultDownTimeout)
-	timeouts.Lost = max(timeouts.Down, cmp.Or(timeouts.Lost, DefaultLostTimeout))
-	timeouts.Promote = min(timeouts.Lost, max(timeouts.Down, cmp.Or(timeouts.Promote, DefaultPromoteTimeout)))
+	timeouts.Down = cmp.Or(timeouts.Down, servertiming.DefaultDownTimeout)
+	timeouts.Lost = max(timeouts.Down, cmp.Or(timeouts.Lost, servertiming.DefaultLostTimeout))
+	timeouts.Promote = min(timeouts.Lost, max(timeouts.Down, cmp.Or(timeouts.Promote, servertiming.DefaultPromoteTimeout)))
 	return &Monitor{options: options, wake: make(chan struct{}, 1)}
 }
 
@@ -86,7 +67,7 @@ func (m *Monitor) Run(ctx context.Context) {
 				m.options.Logger.Warn("stopped leading", "term", term, "error", err)
 			}
 		}
-		waitForTimeout(ctx, tickInterval, nil)
+		waitForTimeout(ctx, servertiming.TickInterval, nil)
 	}
 }
 
@@ -124,7 +105,7 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	defer stopAudits()
 	for checkTime := time.Now(); ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term; {
 		// The previous leader's last save can follow loadMap, and no node may have seen it.
-		if time.Since(checkTime) >= replanInterval {
+		if time.Since(checkTime) >= servertiming.ReplanInterval {
 			if err := m.saveMap(ctx, leader.current, leader.current); err != nil {
 				return err
 			}
@@ -136,15 +117,16 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 		if err := m.saveDiskRecords(ctx, leader.disks); err != nil {
 			return err
 		}
-		delay := max(batchDelay, min(time.Duration(len(leader.current.Groups))*batchDelayPerGroup, m.options.Timeouts.Down/checksPerDownTimeout))
+		maxDelay := m.options.Timeouts.Down / servertiming.ChecksPerDownTimeout
+		delay := max(servertiming.MapBatchDelay, min(time.Duration(len(leader.current.Groups))*servertiming.MapBatchDelayPerGroup, maxDelay))
 		waitForTimeout(ctx, delay, nil)
-		waitForTimeout(ctx, tickInterval-delay, m.wake)
+		waitForTimeout(ctx, servertiming.TickInterval-delay, m.wake)
 	}
 	return wire.StatusNotLeader
 }
 
 func (m *Monitor) loadMap(ctx context.Context) (*placement.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	current, err := m.options.Store.LoadMap(ctx)
 	if current != nil || err != nil {
@@ -154,7 +136,7 @@ func (m *Monitor) loadMap(ctx context.Context) (*placement.Map, error) {
 }
 
 func (m *Monitor) saveMap(ctx context.Context, previous, next *placement.Map) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	return m.options.Store.SaveMap(ctx, previous, next)
 }

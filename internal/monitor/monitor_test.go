@@ -12,11 +12,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-const heartbeatInterval = 500 * time.Millisecond
 
 // electedStore is a MemoryStore whose leadership the test controls.
 type electedStore struct {
@@ -61,7 +60,7 @@ func startMonitor(t testing.TB, nodeCount, groupCount int) *fixture {
 	}()
 	t.Cleanup(func() { <-done })
 	for !f.monitor.GetReport().IsLeader {
-		time.Sleep(monitor.TickInterval)
+		time.Sleep(servertiming.TickInterval)
 	}
 	return f
 }
@@ -108,9 +107,9 @@ func (f *fixture) sendHeartbeats() {
 }
 
 func (f *fixture) runFor(duration time.Duration) {
-	for range duration / heartbeatInterval {
+	for range duration / servertiming.HeartbeatInterval {
 		f.sendHeartbeats()
-		time.Sleep(heartbeatInterval)
+		time.Sleep(servertiming.HeartbeatInterval)
 	}
 }
 
@@ -164,7 +163,7 @@ func TestSilentNodeIsDownThenDemotedThenLost(t *testing.T) {
 			{2 * time.Second, fmt.Sprint(true, placement.NodeActive, replicaCount, memberCount)},
 			{10 * time.Second, fmt.Sprint(false, placement.NodeActive, replicaCount, memberCount)},
 			{5 * time.Second, fmt.Sprint(false, placement.NodeActive, 0, memberCount)},
-			{monitor.DefaultLostTimeout, fmt.Sprint(false, placement.NodeLost, 0, 0)},
+			{servertiming.DefaultLostTimeout, fmt.Sprint(false, placement.NodeLost, 0, 0)},
 		} {
 			f.runFor(step.duration)
 			node := f.getMap().GetNode(2)
@@ -189,11 +188,11 @@ func TestOutageMovesNothingAndRestartsTheTimeouts(t *testing.T) {
 		for id := range placement.NodeID(6) {
 			delete(f.bootIDs, id+1)
 		}
-		f.runFor(2 * monitor.DefaultLostTimeout)
+		f.runFor(2 * servertiming.DefaultLostTimeout)
 		for id := range placement.NodeID(5) {
 			f.bootIDs[id+1] = 1
 		}
-		f.runFor(monitor.DefaultPromoteTimeout - time.Second)
+		f.runFor(servertiming.DefaultPromoteTimeout - time.Second)
 		if groups := f.getMap().CreateUpdate(version).Groups; len(groups) > 0 || f.getMap().GetNode(6).State != placement.NodeActive {
 			t.Fatalf("%d groups changed, and node 6 is %+v", len(groups), f.getMap().GetNode(6))
 		}
@@ -209,7 +208,7 @@ func TestNewLeaderGivesAGracePeriod(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.expectStatus(getNodePeer(1), f.createHeartbeat(1), wire.StatusNotLeader)
 		f.store.term.Store(2)
-		time.Sleep(monitor.DefaultDownTimeout - time.Second)
+		time.Sleep(servertiming.DefaultDownTimeout - time.Second)
 		f.runFor(time.Minute)
 		if actual := f.getMap().Version; actual != version {
 			t.Fatalf("the new leader raised the version from %d to %d", version, actual)
@@ -326,12 +325,12 @@ func BenchmarkHeartbeat(b *testing.B) {
 func TestSecondProcessOfANodeRegistersOnlyAfterTheFirstIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 8, 64)
-		f.runFor(2 * heartbeatInterval)
+		f.runFor(2 * servertiming.HeartbeatInterval)
 		second := f.createHeartbeat(1)
 		second.Address, second.Report.BootID = "other:1", f.bootIDs[1]+1
 		f.expectStatus(getNodePeer(1), second, wire.StatusDenied)
 		f.store.term.Add(1)
-		time.Sleep(4 * monitor.TickInterval)
+		time.Sleep(4 * servertiming.TickInterval)
 		f.expectStatus(getNodePeer(1), second, wire.StatusDenied)
 		delete(f.bootIDs, 1)
 		f.runFor(4 * time.Second)

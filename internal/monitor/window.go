@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -12,13 +13,6 @@ const (
 	// Updates above maxSmallUpdateSize count toward the window, which has at least minWindowSize. Both are in bytes.
 	maxSmallUpdateSize = 64 << 10
 	minWindowSize      = 32 << 20
-	// A full window grows with each update that is confirmed within timelyConfirmationDelay, which allows
-	// for the receiver's heartbeat interval. It shrinks with each later one.
-	timelyConfirmationDelay = 650 * time.Millisecond
-	// transferTimeout is the time after which an unconfirmed update counts as lost.
-	transferTimeout = 5 * time.Second
-	// contentionPeriod is the time after a refusal for which other nodes count as waiting.
-	contentionPeriod = time.Second
 )
 
 var errWindowFull = fmt.Errorf("%w: large map updates are in flight", wire.StatusOverloaded)
@@ -46,13 +40,13 @@ type updateWindow struct {
 // admitRequest reports whether the sender of report may get an update now. If so, addTransfer must follow.
 func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool {
 	previous, hasPrevious := w.transfers[report.Node]
-	if hasPrevious && previous.bootID == report.BootID && previous.baseVersion == report.MapVersion && now.Sub(previous.startTime) < transferTimeout {
+	if hasPrevious && previous.bootID == report.BootID && previous.baseVersion == report.MapVersion && now.Sub(previous.startTime) < servertiming.MapTransferTimeout {
 		return false
 	}
 	switch {
-	case now.Sub(w.refusalTime) >= transferTimeout:
+	case now.Sub(w.refusalTime) >= servertiming.MapTransferTimeout:
 		w.extraCapacity = 0
-	case hasPrevious && now.Sub(previous.startTime) < timelyConfirmationDelay:
+	case hasPrevious && now.Sub(previous.startTime) < servertiming.TimelyConfirmationDelay:
 		w.extraCapacity += previous.size / 2
 	case hasPrevious:
 		w.extraCapacity = max(w.extraCapacity-previous.size, 0)
@@ -60,7 +54,7 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 	w.removeTransfer(report.Node)
 	if w.isFull() {
 		for node, t := range w.transfers {
-			if now.Sub(t.startTime) >= transferTimeout {
+			if now.Sub(t.startTime) >= servertiming.MapTransferTimeout {
 				w.removeTransfer(node)
 			}
 		}
@@ -72,11 +66,11 @@ func (w *updateWindow) admitRequest(report *wire.NodeReport, now time.Time) bool
 		return false
 	}
 	// First maps have priority, because each registration changes many rows again.
-	if report.IsInitialized && now.Sub(w.firstMapRefusalTime) < contentionPeriod {
+	if report.IsInitialized && now.Sub(w.firstMapRefusalTime) < servertiming.MapContentionPeriod {
 		return false
 	}
 	// A node that has just freed its share leaves it to one that waits.
-	return !hasPrevious || now.Sub(w.refusalTime) >= contentionPeriod
+	return !hasPrevious || now.Sub(w.refusalTime) >= servertiming.MapContentionPeriod
 }
 
 func (w *updateWindow) isFull() bool { return w.size >= minWindowSize+w.extraCapacity }

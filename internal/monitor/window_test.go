@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -24,7 +25,7 @@ func TestUpdateWindowLimitsUnconfirmedUpdates(t *testing.T) {
 	require.False(t, requestUpdate(1, 1), "an update in flight is not repeated")
 	require.True(t, requestUpdate(2, 1))
 	require.False(t, requestUpdate(3, 1), "the window is full")
-	now = now.Add(timelyConfirmationDelay)
+	now = now.Add(servertiming.TimelyConfirmationDelay)
 	require.False(t, requestUpdate(1, 2), "a confirmation frees the share for a node that waits")
 	require.True(t, requestUpdate(3, 1))
 
@@ -33,7 +34,7 @@ func TestUpdateWindowLimitsUnconfirmedUpdates(t *testing.T) {
 	require.False(t, requestUpdate(1, 2), "a first map has priority")
 	require.True(t, requestUpdate(4, 0))
 
-	now = now.Add(transferTimeout)
+	now = now.Add(servertiming.MapTransferTimeout)
 	require.True(t, requestUpdate(5, 1), "lost updates free their shares")
 	require.True(t, requestUpdate(3, 1), "a lost update is repeated")
 }
@@ -51,7 +52,7 @@ func TestUpdateWindowFollowsConfirmationDelay(t *testing.T) {
 		return len(window.transfers)
 	}
 	require.Equal(t, 8, countAdmittedAfter(0))
-	require.Equal(t, 12, countAdmittedAfter(timelyConfirmationDelay/2))
-	countAdmittedAfter(timelyConfirmationDelay)
+	require.Equal(t, 12, countAdmittedAfter(servertiming.TimelyConfirmationDelay/2))
+	countAdmittedAfter(servertiming.TimelyConfirmationDelay)
 	require.Zero(t, window.extraCapacity)
 }

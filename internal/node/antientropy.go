@@ -12,20 +12,18 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const (
-	defaultAntiEntropyInterval = time.Minute
-	// fullAntiEntropyPeriod is the number of passes in which even a group without a known
-	// ownerless log is visited once. The node may have missed all messages of that log's owner.
-	fullAntiEntropyPeriod = 4
-)
+// fullAntiEntropyPeriod is the number of passes in which even a group without a known
+// ownerless log is visited once. The node may have missed all messages of that log's owner.
+const fullAntiEntropyPeriod = 4
 
 // runAntiEntropy visits the groups once in Options.AntiEntropyInterval, at a random
 // phase. It visits all at the same time, so that each peer wakes once.
 func (n *Node) runAntiEntropy() {
-	interval := cmp.Or(n.options.AntiEntropyInterval, defaultAntiEntropyInterval)
+	interval := cmp.Or(n.options.AntiEntropyInterval, servertiming.DefaultAntiEntropyInterval)
 	pause := time.Duration(n.bootID % uint64(interval))
 	for passIndex := n.bootID % fullAntiEntropyPeriod; clock.Sleep(n.ctx, pause) == nil; passIndex, pause = passIndex+1, interval {
 		for _, index := range n.listMemberships(n.clusterMap.Load()) {
@@ -65,7 +63,7 @@ func (n *Node) runAntiEntropyPass(clusterMap *placement.Map, index placement.Gro
 func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
 	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, catchup.ListOtherMembers(clusterMap.Groups[index], n.options.ID))
-	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
 	return n.copyDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {

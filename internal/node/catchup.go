@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -16,8 +15,6 @@ const (
 	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
 	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.
 	sourceConcurrency = 6
-	// catchUpRequestTimeout bounds one request, after which the catch-up starts again with the sources that answer.
-	catchUpRequestTimeout = 3 * time.Second
 )
 
 // catchUpGroup copies everything that a quorum with this node can have
@@ -70,7 +67,7 @@ func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awai
 }
 
 // acquireSourceSlot returns the channel in which it has taken a slot. A group with too few sources that are
-// up may wait for catchUpRequestTimeout. It asks them all the same, but only delays other such groups.
+// up may wait for servertiming.CatchUpRequestTimeout. It asks them all the same, but only delays other such groups.
 func (n *Node) acquireSourceSlot(row *placement.Group) chan struct{} {
 	n.sourceSlots <- struct{}{}
 	if catchup.CountUpNodes(n.clusterMap.Load(), catchup.ListOtherMembers(row, n.options.ID)) >= int(row.SourceCount) {

@@ -7,6 +7,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -118,7 +119,7 @@ func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	}
 	n.startTask(func() {
 		defer n.isFetchingMap.Store(false)
-		ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
+		ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 		defer cancel()
 		request := &wire.GetMap{Since: clusterMap.Version}
 		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.LaneControl, request)

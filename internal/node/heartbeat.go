@@ -7,23 +7,16 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	heartbeatInterval = 500 * time.Millisecond
-	// minHeartbeatInterval limits the rate of heartbeats that progress or an error triggers.
-	minHeartbeatInterval = 25 * time.Millisecond
-	// minHeartbeatIntervalPerNode raises it in a large cluster, so that the leader receives at most 4,000 per second.
-	minHeartbeatIntervalPerNode = 250 * time.Microsecond
-	heartbeatTimeout            = time.Second
-	maxQueuedUpdateCount        = 16
-)
+const maxQueuedUpdateCount = 16
 
 // runHeartbeats reports to the leading monitor, whose replies advance the cluster map.
 func (n *Node) runHeartbeats() {
-	ticker := time.NewTicker(heartbeatInterval)
+	ticker := time.NewTicker(servertiming.HeartbeatInterval)
 	defer ticker.Stop()
 	monitorIndex, failureCount := 0, 0
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
@@ -76,9 +69,9 @@ func (n *Node) runHeartbeats() {
 func (n *Node) getMinHeartbeatInterval() time.Duration {
 	clusterMap := n.clusterMap.Load()
 	if clusterMap == nil {
-		return minHeartbeatInterval
+		return servertiming.MinHeartbeatInterval
 	}
-	return min(max(minHeartbeatInterval, time.Duration(len(clusterMap.Nodes))*minHeartbeatIntervalPerNode), heartbeatInterval)
+	return min(max(servertiming.MinHeartbeatInterval, time.Duration(len(clusterMap.Nodes))*servertiming.MinHeartbeatIntervalPerNode), servertiming.HeartbeatInterval)
 }
 
 // sendHeartbeat returns the channel for the outcome. The reply's update goes to updates even if
@@ -99,7 +92,7 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat
 }
 
 func (n *Node) awaitHeartbeat(outcome <-chan error) error {
-	ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, servertiming.HeartbeatTimeout)
 	defer cancel()
 	select {
 	case err := <-outcome:

@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
@@ -166,7 +167,7 @@ func (c *logCopier) copyChunk(ctx context.Context, database *logstore.Database, 
 }
 
 func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.LaneBulk, request)
 }

@@ -6,11 +6,10 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 const (
-	firstMaintenanceDelay = 5 * time.Millisecond
-	maxMaintenanceDelay   = 500 * time.Millisecond
 	// A group's maintenance logs a warning once it has failed for firstWarningDelay, and then once per groupWarningInterval.
 	// Earlier failures are routine: after a restart the sources first have to fetch the new map.
 	firstWarningDelay    = 3 * time.Second
@@ -90,7 +89,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 	g := &n.groups[index]
 	warningTime := time.Now().Add(firstWarningDelay)
 	var err error
-	for delay := firstMaintenanceDelay; ; {
+	for delay := servertiming.FirstMaintenanceDelay; ; {
 		g.mutex.Lock()
 		work := n.planMaintenanceLocked(index)
 		g.isBusy, g.isAntiEntropyDue = work != nil, false
@@ -108,7 +107,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 			if clock.Sleep(n.ctx, delay) != nil {
 				return
 			}
-			delay = min(2*delay, maxMaintenanceDelay)
+			delay = min(2*delay, servertiming.MaxMaintenanceDelay)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -16,13 +17,7 @@ import (
 // writes it. The node never acts on that map. It reports its version, so that
 // monitors that have lost their disks notice, and serves it, so that an operator
 // can restore them.
-const (
-	mapBackupPath     = "map"
-	mapBackupInterval = time.Second
-	// Each process delays a backup by a random multiple of mapBackupSpacing, below the node count. A restore
-	// takes the newest backup of all nodes, so few need to write a large map at once, or every second.
-	mapBackupSpacing = 20 * time.Millisecond
-)
+const mapBackupPath = "map"
 
 // readMapBackup returns nil if there is no backup.
 func readMapBackup(fileSystem disk.FileSystem) (*placement.Map, error) {
@@ -46,13 +41,13 @@ func (n *Node) runMapBackups() {
 		case <-n.ctx.Done():
 			return
 		}
-		if clock.Sleep(n.ctx, time.Duration(n.bootID/2%uint64(len(n.clusterMap.Load().Nodes)))*mapBackupSpacing) != nil {
+		if clock.Sleep(n.ctx, time.Duration(n.bootID/2%uint64(len(n.clusterMap.Load().Nodes)))*servertiming.MapBackupSpacing) != nil {
 			return
 		}
 		if err := replaceFile(n.options.FileSystem, mapBackupPath, n.clusterMap.Load().EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}
-		if clock.Sleep(n.ctx, mapBackupInterval) != nil {
+		if clock.Sleep(n.ctx, servertiming.MapBackupInterval) != nil {
 			return
 		}
 	}

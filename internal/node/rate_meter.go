@@ -3,10 +3,9 @@ package node
 import (
 	"sync"
 	"time"
-)
 
-// rateInterval is the minimum time over which a rateMeter averages.
-const rateInterval = 200 * time.Millisecond
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
+)
 
 // rateMeter derives a rate from a counter. It has no timer.
 type rateMeter struct {
@@ -20,7 +19,7 @@ type rateMeter struct {
 func (m *rateMeter) updateRate(count uint64, now time.Duration) uint32 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if elapsed := now - m.lastTime; elapsed >= rateInterval && count >= m.lastCount {
+	if elapsed := now - m.lastTime; elapsed >= servertiming.RecordRateInterval && count >= m.lastCount {
 		m.rate, m.lastCount, m.lastTime = uint32(float64(count-m.lastCount)/elapsed.Seconds()), count, now
 	}
 	return m.rate

@@ -4,20 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
-)
-
-const (
-	// missingVoterTimeout bounds the wait for a voter that a catch-up needs only for its leases.
-	missingVoterTimeout    = 200 * time.Millisecond
-	missingVoterRetryDelay = 20 * time.Millisecond
 )
 
 // chooseSources returns the responses to request of enough other members.
@@ -28,7 +22,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	}}
 	candidates, _ := quorum.ListCandidates()
 	collector := n.listRemoteLocks(clusterMap, request, candidates)
-	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	quorum.FollowsAcceptance = n.followsAcceptance(clusterMap, row)
 	var answers catchup.Answers
@@ -93,12 +87,12 @@ func (n *Node) fetchMissingVoters(clusterMap *placement.Map, request *wire.ListL
 	if missingCount := countMissingVoters(row, sources); missingCount == 0 || missingCount > len(candidates) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, missingVoterTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, servertiming.MissingVoterTimeout)
 	defer cancel()
 	for {
 		collector := n.listRemoteLocks(clusterMap, request, candidates)
 		collector.AwaitAll(ctx)
-		if !collector.HasFailure(wire.StatusNotReady) || clock.Sleep(ctx, missingVoterRetryDelay) != nil {
+		if !collector.HasFailure(wire.StatusNotReady) || clock.Sleep(ctx, servertiming.MissingVoterRetryDelay) != nil {
 			return selectVoters(collector.Successes)
 		}
 	}

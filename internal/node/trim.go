@@ -10,17 +10,14 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-const (
-	// trimPollConcurrency is the number of databases whose home groups a node asks at a time.
-	trimPollConcurrency = 16
-	// lateProbeTimeout is the extra wait for the home members outside the first majority.
-	lateProbeTimeout = 50 * time.Millisecond
-)
+// trimPollConcurrency is the number of databases whose home groups a node asks at a time.
+const trimPollConcurrency = 16
 
 // trimLog needs no epoch, because a checkpoint that a majority holds is final.
 func (n *Node) trimLog(request *wire.TrimLog) error {
@@ -47,7 +44,7 @@ func (n *Node) listMovedLogs(layout placement.Layout, index placement.GroupIndex
 
 // pollCheckpoints trims the moved logs in a group whose owners have died, or whose wire.TrimLog was lost.
 func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupIndex) error {
-	ctx, cancel := context.WithTimeout(n.ctx, catchUpRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	var polls errgroup.Group
 	polls.SetLimit(trimPollConcurrency)
@@ -74,7 +71,7 @@ func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map,
 	if probes.AwaitSuccesses(ctx, home.CountMajority()) != nil {
 		return wire.Position{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, lateProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.LateProbeTimeout)
 	defer cancel()
 	probes.AwaitAll(ctx)
 	checkpoints := make([]wire.Position, len(probes.Successes))

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -28,7 +28,6 @@ const (
 	witnessSlotCount     = 2
 	witnessSlotSize      = disk.Alignment
 	witnessHeaderSize    = 11
-	witnessSaveInterval  = time.Second
 )
 
 // witness keeps the disk positions of a few other nodes, for the case that the monitors are restored together with those.
@@ -120,7 +119,7 @@ func (n *Node) runWitnessSaves() {
 		} else if channels.Notify(n.witness.saveRequest); !hasFailed {
 			n.options.Logger.Warn("cannot store the disk positions of other nodes", "error", err)
 		}
-		if hasFailed = err != nil; clock.Sleep(n.ctx, witnessSaveInterval) != nil {
+		if hasFailed = err != nil; clock.Sleep(n.ctx, servertiming.WitnessSaveInterval) != nil {
 			return
 		}
 	}

@@ -10,19 +10,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
-)
-
-// A node that lacks a copy is read again after delays that grow by recheckDelayFactor, because that copy may be in flight.
-const (
-	firstRecheckDelay  = 50 * time.Millisecond
-	lastRecheckDelay   = 800 * time.Millisecond
-	recheckDelayFactor = 4
 )
 
 // Result is the outcome of an audit.
@@ -47,7 +40,7 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 	reader.readNodes(ctx, listUpNodes(clusterMap), false)
 	audits := createGroupAudits(clusterMap, reader.inventories)
 	nodes := listUpNodes(getMap())
-	for delay := firstRecheckDelay; ; delay *= recheckDelayFactor {
+	for delay := servertiming.FirstRecheckDelay; ; delay *= servertiming.RecheckDelayFactor {
 		reader.readNodes(ctx, nodes, true)
 		current, moved := getMap(), reader.inventories.listMovedLogs()
 		audits = slices.DeleteFunc(audits, func(a *groupAudit) bool { return a.countCopies(current, reader.inventories, moved) })
@@ -55,7 +48,7 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 		for _, repair := range listRepairs(audits) {
 			nodes = append(nodes, repair.Node)
 		}
-		if len(nodes) == 0 || delay > lastRecheckDelay || clock.Sleep(ctx, delay) != nil {
+		if len(nodes) == 0 || delay > servertiming.LastRecheckDelay || clock.Sleep(ctx, delay) != nil {
 			break
 		}
 	}

@@ -3,21 +3,17 @@ package audit
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	// pageTimeout is the time after which a node counts as silent for the rest of the audit.
-	pageTimeout = 3 * time.Second
-	// readConcurrency limits the nodes that are read at a time, and with it the handshakes of a new leader.
-	readConcurrency = 64
-)
+// readConcurrency limits the nodes that are read at a time, and with it the handshakes of a new leader.
+const readConcurrency = 64
 
 type nodeInventory map[placement.GroupIndex]*wire.GroupInventory
 
@@ -79,7 +75,7 @@ func (r *inventoryReader) readNodes(ctx context.Context, nodes []placement.NodeI
 func (r *inventoryReader) readPages(ctx context.Context, endpoint transport.Endpoint, listsCopies bool) (nodeInventory, error) {
 	inventory := nodeInventory{}
 	for firstGroup := placement.GroupIndex(0); ; {
-		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+		pageContext, cancel := context.WithTimeout(ctx, servertiming.InventoryPageTimeout)
 		request := &wire.GetInventory{FirstGroup: firstGroup, ListsCopies: listsCopies}
 		page, err := transport.Fetch[*wire.Inventory](pageContext, r.network, endpoint, transport.LaneBulk, request)
 		if cancel(); err != nil {

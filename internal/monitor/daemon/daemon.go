@@ -18,13 +18,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
 )
-
-// storeTimeout bounds the etcd calls of one request.
-const storeTimeout = 5 * time.Second
 
 // member is what runs once etcd has started.
 type member struct {
@@ -156,7 +154,7 @@ func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
 		return &wire.MonitorReport{HasMap: !d.isBlank.Load()}, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	report := running.monitor.GetReport()
 	var err error
@@ -171,7 +169,7 @@ func admitPeer(running *member, role transport.Role, peer wire.MonitorPeer) (*wi
 	if running == nil || !running.monitor.GetReport().IsLeader {
 		return nil, wire.StatusNotLeader
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	peers, err := running.store.AdmitPeer(ctx, peer)
 	return &wire.MonitorPeerList{Peers: peers}, err

@@ -13,19 +13,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	joinRetryInterval = 100 * time.Millisecond
-	joinLogInterval   = 5 * time.Second
-	// reportTimeout is the time after which a silent monitor counts as unreachable.
-	reportTimeout = 2 * time.Second
-	// startStagger separates the first starts of the members. A new etcd member asks
-	// each peer for its members, and waits 1 s for a peer that is doing the same.
-	startStagger = 150 * time.Millisecond
-)
+const joinLogInterval = 5 * time.Second
 
 // prepareStore returns the options of etcd. With an empty data directory it first waits until it
 // can form a new cluster or join the existing one. It returns nil if ctx ends.
@@ -44,7 +37,7 @@ func (d *daemon) prepareStore(ctx context.Context, network transport.Network) *e
 		return options
 	}
 	logLimiter := rate.Sometimes{Interval: joinLogInterval}
-	delay := time.Duration(slices.Index(d.settings.Monitors, self)) * startStagger
+	delay := time.Duration(slices.Index(d.settings.Monitors, self)) * servertiming.MonitorStartSpacing
 	for clock.Sleep(ctx, delay) == nil {
 		peers, err := d.requestAdmission(ctx, network)
 		if err == nil {
@@ -55,7 +48,7 @@ func (d *daemon) prepareStore(ctx context.Context, network transport.Network) *e
 			return options
 		}
 		logLimiter.Do(func() { d.logger.Info("waiting for the other monitors", "reason", err) })
-		delay = joinRetryInterval
+		delay = servertiming.JoinRetryInterval
 	}
 	return nil
 }
@@ -100,7 +93,7 @@ func getEndpoint(peer config.MonitorPeer) transport.Endpoint {
 
 // fetchReports returns the report of each configured monitor, or nil for one that does not answer.
 func (d *daemon) fetchReports(ctx context.Context, network transport.Network) []*wire.MonitorReport {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, servertiming.MonitorReportTimeout)
 	defer cancel()
 	reports := make([]*wire.MonitorReport, len(d.settings.Monitors))
 	var requests sync.WaitGroup

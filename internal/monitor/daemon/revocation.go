@@ -4,20 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-// peerContactInterval bounds the time until a monitor has connected to a restarted one.
-const peerContactInterval = time.Second
 
 var errMonitorRevoked = errors.New("the certificate of a monitor has been revoked")
 
 // keepPeersConnected keeps a connection open to each other monitor, over which the transport exchanges revocations.
 func (d *daemon) keepPeersConnected(ctx context.Context, network transport.Network) {
-	for clock.Sleep(ctx, peerContactInterval) == nil {
+	for clock.Sleep(ctx, servertiming.MonitorContactInterval) == nil {
 		d.fetchReports(ctx, network)
 	}
 }

@@ -16,15 +16,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	scaleNodeCount    = 1000
-	heartbeatInterval = 500 * time.Millisecond
-	heartbeatTimeout  = time.Second
-)
+const scaleNodeCount = 1000
 
 // lightNode sends a real node's heartbeats over its own TLS connection, and stores nothing.
 type lightNode struct {
@@ -36,9 +33,9 @@ type lightNode struct {
 
 func (n *lightNode) run(ctx context.Context, network transport.Network) {
 	endpoint := transport.Endpoint{Address: n.settings.Monitors[0], ServerName: transport.AnyMonitorName}
-	for time.Sleep(rand.N(heartbeatInterval)); ctx.Err() == nil; time.Sleep(heartbeatInterval) {
+	for time.Sleep(rand.N(servertiming.HeartbeatInterval)); ctx.Err() == nil; time.Sleep(servertiming.HeartbeatInterval) {
 		report := wire.NodeReport{Node: n.settings.ID, BootID: n.bootID.Load(), MapVersion: n.mapVersion.Load(), IsInitialized: true}
-		callContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		callContext, cancel := context.WithTimeout(ctx, servertiming.HeartbeatTimeout)
 		reply, err := transport.Fetch[*wire.MapUpdate](callContext, network, endpoint, transport.LaneControl,
 			&wire.Heartbeat{Report: report, Address: n.settings.Address, Rack: n.settings.Rack, HostLabel: n.settings.HostLabel})
 		cancel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
@@ -44,7 +45,7 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 			endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
 			r.options.Network.Send(endpoint, transport.LaneBulk, request, collector.AddRequest(member.Node))
 		}
-		ctx, cancel := context.WithTimeout(ctx, listTimeout)
+		ctx, cancel := context.WithTimeout(ctx, servertiming.ShardListTimeout)
 		defer cancel()
 		collector.AwaitAll(ctx)
 		err := collector.AwaitSuccesses(ctx, group.CountMajority())

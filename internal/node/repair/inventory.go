@@ -5,22 +5,17 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	listTimeout = 3 * time.Second
-	// listConcurrency limits the peers that are asked at a time, and with it the handshakes of a new process.
-	listConcurrency = 12
-	// downListTimeout is short, because every round waits for the nodes that are down.
-	downListTimeout = 300 * time.Millisecond
-)
+// listConcurrency limits the peers that are asked at a time, and with it the handshakes of a new process.
+const listConcurrency = 12
 
 // listing is one peer's shards in one group.
 type listing struct {
@@ -86,9 +81,9 @@ func (r *Repairer) fetchInventories(
 	var requests errgroup.Group
 	requests.SetLimit(listConcurrency)
 	for index, peer := range peers {
-		node, timeout := clusterMap.GetNode(peer), listTimeout
+		node, timeout := clusterMap.GetNode(peer), servertiming.ShardListTimeout
 		if !node.IsUp {
-			timeout = downListTimeout
+			timeout = servertiming.DownShardListTimeout
 		}
 		answers[index] = make(map[placement.GroupIndex]*listing)
 		requests.Go(func() error {

@@ -10,16 +10,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	// maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
-	maxPassCount = 8
-	// inFlightDelay is the wait for a source to finish the batch that this replica has refused.
-	inFlightDelay = 20 * time.Millisecond
-)
+// maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
+const maxPassCount = 8
 
 var errLostBlock = errors.New("the source has lost a block")
 
@@ -59,7 +56,7 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.AppliedLSN {
 			return nil
 		}
-		if err != nil && clock.Sleep(ctx, inFlightDelay) != nil {
+		if err != nil && clock.Sleep(ctx, servertiming.SourceBatchDelay) != nil {
 			return ctx.Err()
 		}
 	}

@@ -19,14 +19,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 const (
-	// These stretch the interval, so that idle rounds take a constant share of a core.
-	intervalPerShard = 500 * time.Microsecond
-	intervalPerPeer  = 250 * time.Millisecond
 	// urgentRoundDivisor is the factor by which a signal shortens the interval.
 	urgentRoundDivisor = 32
 	// retryRoundDivisor is the factor by which an unreachable peer shortens it.
@@ -44,7 +42,7 @@ type Options struct {
 	IsServingCommits func() bool
 	Seed             uint64
 	Logger           *slog.Logger
-	// Interval is the minimum time between rounds that nothing has requested. The default is 3 s.
+	// Interval is the minimum time between rounds that nothing has requested.
 	Interval time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
 	RepairRate int
@@ -86,7 +84,7 @@ type Repairer struct {
 // New returns a Repairer that does nothing until Run.
 func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.Interval = cmp.Or(options.Interval, 3*time.Second)
+	options.Interval = cmp.Or(options.Interval, servertiming.DefaultRepairInterval)
 	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)

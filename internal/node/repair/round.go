@@ -11,11 +11,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
-
-// checkpointArrivalDelay is the time that a checkpoint in flight gets to reach this replica.
-const checkpointArrivalDelay = 200 * time.Millisecond
 
 // runRound compares the node's shards with its peers' and queues their repair.
 // It returns the interval that the numbers of shards and peers call for.
@@ -27,10 +25,10 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	var held []*groupInventory
 	var differences [][]task
 	inventories, progress, peerCount := r.fetchInventories(ctx, clusterMap, skipsConvergedGroups)
-	interval = time.Duration(peerCount) * intervalPerPeer
+	interval = time.Duration(peerCount) * servertiming.RepairIntervalPerPeer
 	for _, inventory := range inventories {
 		own := r.store.ListShards([]placement.GroupIndex{inventory.group.Index})
-		interval += time.Duration(len(own)) * intervalPerShard
+		interval += time.Duration(len(own)) * servertiming.RepairIntervalPerShard
 		if isHolder(inventory.group, r.options.NodeID) {
 			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own))
 		} else {
@@ -38,7 +36,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
-	if hasDifferences && clock.Sleep(ctx, checkpointArrivalDelay) != nil {
+	if hasDifferences && clock.Sleep(ctx, servertiming.CheckpointArrivalDelay) != nil {
 		return interval
 	}
 	var tasks []task
