@@ -59,7 +59,7 @@ func (c *testCluster) addDatabase(name string) {
 	for shard := range placement.ShardIndex(layout.ShardCount) {
 		checkpoint.ShardVersions = append(checkpoint.ShardVersions, checkpointLSN)
 		for _, replica := range c.members[layout.GetShardGroup(name, shard)][:placement.ReplicaCount] {
-			replica.copies.Shards = append(replica.copies.Shards, wire.ShardSummary{Database: wire.HashName(name), Shard: shard, Version: checkpointLSN})
+			replica.copies.Shards = append(replica.copies.Shards, wire.ShardSummary{Database: wire.HashName(name), Shard: shard, AppliedLSN: checkpointLSN})
 		}
 	}
 	for index, member := range c.members[layout.GetLockGroup(name)] {
@@ -112,7 +112,7 @@ func (c *testCluster) disconnectMembers(indexes ...int) {
 }
 
 func TestFindings(t *testing.T) {
-	lowerVersion := func(s *storedGroup) { s.copies.Shards[0].Version-- }
+	lowerVersion := func(s *storedGroup) { s.copies.Shards[0].AppliedLSN-- }
 	removeFirstRecord := func(s *storedGroup) {
 		s.copies.Logs[0].Ranges[0] = wire.RecordRange{FirstLSN: checkpointLSN + 2, Count: 4, OriginEpoch: 1}
 	}
@@ -126,7 +126,7 @@ func TestFindings(t *testing.T) {
 		expectedRepairCount int
 	}{
 		"complete":                {},
-		"batch in flight":         {changedCount: 1, change: func(s *storedGroup) { s.copies.Shards[0].Version++ }},
+		"batch in flight":         {changedCount: 1, change: func(s *storedGroup) { s.copies.Shards[0].AppliedLSN++ }},
 		"record in flight":        {changedCount: 2, change: func(s *storedGroup) { s.addRecords(checkpointLSN+6, 1, 1) }},
 		"abandoned chunk":         {changedCount: 2, change: func(s *storedGroup) { s.copies.Logs[0].IntactChunks = chunks }},
 		"trim in flight":          {changedCount: 1, change: func(s *storedGroup) { s.copies.Logs[0].TrimLSN, s.copies.Logs[0].Ranges = checkpointLSN+5, nil }},

@@ -61,10 +61,10 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 		isLost := true
 		for index, holder := range holders {
 			replica := replicas[index][required.shardKey]
-			if replica.Version < required.version || replica.Condition != wire.ShardIntact {
+			if replica.AppliedLSN < required.version || replica.Condition != wire.ShardIntact {
 				laggingNodes = append(laggingNodes, holder)
 			}
-			isLost = isLost && (replica.Version < required.version || replica.Condition == wire.ShardUnpatchable)
+			isLost = isLost && (replica.AppliedLSN < required.version || replica.Condition == wire.ShardUnpatchable)
 		}
 		if len(holders)-len(laggingNodes) < placement.ReplicaCount {
 			count++

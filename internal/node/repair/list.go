@@ -27,7 +27,7 @@ func (r *Repairer) SummarizeShards(group placement.GroupIndex) []wire.ShardSumma
 		if !isInspected {
 			condition = wire.ShardUninspected
 		}
-		summaries[index] = wire.ShardSummary{Database: wire.HashName(state.Name), Shard: state.Shard, Version: state.AppliedLSN, Condition: condition}
+		summaries[index] = wire.ShardSummary{Database: wire.HashName(state.Name), Shard: state.Shard, AppliedLSN: state.AppliedLSN, Condition: condition}
 	}
 	return summaries
 }

@@ -6,8 +6,8 @@
 // Whole blocks that extend a shard skip the log.
 //
 // Every block of a replica below ShardState.BlockCount either has the content of
-// some LSN in [Version, MaxWrittenLSN], or fails its checksum and is lost. Damage that
-// checksums cannot detect, such as a stale file or a gap in the log, lowers Version.
+// some LSN in [AppliedLSN, MaxWrittenLSN], or fails its checksum and is lost. Damage that
+// checksums cannot detect, such as a stale file or a gap in the log, lowers AppliedLSN.
 package shardstore
 
 import (

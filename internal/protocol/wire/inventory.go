@@ -134,10 +134,10 @@ const (
 
 // ShardSummary is one replica of a shard.
 type ShardSummary struct {
-	Database  NameHash
-	Shard     placement.ShardIndex
-	Condition ShardCondition
-	Version   uint64
+	Database   NameHash
+	Shard      placement.ShardIndex
+	Condition  ShardCondition
+	AppliedLSN uint64
 }
 
 // CodeFields implements codec.Value.
@@ -145,7 +145,7 @@ func (s *ShardSummary) CodeFields(c *codec.Codec) {
 	s.Database.CodeFields(c)
 	codec.CodeInteger(c, &s.Shard)
 	codec.CodeInteger(c, &s.Condition)
-	codec.CodeInteger(c, &s.Version)
+	codec.CodeInteger(c, &s.AppliedLSN)
 }
 
 // RepairGroup makes a member compare its shards of Group with its peers', and copy

@@ -92,7 +92,7 @@ type ReadBlocks struct {
 	Route
 	FirstBlock uint64
 	BlockCount uint32
-	// MinVersion is the lowest ShardState.Version that may answer.
+	// MinVersion is the lowest ShardState.AppliedLSN that may answer.
 	MinVersion uint64
 	// MaxVersion is the highest ShardState.MaxWrittenLSN that may answer.
 	MaxVersion uint64

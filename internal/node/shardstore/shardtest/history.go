@@ -118,7 +118,7 @@ func (h *History) WriteBatch(store *shardstore.Store, base uint64) error {
 }
 
 // VerifyReplica reads every block of the replica. It returns an error unless each
-// one is lost or has the content of some LSN in [Version, MaxWrittenLSN]. A block that one
+// one is lost or has the content of some LSN in [AppliedLSN, MaxWrittenLSN]. A block that one
 // of those versions lacks can have any content, since every reader overlays it whole.
 func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, err error) {
 	state, _ := store.GetState(h.Key)
