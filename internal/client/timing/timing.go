@@ -5,7 +5,7 @@
 //
 //	hedge delays < TwoCopyTimeout, LateReplicaTimeout < FirstAttemptTimeout < TransferResendTimeout < OperationTimeout < stall durations
 //
-// timing_test.go checks these relations, and the others that the comments state.
+// timing_test.go checks this order, and those of the retries, renewals and checkpoints.
 package timing
 
 import "time"
@@ -50,6 +50,8 @@ const (
 	LateProbeTimeout = 50 * time.Millisecond
 	// ReleaseTimeout bounds a release that only saves the next owner a wait.
 	ReleaseTimeout = 200 * time.Millisecond
+	// FailedCloseTimeout bounds the release after a close has failed to write the memtable, or its context has ended.
+	FailedCloseTimeout = time.Second
 )
 
 // Opens that wait for another owner. Each count is a divisor of the lease duration.
@@ -115,7 +117,22 @@ const (
 	MaxTransferStallDuration = 2 * OperationTimeout
 )
 
-// Checkpoints.
+// The schedule of checkpoints. Its timers vary by up to half their value, so that volumes do not checkpoint in step.
+const (
+	// CheckpointIdleInterval is the time without a commit after which a memtable of volume.Limits.IdleCheckpointSize is written.
+	CheckpointIdleInterval = 2 * time.Second
+	// CheckpointIntervalCount is the mean age, in idle intervals, at which any memtable is written.
+	CheckpointIntervalCount = 30
+	// The pause after a failed checkpoint doubles from FirstCheckpointRetryDelay to MaxCheckpointRetryDelay.
+	FirstCheckpointRetryDelay = 20 * time.Millisecond
+	MaxCheckpointRetryDelay   = 2 * time.Second
+	// BackPressureTimeout is how long a commit waits while checkpoints fail. It outlasts the longest pause between them.
+	BackPressureTimeout = 4 * time.Second
+	// MaxCheckpointStallDuration is the time for which a commit or a close waits while the process writes no part of any batch.
+	MaxCheckpointStallDuration = 2 * OperationTimeout
+)
+
+// The batches of a checkpoint.
 const (
 	// CopySpacing separates the copies of a routine checkpoint, so that a commit
 	// waits behind at most one of them; see journal/commit-latency.md.

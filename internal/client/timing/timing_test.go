@@ -17,6 +17,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"attempts":     {FirstRetryDelay, MaxRetryDelay, (1 + 2 + 4) * FirstAttemptTimeout, OperationTimeout},
 		"takeover":     {2 * LogRequestTimeout, OperationTimeout},
 		"lapsed lease": {LateProbeTimeout, FirstAttemptTimeout, LeaseWaitTimeout, OperationTimeout},
+		"checkpoint":   {MaxCheckpointRetryDelay * 3 / 2, BackPressureTimeout, OperationTimeout, MaxCheckpointStallDuration},
 		"renewal": {
 			lease / AttemptsPerLease, lease / RoundTimeoutsPerLease, lease / RenewalsPerLease,
 			lease/IdleRenewalsPerLease + lease/RoundTimeoutsPerLease, lease / 2,

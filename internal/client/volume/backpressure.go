@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 )
 
 // waitForCapacity waits until the memtable has room for a commit. It waits for
@@ -32,12 +33,12 @@ func (c *checkpointer) waitForCapacity(isInline bool) error {
 			c.counters.throttledCommits.Add(1)
 			ctx, cancel := c.manager.progress.withStallDeadline(context.Background())
 			defer cancel()
-			timeout, stalled = time.After(backPressureTimeout), ctx.Done()
+			timeout, stalled = time.After(timing.BackPressureTimeout), ctx.Done()
 		}
 		select {
 		case <-finished:
 		case <-timeout:
-			hasTimedOut, timeout = true, time.After(backPressureTimeout)
+			hasTimedOut, timeout = true, time.After(timing.BackPressureTimeout)
 		case <-stalled:
 			return fmt.Errorf("the backlog is full: %w", errStalled)
 		case <-c.stopCtx.Done():

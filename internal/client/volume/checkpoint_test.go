@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -20,7 +21,7 @@ func TestIdleVolumeCheckpointsTouchedShardsOnce(t *testing.T) {
 		time.Sleep(time.Hour)
 		checkCalls(t, cluster, nil)
 		commitBytes(t, v, generateBytes(1, 4*stripeSize), 0)
-		time.Sleep(4 * idleInterval)
+		time.Sleep(4 * timing.CheckpointIdleInterval)
 		checkCalls(t, cluster, map[string]int{"Append": 1, "StartBatch": 4, "WritePart": 4, "SetCheckpoint": 1})
 
 		before := v.GetStatus().CheckpointBytes
@@ -37,9 +38,9 @@ func TestIdleVolumeCheckpointsTouchedShardsOnce(t *testing.T) {
 
 func TestSlowlyGrowingMemtableIsCheckpointed(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
-		for value := range byte(8 * maxIntervalCount) {
+		for value := range byte(8 * timing.CheckpointIntervalCount) {
 			commitBytes(t, v, []byte{value}, 0)
-			time.Sleep(idleInterval / 4)
+			time.Sleep(timing.CheckpointIdleInterval / 4)
 		}
 		if count := v.GetStatus().CheckpointCount; count == 0 || count > 3 {
 			t.Errorf("%d checkpoints ran, expected 1 to 3", count)
@@ -50,20 +51,20 @@ func TestSlowlyGrowingMemtableIsCheckpointed(t *testing.T) {
 func TestPauseDoesNotCheckpointSmallMemtable(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, []byte{1}, 0)
-		time.Sleep(maxIntervalCount * idleInterval / 4)
+		time.Sleep(timing.CheckpointIntervalCount * timing.CheckpointIdleInterval / 4)
 		checkCalls(t, cluster, map[string]int{"Append": 1})
-		time.Sleep(3 * maxIntervalCount * idleInterval)
+		time.Sleep(3 * timing.CheckpointIntervalCount * timing.CheckpointIdleInterval)
 		checkCalls(t, cluster, map[string]int{"StartBatch": 1, "WritePart": 1, "SetCheckpoint": 1})
 	})
 }
 
 func TestAgeOfCheckpointedMemtableVariesWidely(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, _ *modelCluster, v *Volume) {
-		const meanAge, checkpointCount = maxIntervalCount * idleInterval, 60
+		const meanAge, checkpointCount = timing.CheckpointIntervalCount * timing.CheckpointIdleInterval, 60
 		outlierCount, value := 0, byte(0)
 		for index := range uint64(checkpointCount) {
 			start := time.Now()
-			for ; v.GetStatus().CheckpointCount == index; time.Sleep(idleInterval / 4) {
+			for ; v.GetStatus().CheckpointCount == index; time.Sleep(timing.CheckpointIdleInterval / 4) {
 				value++
 				commitBytes(t, v, []byte{value}, 0)
 			}
@@ -107,7 +108,7 @@ func TestFullMemtableFailsCommitsButNotDelete(t *testing.T) {
 	limits := ComputeLimits(1 << 20)
 	runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, generateBytes(0, 8*stripeSize), 0)
-		time.Sleep(4 * idleInterval)
+		time.Sleep(4 * timing.CheckpointIdleInterval)
 		setPartCheck(cluster, func(deltas []byte) error {
 			if len(deltas) > 0 {
 				return wire.StatusDiskFull
@@ -121,7 +122,7 @@ func TestFullMemtableFailsCommitsButNotDelete(t *testing.T) {
 		}
 		checkError(t, err, quorum.ErrUnavailable)
 		checkError(t, err, wire.StatusDiskFull)
-		if status := v.GetStatus(); time.Since(start) != backPressureTimeout || status.MemtableSize > limits.MemtableSize+2*blockSize {
+		if status := v.GetStatus(); time.Since(start) != timing.BackPressureTimeout || status.MemtableSize > limits.MemtableSize+2*blockSize {
 			t.Errorf("commits failed after %v with the status %+v", time.Since(start), status)
 		}
 		if count := cluster.takeCallCounts()["StartBatch"]; count > 20 {
@@ -139,7 +140,7 @@ func TestCommitsWaitForSlowCheckpoint(t *testing.T) {
 	limits := ComputeLimits(1 << 20)
 	limits.ChunkedBlockCount = 100
 	runWithVolume(t, limits, func(t *testing.T, cluster *modelCluster, v *Volume) {
-		const partLatency = 3 * backPressureTimeout
+		const partLatency = 3 * timing.BackPressureTimeout
 		setPartCheck(cluster, func([]byte) error {
 			time.Sleep(partLatency)
 			return nil
@@ -163,7 +164,7 @@ func TestCommitsWaitForSlowCheckpoint(t *testing.T) {
 func TestShrinkingFreesBlocksInEveryShard(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		commitBytes(t, v, generateBytes(1, 7*stripeSize), 0)
-		time.Sleep(4 * idleInterval)
+		time.Sleep(4 * timing.CheckpointIdleInterval)
 		cluster.takeCallCounts()
 		transaction := v.Begin()
 		checkError(t, errors.Join(transaction.Truncate(5*stripeSize), transaction.Commit()), nil)
@@ -196,12 +197,12 @@ func TestPanicInCheckpointIsReportedAndRetried(t *testing.T) {
 	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
 		setPartCheck(cluster, func([]byte) error { panic("injected panic") })
 		commitBytes(t, v, generateBytes(1, 2*stripeSize), 0)
-		time.Sleep(4 * idleInterval)
+		time.Sleep(4 * timing.CheckpointIdleInterval)
 		if status := v.GetStatus(); !strings.Contains(status.CheckpointError, "injected panic") {
 			t.Errorf("status is %+v, expected the panic as the checkpoint error", status)
 		}
 		setPartCheck(cluster, nil)
-		time.Sleep(2 * maxRetryDelay)
+		time.Sleep(2 * timing.MaxCheckpointRetryDelay)
 		if status := v.GetStatus(); status.CheckpointError != "" || status.CheckpointLSN != status.LSN {
 			t.Errorf("status is %+v, expected a complete checkpoint", status)
 		}

@@ -11,22 +11,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-)
-
-// The timers are randomized by up to half their value, so that volumes do not checkpoint in step.
-const (
-	// idleInterval is the time without a commit after which a memtable of Limits.IdleCheckpointSize is written.
-	idleInterval = 2 * time.Second
-	// maxIntervalCount is the mean age, in idle intervals, at which any memtable is written.
-	maxIntervalCount = 30
-	minRetryDelay    = 20 * time.Millisecond
-	maxRetryDelay    = 2 * time.Second
-	// backPressureTimeout is how long a commit waits while checkpoints fail.
-	backPressureTimeout = 4 * time.Second
 )
 
 // checkpointer decides when a volume's memtable is written to the stripes, and
@@ -110,7 +99,7 @@ func (c *checkpointer) requestCheckpointLocked() {
 func (c *checkpointer) runCheckpoints() {
 	defer close(c.done)
 	for c.waitUntilDue() {
-		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		for delay := timing.FirstCheckpointRetryDelay; ; delay = min(2*delay, timing.MaxCheckpointRetryDelay) {
 			err := c.runCheckpoint(c.ctx)
 			if err == nil {
 				break
@@ -118,7 +107,7 @@ func (c *checkpointer) runCheckpoints() {
 			if errors.Is(err, quorum.ErrFailed) || c.isClosed.Load() {
 				return
 			}
-			if delay == minRetryDelay {
+			if delay == timing.FirstCheckpointRetryDelay {
 				c.manager.logger.Warn("checkpoint failed and will be retried", "database", c.name, "error", err)
 			}
 			select {
@@ -142,7 +131,7 @@ func (c *checkpointer) waitUntilDue() bool {
 	var timerLSN uint64
 	// The sum of the timers alone varies too little: volumes that start together would stay in step for minutes.
 	c.state.mutex.Lock()
-	intervalLimit := (maxIntervalCount+1)/2 + c.random.IntN(maxIntervalCount)
+	intervalLimit := (timing.CheckpointIntervalCount+1)/2 + c.random.IntN(timing.CheckpointIntervalCount)
 	c.state.mutex.Unlock()
 	for intervalCount := 0; !c.isClosed.Load(); {
 		c.state.mutex.Lock()
@@ -156,7 +145,7 @@ func (c *checkpointer) waitUntilDue() bool {
 			if lsn == timerLSN && !isSmall || intervalCount == intervalLimit {
 				return true
 			}
-			timer, timerLSN = c.startTimer(idleInterval), lsn
+			timer, timerLSN = c.startTimer(timing.CheckpointIdleInterval), lsn
 		}
 		select {
 		case <-c.wake:

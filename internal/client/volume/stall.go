@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 )
 
-// maxCheckpointStallDuration is the time for which a commit or a close waits while the process writes no part of any batch.
-const maxCheckpointStallDuration = 20 * time.Second
-
-var errStalled = fmt.Errorf("%w: no checkpoint has made progress for %v", quorum.ErrUnavailable, maxCheckpointStallDuration)
+var errStalled = fmt.Errorf("%w: no checkpoint has made progress for %v", quorum.ErrUnavailable, timing.MaxCheckpointStallDuration)
 
 // checkpointProgress bounds the waits for a checkpoint. Each request has a timeout, but the wait for other volumes' batch slots has none.
 type checkpointProgress struct {
@@ -22,18 +20,18 @@ type checkpointProgress struct {
 
 func (p *checkpointProgress) recordPart() { p.partTime.Store(new(time.Now())) }
 
-// withStallDeadline returns a context that ends with the cause errStalled after maxCheckpointStallDuration. Each part extends that deadline.
+// withStallDeadline returns a context that ends with the cause errStalled after timing.MaxCheckpointStallDuration. Each part extends that deadline.
 func (p *checkpointProgress) withStallDeadline(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	var checkProgress func()
 	checkProgress = func() {
-		if partTime := p.partTime.Load(); ctx.Err() == nil && partTime != nil && time.Since(*partTime) < maxCheckpointStallDuration {
-			time.AfterFunc(maxCheckpointStallDuration-time.Since(*partTime), checkProgress)
+		if partTime := p.partTime.Load(); ctx.Err() == nil && partTime != nil && time.Since(*partTime) < timing.MaxCheckpointStallDuration {
+			time.AfterFunc(timing.MaxCheckpointStallDuration-time.Since(*partTime), checkProgress)
 		} else {
 			cancel(errStalled)
 		}
 	}
-	timer := time.AfterFunc(maxCheckpointStallDuration, checkProgress)
+	timer := time.AfterFunc(timing.MaxCheckpointStallDuration, checkProgress)
 	return ctx, func() {
 		timer.Stop()
 		cancel(nil)

@@ -4,20 +4,34 @@
 // records above the checkpoint form a memtable in memory, which reads apply to
 // the blocks that they fetch from the stripes. In the background a checkpoint
 // writes the memtable to the stripes and drops it.
+//
+// A Volume composes a reader, a committer and a checkpointer, which share a committedState.
+//
+// # Lock order
+//
+// A commit passes these locks. The holder of one may wait only for those further down.
+//
+//  1. sqlitevfs.Database.commitMutex serializes the transactions of a volume.
+//  2. checkpointer.running is held for a checkpoint, and for the commit of a bulk load.
+//  3. logwriter.Writer.lock is held from the choice of a record's LSN to its quorum.
+//  4. A connection's read lock in package transport is held while a reply completes its request.
+//  5. logwriter's round.mutex counts the replies. committedState.mutex installs the record after 3 is released.
+//     readAhead.mutex belongs here too. No goroutine holds two of these.
+//  6. The leaves: a partition of the block cache, a spill file, layer.linkMutex, logwriter's stream, Streams and
+//     positions, lease.Lease and lease.Manager, and cluster's Client, AppendHealth and TransferLimiter.
+//
+// Only the holder of 1 to 3 waits for a reply. A valid lease and the cluster map are read without a lock.
 package volume
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
-
-// releaseTimeout bounds the release of the lease after Close has failed to write the memtable or its context has ended.
-const releaseTimeout = time.Second
 
 // Errors of this package. All others wrap those of package quorum or of the spill file.
 var (
@@ -104,7 +118,7 @@ func (v *Volume) Close(ctx context.Context) error {
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), timing.FailedCloseTimeout)
 		defer cancel()
 	}
 	if err := errors.Join(drainErr, v.session.Close(ctx, &final)); err != nil {
