@@ -59,24 +59,25 @@ func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupI
 	return polls.Wait()
 }
 
-// fetchTrimPosition returns the highest checkpoint that a majority of the home group of name has reached, or the zero position.
+// fetchTrimPosition returns the highest checkpoint that a majority of the home group of name has on disk, or the zero position.
+// It reads an empty range of the log, because a wire.Probe also reports a checkpoint that a power loss would undo.
 func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map, name string) wire.Position {
 	home := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
-	probes := fanout.NewCollector(len(home.Members))
-	probes.Check = fanout.RequireBody[*wire.LockState]
+	pages := fanout.NewCollector(len(home.Members))
+	pages.Check = fanout.RequireBody[*wire.LogPage]
 	for _, member := range home.Members {
-		request := &wire.Probe{Route: wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined}}
-		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.LaneControl, request, probes.AddRequest(member.Node))
+		request := &wire.ReadLog{Route: wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined}}
+		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.LaneControl, request, pages.AddRequest(member.Node))
 	}
-	if probes.AwaitSuccesses(ctx, home.CountMajority()) != nil {
+	if pages.AwaitSuccesses(ctx, home.CountMajority()) != nil {
 		return wire.Position{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, servertiming.LateProbeTimeout)
 	defer cancel()
-	probes.AwaitAll(ctx)
-	checkpoints := make([]wire.Position, len(probes.Successes))
-	for index, probe := range probes.Successes {
-		checkpoints[index] = probe.Reply.Body.(*wire.LockState).Checkpoint.Position
+	pages.AwaitAll(ctx)
+	checkpoints := make([]wire.Position, len(pages.Successes))
+	for index, page := range pages.Successes {
+		checkpoints[index] = page.Reply.Body.(*wire.LogPage).Checkpoint.Position
 	}
 	return acceptor.SelectTrimPosition(checkpoints, home.CountMajority())
 }

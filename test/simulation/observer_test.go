@@ -141,8 +141,8 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 	case *wire.SetCheckpoint:
 		o.checkFence(message, &request.Claim, lockShard)
 		o.addCheckpoint(message.Server, &request.Route, request.Checkpoint.LSN)
-	case *wire.Probe:
-		o.addCheckpoint(message.Server, &request.Route, message.Reply.Body.(*wire.LockState).Checkpoint.LSN)
+	case *wire.ReadLog:
+		o.addCheckpoint(message.Server, &request.Route, message.Reply.Body.(*wire.LogPage).Checkpoint.LSN)
 	case *wire.Append:
 		o.observeFrame(message, request)
 	}
@@ -166,7 +166,8 @@ func (o *observer) observeFrame(message *simnet.Message, frame *wire.Append) {
 }
 
 func (o *observer) addCheckpoint(node string, route *wire.Route, lsn uint64) {
-	if route.Group != placement.HomeGroup {
+	// A merge names no generation, and also reads members that do not vote.
+	if route.Group != placement.HomeGroup || route.Generation == 0 {
 		return
 	}
 	if o.checkpointLSNs[route.Name] == nil {
