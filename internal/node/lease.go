@@ -124,27 +124,30 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 
 // renewLeases waits for no disk.
 func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.RenewResult {
-	result := &wire.RenewResult{Statuses: make([]wire.Status, len(request.Claims))}
+	result := &wire.RenewResult{Statuses: make([]wire.Status, len(request.Claims)), CheckpointLSNs: make([]uint64, len(request.Claims))}
 	for index := range request.Claims {
-		result.Statuses[index] = wire.GetStatus(n.renewLease(peer, &request.Claims[index]))
+		checkpointLSN, err := n.renewLease(peer, &request.Claims[index])
+		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), checkpointLSN
 	}
 	return result
 }
 
-func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) error {
+func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) (checkpointLSN uint64, err error) {
 	if err := authorizeName(peer, claim.Name); err != nil {
-		return err
+		return 0, err
 	}
 	v, err := n.lockHomeVoter(&claim.Route)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer v.mutex.Unlock()
 	l, err := v.admitOwner(claim)
-	if err == nil {
-		l.RenewUntil(v.now + v.leaseDuration)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	l.RenewUntil(v.now + v.leaseDuration)
+	_, checkpoint, _ := l.database.GetState()
+	return checkpoint.LSN, nil
 }
 
 func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {

@@ -57,7 +57,9 @@ func (l *Lease) ConfirmEpoch(ctx context.Context, view *cluster.View) (Grant, er
 }
 
 // FinishAcquisition allows reacquisitions. Until the end of the log is known, a refused epoch ends the takeover instead.
-func (l *Lease) FinishAcquisition() { l.updateState(func(s *state) { s.isAcquiring = false }) }
+func (l *Lease) FinishAcquisition() {
+	l.updateState(func(s *state) { s.isAcquiring, s.knowsLogEnd = false, true })
+}
 
 func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint64) (grant Grant, err error) {
 	grant = Grant{Epoch: epoch, Term: StartTerm(l.Client)}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -157,10 +158,11 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 
 func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
 	result, err := wire.GetBody[*wire.RenewResult](reply)
-	if err != nil || len(result.Statuses) != len(b.renewals) {
+	if err != nil || len(result.Statuses) != len(b.renewals) || len(result.CheckpointLSNs) != len(b.renewals) {
 		return
 	}
 	for index, attempt := range b.renewals {
+		attempt.lease.checkNoCloneCheckpoint(result.CheckpointLSNs[index])
 		switch status := result.Statuses[index]; {
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
 			attempt.lease.updateState(func(s *state) { s.extendTerm(term) })
@@ -170,5 +172,16 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
 			}
 			attempt.lease.startReacquisition()
 		}
+	}
+}
+
+// checkNoCloneCheckpoint fails the lease if a clone of the process has stored a checkpoint beyond the owner's log.
+// Outside the home group no conflict would stop the owner's next record, once the members have forgotten the log.
+func (l *Lease) checkNoCloneCheckpoint(checkpointLSN uint64) {
+	if !l.state.Load().knowsLogEnd {
+		return
+	}
+	if committed, _ := l.log.GetPositions(); checkpointLSN > committed.LSN {
+		l.setFailure(fmt.Errorf("a clone of this process has stored a checkpoint at LSN %d, above the last commit at LSN %d", checkpointLSN, committed.LSN))
 	}
 }

@@ -17,6 +17,8 @@ type state struct {
 	failure error
 	// isAcquiring is set during a takeover or a reacquisition, and keeps another one from starting.
 	isAcquiring bool
+	// knowsLogEnd is set once the takeover has finished.
+	knowsLogEnd bool
 	// needsRenewal asks for a renewal ahead of the schedule.
 	needsRenewal bool
 	// foreignGrantEnd is when the contender's grant that last prevented a reacquisition expires, or zero.

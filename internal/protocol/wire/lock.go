@@ -179,11 +179,14 @@ func (*Renew) GetType() Type { return 14 }
 // RenewResult has one status for each claim of a Renew.
 type RenewResult struct {
 	Statuses []Status
+	// CheckpointLSNs has the member's checkpoint for each claim that it has granted, and 0 for the others.
+	CheckpointLSNs []uint64
 }
 
 // CodeFields implements codec.Value.
 func (r *RenewResult) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &r.Statuses, codec.CodeInteger)
+	codec.CodeSlice(c, &r.CheckpointLSNs, codec.CodeInteger)
 }
 
 // GetType implements Message.

@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// A clone has the owner's epoch and token. It moves the log home and stores a checkpoint, and the first group forgets the log.
+func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		checkpointRequest := captureRequest[wire.SetCheckpoint](s.scenario)
+		stale := s.openMovedOwner(memberLetters)
+		time.Sleep(checkpointDelay)
+		stored := checkpointRequest.Load()
+		s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
+		sendAsClone := func(offset uint32, buildRequest func(wire.Guard) wire.Message) {
+			_, replies := s.queryMembers(s.model.name, s.getLogGroup(offset), func(route wire.Route, node placement.NodeID) wire.Message {
+				route.Reading = wire.NodeTime{BootID: s.getNode(node).getReport().BootID, Time: s.getNode(node).getProcess().clock.readTime()}
+				claim := wire.Claim{Route: route, Epoch: stored.Epoch, Token: stored.Token}
+				return buildRequest(wire.Guard{Claim: claim, Deadline: wire.NodeTime{BootID: route.Reading.BootID, Time: math.MaxInt64}})
+			})
+			s.requireSuccess("request of the clone", replies.AwaitSuccesses(s.ctx, len(memberLetters)))
+		}
+		previous := stored.Checkpoint.Position
+		move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
+		move.Checksum = move.ComputeChecksum()
+		sendAsClone(firstOffset, func(guard wire.Guard) wire.Message {
+			return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: move}}}
+		})
+		sendAsClone(homeOffset, func(guard wire.Guard) wire.Message {
+			return &wire.SetCheckpoint{Guard: guard, Checkpoint: wire.Checkpoint{Position: move.Position, ShardVersions: stored.Checkpoint.ShardVersions}}
+		})
+		s.requireSuccess("forget the log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset), false) }))
+		s.requireError("commit of the stale clone", stale.fillBlocks(1, 1, 's'), quorum.ErrFailed)
+	})
+}
