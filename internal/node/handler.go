@@ -114,6 +114,7 @@ func (c *call) queueReply(body wire.Message, err error) {
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
+	reply.IsDiskFull = n.locks.IsDiskFull()
 	c.responder.QueueReply(&reply)
 }
 

@@ -17,6 +17,8 @@ type Peer struct {
 	reading     atomic.Pointer[ClockReading]
 	// recordRate is the latest wire.Reply.RecordRate.
 	recordRate atomic.Uint32
+	// isDiskFull is the latest wire.Reply.IsDiskFull.
+	isDiskFull atomic.Bool
 	// isUnreachable is set while the latest request has ended with a transport error.
 	isUnreachable atomic.Bool
 	Appends       AppendHealth
@@ -50,6 +52,7 @@ func (c *Client) ObserveReply(node placement.NodeID, reply *wire.Reply, err erro
 	if err != nil {
 		return
 	}
+	SetFlag(&view.GetPeer(node).isDiskFull, reply.IsDiskFull)
 	if view.GetPeer(node).recordRate.Store(reply.RecordRate); reply.MapVersion > view.Version {
 		c.requestMap(node)
 	}

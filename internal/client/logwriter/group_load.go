@@ -26,8 +26,9 @@ func computeSearchProbability(view *cluster.View, target *logTarget, rate float6
 	return excess / maxLoad
 }
 
-// chooseTarget returns the candidate with the most usable members, and then with the least load from
+// chooseTarget returns the candidate with the most usable voters, and then with the least load from
 // other processes on its three best. It keeps current, to which the process sends rate records per second, unless that is clearly worse.
+// It never chooses a candidate that could not commit.
 func chooseTarget(view *cluster.View, current logTarget, rate float64) logTarget {
 	getForeignLoad := func(node placement.NodeID) float64 {
 		switch {
@@ -49,14 +50,18 @@ func chooseTarget(view *cluster.View, current logTarget, rate float64) logTarget
 		bestCount = view.CountUsableMembers(view.Groups[current.group])
 		bestLoad = sumLoads(current.nodes) - max(loadTolerance*view.ComputeMeanLoad(), rate/4)
 	}
-	for _, index := range current.candidates {
-		nodes := placement.ListNodes(view.Groups[index].Members)
+	for _, candidate := range current.candidates {
+		group, count := view.Groups[candidate.index], candidate.countUsableVoters(view)
+		if count < group.CountMajority() {
+			continue
+		}
+		nodes := placement.ListNodes(group.Members)
 		slices.SortFunc(nodes, func(left, right placement.NodeID) int {
 			return cmp.Or(cmp.Compare(getForeignLoad(left), getForeignLoad(right)), cmp.Compare(view.GetPeer(left).Rank, view.GetPeer(right).Rank))
 		})
 		nodes = nodes[:placement.ReplicaCount]
-		if count, load := view.CountUsableMembers(view.Groups[index]), sumLoads(nodes); count > bestCount || count == bestCount && load < bestLoad {
-			best, bestCount, bestLoad = logTarget{group: index, nodes: nodes}, count, load
+		if load := sumLoads(nodes); count > bestCount || count == bestCount && load < bestLoad {
+			best, bestCount, bestLoad = logTarget{group: group.Index, nodes: nodes}, count, load
 		}
 	}
 	return best

@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 const (
@@ -45,7 +46,25 @@ type logTarget struct {
 	// nodes are the preferred members. It is nil before the first choice.
 	nodes []placement.NodeID
 	// candidates are the groups whose members were asked for their load in the previous update.
-	candidates []placement.GroupIndex
+	candidates []candidateGroup
+}
+
+// candidateGroup is a group with the probes of its members. A node that answers may not vote in the group, and then refuses its probe.
+type candidateGroup struct {
+	index  placement.GroupIndex
+	probes *fanout.Collector
+}
+
+func (c candidateGroup) countUsableVoters(view *cluster.View) (count int) {
+	for range c.probes.CountPending() {
+		c.probes.ReceiveReadyResponses()
+	}
+	for _, probe := range c.probes.Successes {
+		if view.IsUsable(probe.Node) {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseGroup returns the group for the next record of w. A move waits until it would meet no refusal.
@@ -103,7 +122,7 @@ func (g *groupSelector) UpdateTargets(view *cluster.View, leases []*lease.Lease)
 	var preferredNodes []placement.NodeID
 	for index := range g.targets {
 		target := &g.targets[index]
-		if g.updateTarget(view, target, rate/float64(count)); target.nodes != nil {
+		if g.updateTarget(view, target, rate/float64(count), leases[0].Name); target.nodes != nil {
 			groups, preferredNodes = append(groups, target.group), append(preferredNodes, target.nodes...)
 		}
 	}
@@ -130,7 +149,8 @@ func (g *groupSelector) chooseTargetCount(sessionCount int, rate float64) int {
 }
 
 // updateTarget takes two updates for a choice: one asks the candidates for their load, and the next compares the replies.
-func (g *groupSelector) updateTarget(view *cluster.View, target *logTarget, rate float64) {
+// name is any database that the process may access.
+func (g *groupSelector) updateTarget(view *cluster.View, target *logTarget, rate float64, name string) {
 	if target.candidates != nil {
 		*target = chooseTarget(view, *target, rate)
 		return
@@ -138,14 +158,14 @@ func (g *groupSelector) updateTarget(view *cluster.View, target *logTarget, rate
 	if target.nodes != nil && g.client.DrawFraction() >= computeSearchProbability(view, target, rate) {
 		return
 	}
-	var nodes []placement.NodeID
+	addCandidate := func(index placement.GroupIndex) {
+		probes := g.client.ProbeMembers(view, cluster.LogAddress{Name: name, Group: view.Layout.GetLogGroup(name, index)})
+		target.candidates = append(target.candidates, candidateGroup{index, probes})
+	}
 	if target.nodes != nil {
-		target.candidates, nodes = append(target.candidates, target.group), placement.ListNodes(view.Groups[target.group].Members)
+		addCandidate(target.group)
 	}
 	for range candidateCount {
-		group := view.Groups[g.client.GenerateRandom()%uint64(len(view.Groups))]
-		target.candidates, nodes = append(target.candidates, group.Index), append(nodes, placement.ListNodes(group.Members)...)
+		addCandidate(placement.GroupIndex(g.client.GenerateRandom() % uint64(len(view.Groups))))
 	}
-	slices.Sort(nodes)
-	g.client.PingNodes(view, slices.Compact(nodes))
 }

@@ -82,6 +82,9 @@ func (s *Store) WaitForSpace(payloadSize int) error {
 // GetFlushLatency returns the recent mean time of a flush of the commit log.
 func (s *Store) GetFlushLatency() time.Duration { return s.commitLog.GetStatistics().FlushLatency }
 
+// IsDiskFull is wal.Log.IsDiskFull for the commit log.
+func (s *Store) IsDiskFull() bool { return s.commitLog.IsDiskFull() }
+
 // GetCounters returns the counters of the store and its logs.
 func (s *Store) GetCounters() []wire.Counter {
 	s.mutex.RLock()

@@ -60,7 +60,7 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isDiskFull && level == priorityReserved {
+	if l.IsDiskFull() && level == priorityReserved {
 		l.restoreReserveLocked()
 	}
 	if err := l.checkSpaceLocked(len(entry), level); err != nil {
@@ -127,7 +127,7 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	}
 	l.spareTarget = max(l.spareTarget, 2*requiredSize)
 	switch {
-	case !l.isDiskFull:
+	case !l.IsDiskFull():
 		channels.Notify(l.maintenanceSignal)
 		return fmt.Errorf("%w: no log segment is prepared for an entry of %d bytes", ErrOverloaded, size)
 	case l.isReclaimingLocked(requiredEnd-preparedEnd, level):

@@ -74,7 +74,7 @@ func (l *Log) needsCompactionLocked() bool {
 	}
 	liveBytes := l.statistics.LiveBytes
 	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
-	if l.isDiskFull {
+	if l.IsDiskFull() {
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
 	}
 	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes

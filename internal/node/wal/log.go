@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -126,7 +127,7 @@ type Log struct {
 	spareTarget uint64
 	// progress, if it is not nil, is closed when an append that was refused may succeed.
 	progress   chan struct{}
-	isDiskFull bool
+	isDiskFull atomic.Bool
 	// hasReleasedFiles is set from the release of a segment until maintenance has reused its file.
 	hasReleasedFiles bool
 	// failedCompactionCount counts the latest compactions that have all left live entries.
@@ -153,6 +154,9 @@ func (l *Log) GetEnd() Sequence {
 	defer l.mutex.Unlock()
 	return Sequence(l.end)
 }
+
+// IsDiskFull reports whether the latest attempt to grow the log has found no space. It takes no lock.
+func (l *Log) IsDiskFull() bool { return l.isDiskFull.Load() }
 
 // GetStatistics returns a snapshot of the statistics.
 func (l *Log) GetStatistics() Statistics {

@@ -34,7 +34,7 @@ func (l *Log) runMaintenance() {
 			freeTimer = time.After(freePause)
 		}
 		l.mutex.Lock()
-		if retryTimer == nil && l.isDiskFull {
+		if retryTimer == nil && l.IsDiskFull() {
 			retryTimer = time.After(retryInterval)
 		}
 		if shrinkTimer == nil && l.hasSurplusLocked() {
@@ -94,7 +94,7 @@ func (l *Log) getMissingSegmentCountLocked() int {
 func (l *Log) adaptSpareTarget() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isDiskFull && l.getPreparedEndLocked() < l.end+l.getReserveSize(priorityNormal)+l.spareTarget/2 {
+	if !l.IsDiskFull() && l.getPreparedEndLocked() < l.end+l.getReserveSize(priorityNormal)+l.spareTarget/2 {
 		l.spareTarget = max(l.spareTarget, min(2*l.spareTarget, maxSpareSegmentCount*l.segmentSize))
 	}
 }
@@ -149,8 +149,8 @@ func (l *Log) growPool(count, existingCount int) error {
 // setDiskFull records the result of preparing segments, which has used the files that were released before it.
 func (l *Log) setDiskFull(isDiskFull bool) {
 	l.mutex.Lock()
-	isChanged := l.isDiskFull != isDiskFull
-	l.isDiskFull, l.hasReleasedFiles = isDiskFull, false
+	isChanged := l.isDiskFull.Swap(isDiskFull) != isDiskFull
+	l.hasReleasedFiles = false
 	l.signalProgressLocked()
 	l.requestCompactionLocked()
 	l.mutex.Unlock()

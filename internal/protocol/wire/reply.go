@@ -105,6 +105,8 @@ type Reply struct {
 	MapVersion uint64
 	// RecordRate is the number of records per second that a storage node has recently appended.
 	RecordRate uint32
+	// IsDiskFull says that a storage node's commit log cannot grow.
+	IsDiskFull bool
 	// Body is nil for a request that only needs a status.
 	Body Message
 }
@@ -116,6 +118,7 @@ func (r *Reply) CodeFields(c *codec.Codec) {
 	r.Clock.CodeFields(c)
 	codec.CodeInteger(c, &r.MapVersion)
 	codec.CodeInteger(c, &r.RecordRate)
+	codec.CodeBool(c, &r.IsDiskFull)
 	codeMessage(c, &r.Body)
 }
 
