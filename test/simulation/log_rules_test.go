@@ -69,7 +69,7 @@ func TestRuleGapFailsOpen(t *testing.T) {
 		_, err = contender.manager.Open(contender.ctx, s.model.name, quorum.OpenOptions{})
 		s.requireError("open", err, commitlog.ErrBrokenChain)
 		time.Sleep(s.Lease)
-		_, err = contender.quorumClient.VerifyLog(contender.ctx, s.model.name)
+		_, err = contender.quorumClient.VerifyLog(contender.ctx, s.model.name, 0)
 		s.requireError("verify the log", err, commitlog.ErrBrokenChain)
 	})
 }

@@ -26,7 +26,12 @@ func Connect(configuration *config.Client) (*Catalog, error) {
 		return nil, err
 	}
 	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20}
-	return &Catalog{client: client, volumes: volume.NewManager(client, options)}, nil
+	return New(client, volume.NewManager(client, options)), nil
+}
+
+// New returns the catalog that client reaches. volumes must use client.
+func New(client *quorum.Client, volumes *volume.Manager) *Catalog {
+	return &Catalog{client: client, volumes: volumes}
 }
 
 // Close closes the connections.
@@ -54,6 +59,13 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state), DefersCreation: true, DeletesBrokenLog: true}
+	// Records that follow a lost move would otherwise outlive the delete.
+	knownLSN, err := c.client.FindHighestLSN(ctx, name)
+	if err != nil {
+		return err
+	}
+	options := quorum.OpenOptions{
+		Creates: state.Last.Exists || isIncomplete(state) || knownLSN > state.Last.LSN+1, DefersCreation: true, DeletesBrokenLog: true, KnownLSN: knownLSN,
+	}
 	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }

@@ -20,7 +20,7 @@ type Damage struct {
 	Name string `json:"name"`
 	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint.
 	LostShards []int `json:"lost_shards"`
-	// HasBrokenLog means that a commit is missing from the middle of the log, so that no open succeeds.
+	// HasBrokenLog means that a commit is missing from the middle of the log. An open fails, or lacks all commits from that one on.
 	HasBrokenLog bool `json:"has_broken_log"`
 }
 
@@ -73,7 +73,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 				if state.RemainingLease > 0 {
 					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
 				}
-				bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name)
+				bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name, state.Last.LSN)
 				// A later bulk load may have followed the listing of the shards.
 				if bulkLoadCheckpoint != nil && bulkLoadCheckpoint.LSN <= state.Last.LSN {
 					damage.LostShards = findLostShards(&state, bulkLoadCheckpoint)

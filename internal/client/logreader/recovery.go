@@ -32,6 +32,31 @@ func (r *Recovery) ListPositions() []wire.Position {
 	return positions
 }
 
+// CheckEnd wraps commitlog.ErrBrokenChain if a group held knownLSN before the log was read, but its predecessor is missing.
+// A move was then lost, and the log no longer leads to that group.
+func (r *Recovery) CheckEnd(knownLSN uint64) error {
+	if lastLSN := r.Checkpoint.LSN + uint64(len(r.Records)); knownLSN > lastLSN+1 {
+		return fmt.Errorf("%w: it ends at LSN %d, but another group holds LSN %d", commitlog.ErrBrokenChain, lastLSN, knownLSN)
+	}
+	return nil
+}
+
+// trimWatcher tells a checkpoint that the home group has lost from one that has overtaken a read.
+type trimWatcher struct{ knownTrimLSN uint64 }
+
+// checkTrim takes the error of each read. It wraps commitlog.ErrBrokenChain if the home group lacks a checkpoint to which an earlier read saw a trim.
+func (w *trimWatcher) checkTrim(readErr error) (isTrimmed bool, err error) {
+	trimmed, isTrimmed := errors.AsType[*commitlog.TrimmedError](readErr)
+	if !isTrimmed {
+		return false, nil
+	}
+	if trimmed.CheckpointLSN < w.knownTrimLSN {
+		return true, fmt.Errorf("%w: %w", commitlog.ErrBrokenChain, readErr)
+	}
+	w.knownTrimLSN = trimmed.TrimLSN
+	return true, nil
+}
+
 // maxSealAttemptCount allows for one attempt in each group of a long chain whose members' clocks are all unknown.
 const maxSealAttemptCount = 64
 
@@ -39,23 +64,21 @@ const maxSealAttemptCount = 64
 // further, it starts again at the home group, because the group may have forgotten the records after the old checkpoint.
 func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, prefetchedLog *Recovery) (*Recovery, error) {
 	reader := NewReader(ownerLease, grant)
-	var knownTrimLSN uint64
+	var trims trimWatcher
 	for attemptCount, start := 1, time.Now(); ; attemptCount++ {
 		recovery, err := reader.reuseLog(ctx, prefetchedLog)
 		if recovery == nil && err == nil {
 			recovery, err = reader.readLog(ctx, reader.sealEpoch)
 		}
-		trimmed, isTrimmed := errors.AsType[*commitlog.TrimmedError](err)
+		isTrimmed, trimErr := trims.checkTrim(err)
 		switch {
 		case err == nil:
 			recovery.NeedsCheckpoint = recovery.Checkpoint.Next != placement.HomeGroup || !reader.isOnHomeMajority(recovery.Checkpoint)
 			return recovery, nil
-		case isTrimmed && trimmed.CheckpointLSN < knownTrimLSN:
-			return nil, fmt.Errorf("%w: %w", commitlog.ErrBrokenChain, err)
+		case trimErr != nil:
+			return nil, trimErr
 		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > timing.OperationTimeout:
 			return nil, err
-		case isTrimmed:
-			knownTrimLSN = trimmed.TrimLSN
 		}
 		if reader, err = reader.rereadHome(ctx); err != nil {
 			return nil, err

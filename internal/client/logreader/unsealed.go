@@ -1,6 +1,7 @@
 package logreader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 // ReadUnownedLog reads the log without acquiring ownerLease. It returns nil, and no error, if the database has an owner.
 func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease) (log *Recovery, err error) {
+	var trims trimWatcher
 	err = ownerLease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		term := lease.StartTerm(ownerLease.Client)
 		probes := ownerLease.ProbeLock(view)
@@ -21,8 +23,8 @@ func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease) (log *Recovery
 		if err == nil {
 			log, err = NewReader(ownerLease, lease.Grant{Term: term, Responses: probes.Successes}).readLog(ctx, lease.ChooseEpoch(probes)-1)
 		}
-		if errors.Is(err, commitlog.ErrBrokenChain) {
-			return cluster.MarkPermanent(err)
+		if _, trimErr := trims.checkTrim(err); trimErr != nil || errors.Is(err, commitlog.ErrBrokenChain) {
+			return cluster.MarkPermanent(cmp.Or(trimErr, err))
 		} else if probes.HasFailure(wire.StatusLeaseHeld) {
 			return nil
 		}

@@ -72,11 +72,24 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 	return commitlog.MergeStatesByName(states), err
 }
 
-// VerifyLog wraps commitlog.ErrBrokenChain if an open of name would. It takes no lease, and accepts a log that has an owner.
-// bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
-func (c *Client) VerifyLog(ctx context.Context, name string) (bulkLoadCheckpoint *wire.Checkpoint, err error) {
+// FindHighestLSN asks every group for name, also those to which its log does not lead. It skips the members that do not answer.
+func (c *Client) FindHighestLSN(ctx context.Context, name string) (uint64, error) {
+	lsns, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]uint64, error) {
+		probes := c.cluster.ProbeMembers(view, cluster.LogAddress{Name: name, Group: view.Layout.GetLogGroup(name, group.Index)})
+		if err := probes.AwaitSuccesses(ctx, group.CountMajority()); errors.Is(err, wire.StatusStaleGeneration) {
+			return nil, err
+		}
+		return []uint64{lease.MergeStates(lease.ListStates(probes.Successes)).Last.LSN}, nil
+	})
+	return slices.Max(append(lsns, 0)), err
+}
+
+// VerifyLog wraps commitlog.ErrBrokenChain if an open of name with OpenOptions.KnownLSN would. It takes no lease, and
+// accepts a log that has an owner. bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
+func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (bulkLoadCheckpoint *wire.Checkpoint, err error) {
 	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false))
 	if log != nil {
+		err = log.CheckEnd(knownLSN)
 		bulkLoadCheckpoint = log.Checkpoint.FindBulkLoad(c.cluster.GetView().Layout, log.Records...)
 	}
 	return bulkLoadCheckpoint, err

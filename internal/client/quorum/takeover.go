@@ -19,6 +19,9 @@ import (
 func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
 	s.lease.StartRenewals()
 	recovery, err := logreader.SealLog(ctx, s.lease, grant, prefetchedLog)
+	if err == nil {
+		err = recovery.CheckEnd(options.KnownLSN)
+	}
 	if options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
 		recovery = s.writer.ReplaceBrokenLog(grant)
 	} else if err != nil {

@@ -64,7 +64,7 @@ func (c *testCluster) addDatabase(name string) {
 	}
 	for index, member := range c.members[layout.GetLockGroup(name)] {
 		member.requirements.Checkpoints = append(member.requirements.Checkpoints, wire.CheckpointSummary{Name: name, Checkpoint: checkpoint})
-		log := wire.LogSummary{Database: wire.HashName(name), TrimLSN: checkpointLSN, LastLSN: checkpointLSN}
+		log := wire.LogSummary{Database: wire.HashName(name), TrimLSN: checkpointLSN, LastLSN: checkpointLSN, IsHome: true}
 		member.requirements.Logs, member.copies.Logs = append(member.requirements.Logs, log), append(member.copies.Logs, log)
 		if index < placement.ReplicaCount {
 			member.addRecords(checkpointLSN+1, 5, 1)

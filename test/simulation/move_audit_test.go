@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// commitWithout commits a record that missedMembers lack, and that continues the log in the group at offset.
+func (s *moveScenario) commitWithout(owner *session, missedMembers string, offset uint32) {
+	defer s.blockMessages(selectTypes(missedMembers, &wire.Append{}))()
+	s.commitMove(owner, offset)
+}
+
+// abandonDisks restarts members on empty disks, and abandons their data until all members vote.
+func (s *moveScenario) abandonDisks(members string) {
+	request := &wire.AbandonDisks{IsForced: true}
+	var hosts []*nodeHost
+	for _, letter := range members {
+		hosts, request.Nodes = append(hosts, s.getMember(letter)), append(request.Nodes, s.getMember(letter).id)
+	}
+	s.wipeDisks(hosts)
+	s.requireSuccess("abandon the disks", s.waitUntil(func() error {
+		for _, endpoint := range s.monitors.endpoints {
+			_, _ = transport.Call(s.ctx, s.admin, endpoint, transport.LaneControl, request) // Only the leader accepts it.
+		}
+		for offset := range uint32(moveGroupCount) {
+			if _, probes := s.queryMembers(s.model.name, s.getLogGroup(offset), buildProbe); len(probes.Failures) > 0 {
+				return probes.Failures[0].Err
+			}
+		}
+		return nil
+	}))
+}
+
+// The owner is alive and stores no checkpoint, so only the audit starts a repair of the record that A has found corrupt.
+func TestMovedLogWithTwoCopiesIsNotHealthyUntilCopied(t *testing.T) {
+	for name, nextOffset := range map[string]uint32{"commit": firstOffset, "move": secondOffset} {
+		t.Run(name, func(t *testing.T) {
+			runMoveScenario(t, func(s *moveScenario) {
+				s.blockCheckpoints()
+				unblockRepair := s.blockAntiEntropy()
+				owner := s.openMovedOwner(memberLetters)
+				s.commitWithout(owner, "DE", nextOffset)
+				lsn := owner.volume.GetStatus().LSN
+				s.corruptLastPayload('A')
+				owner.requireCommit(1, "successor")
+				readRecord := func() error {
+					generation := s.monitors.getMap().Groups[s.getGroupIndex(firstOffset)].Generation
+					route := wire.Route{Name: s.model.name, Generation: generation, Joined: placement.InitialVersion, Group: s.getLogGroup(firstOffset), Reading: s.readClock('A')}
+					return s.callMember('A', &wire.ReadLog{Route: route, FirstLSN: lsn, LastLSN: lsn})
+				}
+				s.requireError("read the record on A", readRecord(), wire.StatusCorrupt)
+				s.requireLastingHealth(status.Degraded)
+				unblockRepair()
+				s.waitForHealth(status.Healthy)
+				s.requireSuccess("read the repaired record on A", s.waitUntil(readRecord))
+			})
+		})
+	}
+}
+
+// One record is on the abandoned disks only. The operator then follows docs/operations.md.
+func TestGapInMovedLogIsListedAndCanBeDeleted(t *testing.T) {
+	offsets := []uint32{firstOffset, firstOffset, secondOffset, secondOffset, secondOffset, secondOffset, secondOffset, secondOffset}
+	for lostIndex, name := range []string{"move from home", "commit", "second move"} {
+		t.Run(name, func(t *testing.T) {
+			runMoveScenario(t, func(s *moveScenario) {
+				unblockCheckpoints, unblockAntiEntropy := s.blockCheckpoints(), s.blockAntiEntropy()
+				owner := s.openOn(memberLetters)
+				for index, offset := range offsets {
+					s.commitWithout(owner, map[bool]string{true: "DE", false: "AB"}[index == lostIndex], offset)
+				}
+				owner.client.killProcess()
+				unblockCheckpoints()
+				unblockAntiEntropy()
+				s.abandonDisks("ABC")
+				s.requireDamageUntilDelete()
+			})
+		})
+	}
+}
+
+// The checkpoint to which D and E have trimmed the first group is on the abandoned disks only.
+func TestLostCheckpointOfMovedLogIsListedAndCanBeDeleted(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		unblockCheckpoints, unblockRecords := s.blockMessages(selectTypes("DE", &wire.SetCheckpoint{})), s.blockMessages(selectTypes("AB", &wire.Append{}))
+		unblockAntiEntropy := s.blockAntiEntropy()
+		owner := s.openMovedOwner(memberLetters)
+		time.Sleep(checkpointDelay)
+		owner.client.killProcess()
+		unblockCheckpoints()
+		unblockRecords()
+		unblockAntiEntropy()
+		s.abandonDisks("ABC")
+		s.requireDamageUntilDelete()
+	})
+}
+
+func (s *moveScenario) requireDamageUntilDelete() {
+	s.waitForHealth(status.Unavailable)
+	time.Sleep(2 * s.Lease)
+	s.requireEqual("damaged databases in the status", int(s.requireStatus().DamagedDatabaseCount), 1)
+	operator := quorum.NewClient(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
+	databases := catalog.New(operator, volume.NewManager(operator, volume.Options{Limits: volume.ComputeLimits(smallMemoryBudget)}))
+	defer databases.Close()
+	damages, err := databases.FindDamage(s.ctx)
+	s.requireSuccess("check", err)
+	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
+	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name))
+	summaries, _, err := databases.ListDatabases(s.ctx, "")
+	s.requireSuccess("list", err)
+	s.requireEqual("number of databases after the delete", len(summaries), 0)
+	s.waitForHealth(status.Healthy)
+	s.requireSuccess("free the moved records", s.waitUntil(func() error { return checkEqual(s.hasRecords(firstOffset) || s.hasRecords(secondOffset), false) }))
+}
