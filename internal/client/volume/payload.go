@@ -51,7 +51,6 @@ type commit struct {
 	chunks  *chunkIndex
 	// bulkLoadSize is the size in bytes that the intent of a bulk load names.
 	bulkLoadSize uint64
-	commitsLoad  bool
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *spillfile.File
 	// payloadSize is the number of bytes in changes.
