@@ -67,10 +67,12 @@ On the code of 0.1.0, 338 of seeds 1 to 2,000 fail:
 | 129 | `healthy` with a commit on two members |
 | 2 (1229 and 1786) | `drained` with no current copy on any replica |
 
-With the audit, seeds 10,001 to 25,000 pass, and check 181,787 healthy statuses.
+With the audit, seeds 10,001 to 25,000 passed before logs were movable, and checked 181,787 healthy statuses.
 
 ## Wrong guesses
 
 - The invariant first checked only 92 healthy statuses in 400 seeds, and passed. A simulated follower monitor has no disk, so the status took it for one that had not joined. `TestSeeds` now fails if the invariant runs too rarely.
 - Seed 444 failed the invariant although the status was right: a checkpoint emptied the database during the audit, so the stale shard was no longer required.
+- With movable logs, seed 31968 found a false `healthy`. A record had two copies outside its home group, and was trimmed there before the second read, which counted the trim as three copies.
+  But on three nodes the checkpoint behind that trim was on two home members. A home group of three now answers for such trims within the same audit.
 - Three older tests waited for `healthy` in states that lacked a copy: one blocked the repair for good, and two ran without the catch-up. They had passed because the status was wrong.

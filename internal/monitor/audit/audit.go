@@ -38,15 +38,26 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 	clusterMap := getMap()
 	reader := &inventoryReader{network: network, getMap: getMap, inventories: inventories{}}
 	reader.readNodes(ctx, listUpNodes(clusterMap), false)
-	audits := createGroupAudits(clusterMap, reader.inventories)
+	allAudits := createGroupAudits(clusterMap, reader.inventories)
+	// audits are those with a finding.
+	var audits []*groupAudit
 	nodes := listUpNodes(getMap())
 	for delay := servertiming.FirstRecheckDelay; ; delay *= servertiming.RecheckDelayFactor {
 		reader.readNodes(ctx, nodes, true)
 		current, moved := getMap(), reader.inventories.listMovedLogs()
-		audits = slices.DeleteFunc(audits, func(a *groupAudit) bool { return a.countCopies(current, reader.inventories, moved) })
+		audits = slices.DeleteFunc(slices.Clone(allAudits), func(a *groupAudit) bool {
+			if a.followMovedTrims(current, moved) || !a.isComplete {
+				a.isComplete = a.countCopies(current, reader.inventories, moved)
+			}
+			return a.isComplete
+		})
 		nodes = nil
 		for _, repair := range listRepairs(audits) {
 			nodes = append(nodes, repair.Node)
+			if group := current.Groups[repair.Request.Group]; acceptsTwoCopies(group) {
+				// A later trim on one member raises what is required of the others.
+				nodes = append(nodes, placement.ListNodes(group.Members)...)
+			}
 		}
 		if len(nodes) == 0 || delay > servertiming.LastRecheckDelay || clock.Sleep(ctx, delay) != nil {
 			break

@@ -175,3 +175,27 @@ func BenchmarkAudit(b *testing.B) {
 		})
 	}
 }
+
+// With three members, a checkpoint on two of them suffices to trim a log outside its home group.
+func TestMovedLogIsTrimmedDuringAudit(t *testing.T) {
+	for checkpointCopyCount, expected := range map[int]uint32{0: 1, 2: 1, 3: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, placement.ReplicaCount, placement.Layout{GroupCount: 2, StripeBlockCount: 1, ShardCount: 1})
+			home := wire.LogSummary{Database: wire.HashName("orders"), IsHome: true, TrimLSN: checkpointLSN, LastLSN: checkpointLSN}
+			moved := wire.LogSummary{Database: home.Database, LastLSN: checkpointLSN + 1}
+			for index := range placement.ReplicaCount {
+				for group, log := range []wire.LogSummary{home, moved} {
+					member := c.members[group][index]
+					member.requirements.Logs = []wire.LogSummary{log}
+					if !log.IsHome || index < checkpointCopyCount {
+						log.TrimLSN, log.LastLSN = moved.LastLSN, moved.LastLSN
+					}
+					member.copies.Logs = []wire.LogSummary{log}
+				}
+			}
+			result := audit.Run(t.Context(), c, c.getMap)
+			finding, _ := result.Report.GetFinding(0)
+			require.Equal(t, wire.Finding{LogCount: expected}, finding, "with %d copies of the checkpoint", checkpointCopyCount)
+		})
+	}
+}

@@ -18,6 +18,7 @@ type groupAudit struct {
 	hasAllMajorities bool
 
 	// The other fields are the result of the latest countCopies.
+	isComplete       bool
 	finding          wire.Finding
 	damagedDatabases []wire.NameHash
 	// laggingNodes has the nodes that lack a copy, each with the databases of whose logs it lacks a part.
@@ -101,7 +102,7 @@ func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventori
 			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }
 			a.addLaggingNodes(slices.DeleteFunc(slices.Clone(members), isComplete), required.database)
 		}
-		if copyCount == 0 && a.hasAllMajorities {
+		if copyCount == 0 && a.hasAllMajorities && !required.isTrimConcurrent {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
 		}
 	}

@@ -26,6 +26,8 @@ type logRequirement struct {
 	isHome   bool
 	// movedTrimLSN is the highest trim LSN outside the home group. The home group alone answers for the LSNs up to it.
 	movedTrimLSN uint64
+	// isTrimConcurrent says that movedTrimLSN has risen during the audit, possibly after the home group was read.
+	isTrimConcurrent bool
 }
 
 // createGroupAudits returns an audit for each group, from the checkpoints and the ends of the logs in stored.
@@ -73,6 +75,10 @@ func selectLatestCheckpoints(lists []*wire.GroupInventory) map[string]*wire.Chec
 // countCommitCopies returns the fewest copies with which group acknowledges a record or a chunk.
 func countCommitCopies(group *placement.Group) int {
 	return min(len(group.Members)-1, placement.ReplicaCount)
+}
+
+func acceptsTwoCopies(group *placement.Group) bool {
+	return countCommitCopies(group) < placement.ReplicaCount
 }
 
 // listLogRequirements includes the last record of a log if enough members have one at its LSN. Each earlier record is committed.
@@ -123,4 +129,21 @@ func combineLogRequirements(audits []*groupAudit) {
 			}
 		}
 	}
+}
+
+// followMovedTrims makes a home group answer for the required records that were trimmed elsewhere during the audit,
+// and reports whether there are any. In a larger group that is unnecessary, because a trim proves three copies of its checkpoint.
+func (a *groupAudit) followMovedTrims(clusterMap *placement.Map, moved map[wire.NameHash]logCopies) (isChanged bool) {
+	if !acceptsTwoCopies(clusterMap.Groups[a.finding.Group]) {
+		return false
+	}
+	for index := range a.logs {
+		required := &a.logs[index]
+		for _, log := range moved[required.database] {
+			if trimLSN := min(log.TrimLSN, required.lsn); required.isHome && trimLSN > required.movedTrimLSN {
+				required.movedTrimLSN, required.isTrimConcurrent, isChanged = trimLSN, true, true
+			}
+		}
+	}
+	return isChanged
 }
