@@ -31,7 +31,7 @@ import (
 var (
 	seedFlag        = flag.Uint64("seed", 0, "replay this seed and print its log")
 	firstSeedFlag   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCountFlag   = flag.Uint64("seeds", uint64(max(300, 30*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
+	seedCountFlag   = flag.Uint64("seeds", uint64(max(400, 40*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
 	workerCountFlag = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
 	isWorkerFlag    = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
 	outputPathFlag  = flag.String("output-worker", "", "make TestSeeds only build its worker program, to this absolute path")

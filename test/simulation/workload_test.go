@@ -48,7 +48,7 @@ func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoa
 		w.clients = w.clients[:2]
 	}
 	if moveProbability := drawElement(random, 0, 0.03, 0.3); moveProbability > 0 {
-		c.clientOptions.ChooseLogGroup = createRandomMoves(c.Layout, moveProbability, random.forkGenerator())
+		c.clientOptions.ChooseLogGroup = w.createRandomMoves(moveProbability, random.forkGenerator())
 	}
 	for index := range databaseCount {
 		c.addDatabase(fmt.Sprintf("db-%d", index))
@@ -60,13 +60,19 @@ func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoa
 }
 
 // createRandomMoves returns a quorum.Options.ChooseLogGroup that moves far more often than load does.
-func createRandomMoves(layout placement.Layout, probability float64, random generator) func(string, placement.GroupIndex) placement.GroupIndex {
+// With bursts, the logs return to one group that changes every sharedGroupDuration, because only that lets them share frames.
+func (w *workload) createRandomMoves(probability float64, random generator) func(string, placement.GroupIndex) placement.GroupIndex {
+	const sharedGroupDuration = 3 * time.Second
+	layout := w.cluster.Layout
 	var mutex sync.Mutex
 	return func(_ string, current placement.GroupIndex) placement.GroupIndex {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if random.drawBool(probability) {
 			return placement.GroupIndex(random.Uint32N(layout.GroupCount))
+		}
+		if w.burstInterval > 0 {
+			return placement.GroupIndex(time.Now().UnixNano() / int64(sharedGroupDuration) % int64(layout.GroupCount))
 		}
 		return current
 	}
@@ -196,6 +202,10 @@ func (w *worker) runTransaction(s *session) error {
 	if w.random.drawBool(0.03) {
 		t.actual.Rollback()
 		return t.err
+	}
+	if interval := w.burstInterval / 2; interval > 0 {
+		// The transactions' reads have taken different times.
+		time.Sleep(time.Until(time.Now().Add(interval).Truncate(interval)))
 	}
 	w.previousContent = s.content
 	if !w.random.drawBool(0.3) {
