@@ -73,7 +73,8 @@ func formatDetails(details *catalog.Details) []string {
 		"Lease:\t" + lease,
 		fmt.Sprintf("Epoch:\t%d", details.Epoch),
 		fmt.Sprintf("LSN:\t%d (checkpoint at %d)", details.LSN, details.CheckpointLSN),
-		"Lock and log:\t" + formatPlacement(details.Lock),
+		"Lock:\t" + formatPlacement(details.Lock),
+		"Log:\t" + formatPlacement(details.Log),
 	}
 	for index, shard := range details.Shards {
 		rows = append(rows, fmt.Sprintf("Shard %d:\t%s", index, formatPlacement(shard)))

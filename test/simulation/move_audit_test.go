@@ -40,7 +40,7 @@ func (s *moveScenario) abandonDisks(members string) {
 	}))
 }
 
-// The owner is alive and stores no checkpoint, so only the audit starts a repair of the record that A has found corrupt.
+// The owner is alive and stores no checkpoint, so only the audit starts a repair of the record that B has found corrupt.
 func TestMovedLogWithTwoCopiesIsNotHealthyUntilCopied(t *testing.T) {
 	for name, nextOffset := range map[string]uint32{"commit": firstOffset, "move": secondOffset} {
 		t.Run(name, func(t *testing.T) {
@@ -50,18 +50,18 @@ func TestMovedLogWithTwoCopiesIsNotHealthyUntilCopied(t *testing.T) {
 				owner := s.openMovedOwner(memberLetters)
 				s.commitWithout(owner, "DE", nextOffset)
 				lsn := owner.volume.GetStatus().LSN
-				s.corruptLastPayload('A')
+				s.corruptLastPayload('B')
 				owner.requireCommit(1, "successor")
 				readRecord := func() error {
 					generation := s.monitors.getMap().Groups[s.getGroupIndex(firstOffset)].Generation
-					route := wire.Route{Name: s.model.name, Generation: generation, Joined: placement.InitialVersion, Group: s.getLogGroup(firstOffset), Reading: s.readClock('A')}
-					return s.callMember('A', &wire.ReadLog{Route: route, FirstLSN: lsn, LastLSN: lsn})
+					route := wire.Route{Name: s.model.name, Generation: generation, Joined: placement.InitialVersion, Group: s.getLogGroup(firstOffset), Reading: s.readClock('B')}
+					return s.callMember('B', &wire.ReadLog{Route: route, FirstLSN: lsn, LastLSN: lsn})
 				}
-				s.requireError("read the record on A", readRecord(), wire.StatusCorrupt)
+				s.requireError("read the record on B", readRecord(), wire.StatusCorrupt)
 				s.requireLastingHealth(status.Degraded)
 				unblockRepair()
 				s.waitForHealth(status.Healthy)
-				s.requireSuccess("read the repaired record on A", s.waitUntil(readRecord))
+				s.requireSuccess("read the repaired record on B", s.waitUntil(readRecord))
 			})
 		})
 	}
@@ -107,7 +107,7 @@ func TestLostCheckpointOfMovedLogIsListedAndCanBeDeleted(t *testing.T) {
 func (s *moveScenario) requireDamageUntilDelete() {
 	s.waitForHealth(status.Unavailable)
 	time.Sleep(2 * s.Lease)
-	s.requireEqual("damaged databases in the status", int(s.requireStatus().DamagedDatabaseCount), 1)
+	s.requireEqual("damaged databases in the status", s.requireStatus().DamagedDatabaseCount, 1)
 	operator := quorum.NewClient(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
 	databases := catalog.New(operator, volume.NewManager(operator, volume.Options{Limits: volume.ComputeLimits(smallMemoryBudget)}))
 	defer databases.Close()
@@ -119,5 +119,15 @@ func (s *moveScenario) requireDamageUntilDelete() {
 	s.requireSuccess("list", err)
 	s.requireEqual("number of databases after the delete", len(summaries), 0)
 	s.waitForHealth(status.Healthy)
-	s.requireSuccess("free the moved records", s.waitUntil(func() error { return checkEqual(s.hasRecords(firstOffset) || s.hasRecords(secondOffset), false) }))
+	s.requireSuccess("forget the moved log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset) || s.hasEpoch(secondOffset), false) }))
+}
+
+func TestDescriptionNamesGroupOfMovedLog(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		owner := s.openMovedOwner(memberLetters).client
+		details, err := catalog.New(owner.quorumClient, owner.manager).DescribeDatabase(s.ctx, s.model.name)
+		s.requireSuccess("describe", err)
+		s.requireEqual("group of the lock", details.Lock.Group, s.getGroupIndex(homeOffset))
+		s.requireEqual("group of the log", details.Log.Group, s.getGroupIndex(firstOffset))
+	})
 }

@@ -40,8 +40,10 @@ type Lease struct {
 // Details is a Summary with the placement.
 type Details struct {
 	Summary
-	// Lock holds the lease and the commit log.
+	// Lock holds the lease and the checkpoint.
 	Lock Placement `json:"lock"`
+	// Log will store the next commit.
+	Log Placement `json:"log"`
 	// Shards has one element for each shard that holds blocks.
 	Shards []Placement `json:"shards"`
 }
@@ -87,6 +89,7 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 	}
 	layout := clusterMap.Layout
 	details := &Details{Summary: summarizeState(state), Lock: getPlacement(clusterMap, layout.GetLockGroup(name)), Shards: []Placement{}}
+	details.Log = getPlacement(clusterMap, layout.ResolveLogGroup(name, state.Last.Next))
 	for shard := range layout.CountShards(state.Last.Size) {
 		shardPlacement := getPlacement(clusterMap, layout.GetShardGroup(name, placement.ShardIndex(shard)))
 		shardPlacement.Standbys = nil // They store no shards.
