@@ -49,12 +49,12 @@ func (b *spinBackoff) allowSpin() bool {
 // goroutine, except on LaneBulk, whose pollers decrypt large replies in parallel. If a request
 // went on the control connection and its own lane has connected since, the wait can last until timeout.
 func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
-	if futex, isFutex := signal.(*futexSignal); isFutex && lane != LaneBulk {
-		client := futex.client
+	if owned, hasClient := signal.(*clientSignal); hasClient && lane != LaneBulk {
+		client := owned.client
 		defer client.replyReader.waiterCount.Add(-1)
 		if client.replyReader.waiterCount.Add(1) == 1 {
 			deadline := time.Now().Add(timeout)
-			client.readReplies(endpoints, lane, futex, deadline)
+			client.readReplies(endpoints, lane, signal, deadline)
 			timeout = time.Until(deadline)
 		}
 	}
@@ -62,7 +62,7 @@ func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.D
 }
 
 // readReplies returns when signal is set, at deadline, or when the pollers should take over.
-func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSignal, deadline time.Time) {
+func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal Signal, deadline time.Time) {
 	r := &c.replyReader
 	defer r.returnStreams()
 	for _, endpoint := range endpoints {
@@ -96,7 +96,7 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal *futexSigna
 	}
 }
 
-func (r *replyReader) shouldKeepReading(signal *futexSignal, deadline time.Time) bool {
+func (r *replyReader) shouldKeepReading(signal Signal, deadline time.Time) bool {
 	return !signal.isSet() && r.waiterCount.Load() == 1 && time.Until(deadline) > 0
 }
 

@@ -48,6 +48,8 @@ type Client struct {
 	replyReader replyReader
 	laneDials   *rate.Limiter
 
+	expectsLockedThreads bool
+
 	// ctx ends when the client is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -80,9 +82,9 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		c.lanes[lane].recoversPanics = true
 	}
 	c.lanes[LaneBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
-	// A client has no flush to share, and waking the writers makes a poller its bottleneck.
+	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
 	commits := c.lanes[LaneCommit]
-	commits.streamsPerPoller = 1
+	commits.blocksThread = false
 	commits.startBatch, commits.finishBatch = c.wakeQueue.startBatch, c.wakeQueue.finishBatch
 	options.Revocations.Subscribe(c.applyRevocations)
 	return c

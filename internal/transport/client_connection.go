@@ -40,7 +40,6 @@ type clientConnection struct {
 
 	callsMutex spin.Mutex
 	calls      map[uint64]pendingCall
-	coalescer  sendCoalescer
 	err        error
 	// timer runs checkTimeouts. It is nil once a check has found no pending call.
 	timer *time.Timer
@@ -65,23 +64,13 @@ func (c *clientConnection) startCall(request wire.Message, completion Completion
 	if err != nil {
 		return err
 	}
-	now := time.Now()
-	if err := c.addCall(requestID, pendingCall{completion, now}); err != nil {
+	if err := c.addCall(requestID, pendingCall{completion, time.Now()}); err != nil {
 		c.buffers.putBuffer(buffer)
 		return err
 	}
 	c.queueFrame(buffer)
-	if c.key.lane != LaneCommit || !c.deferSend(now) {
-		c.flushFrames()
-	}
+	c.flushFrames()
 	return nil
-}
-
-// deferSend must follow queueFrame, so that the replies that it counts on are read after that.
-func (c *clientConnection) deferSend(now time.Time) bool {
-	c.callsMutex.Lock()
-	defer c.callsMutex.Unlock()
-	return c.coalescer.deferSend(len(c.calls), now)
 }
 
 func (c *clientConnection) addCall(requestID uint64, call pendingCall) error {

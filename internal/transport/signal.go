@@ -2,34 +2,45 @@ package transport
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 // Signal lets a Completion wake the goroutine that waits for it. It behaves
-// like a channel of capacity 1. The Signal of a Client is much cheaper than a
-// channel and a timer for a goroutine that is locked to its thread, as every
-// callback from C is, but it occupies a thread for the duration of a wait.
+// like a channel of capacity 1.
 type Signal interface {
 	// Notify sets the signal. It does not block.
 	Notify()
 	// Wait clears the signal and returns true once it is set, or returns false
 	// after timeout. Only one goroutine may wait at a time.
 	Wait(timeout time.Duration) (isNotified bool)
+	isSet() bool
 }
 
 // NoTimeout makes Signal.Wait start no timer.
 const NoTimeout = time.Duration(math.MaxInt64)
 
+// clientSignal lets AwaitReplies find the connections of its client.
+type clientSignal struct {
+	Signal
+	client *Client
+}
+
+// ExpectLockedThreads makes the client's signals wait on futexes, and must precede the first of them. That is much cheaper
+// for a goroutine that is locked to its thread, as every callback from C is, but it occupies a thread for each wait.
+func (c *Client) ExpectLockedThreads() { c.expectsLockedThreads = true }
+
 // NewSignal returns a signal for the completions of network.
 func NewSignal(network Network) Signal {
-	if client, isClient := network.(*Client); isClient {
-		return &futexSignal{client: client}
+	client, isClient := network.(*Client)
+	switch {
+	case !isClient:
+		return NewChannelSignal()
+	case client.expectsLockedThreads:
+		return &clientSignal{&futexSignal{wakeQueue: &client.wakeQueue}, client}
 	}
-	return NewChannelSignal()
+	return &clientSignal{NewChannelSignal(), client}
 }
 
 // NewChannelSignal returns a signal whose wait occupies no thread.
@@ -39,8 +50,10 @@ type channelSignal chan struct{}
 
 func (s channelSignal) Notify() { channels.Notify(s) }
 
+func (s channelSignal) isSet() bool { return len(s) > 0 }
+
 func (s channelSignal) Wait(timeout time.Duration) bool {
-	if timeout == NoTimeout {
+	if timeout == NoTimeout || s.isSet() {
 		<-s
 		return true
 	}
@@ -52,100 +65,4 @@ func (s channelSignal) Wait(timeout time.Duration) bool {
 	case <-timer.C:
 		return false
 	}
-}
-
-// The states of a futexSignal.
-const (
-	signalClear uint32 = iota
-	signalWaiting
-	signalSet
-)
-
-// sharedWakeCount is the number of other threads that a woken thread wakes.
-const sharedWakeCount = 2
-
-// futexSignal wakes a thread with one system call. Through the Go scheduler, a
-// locked thread needs a second thread to be woken, only to hand over its processor.
-type futexSignal struct {
-	state  atomic.Uint32
-	client *Client
-}
-
-func (s *futexSignal) Notify() {
-	if s.state.Swap(signalSet) == signalWaiting {
-		s.client.wakeQueue.addSignal(s)
-	}
-}
-
-func (s *futexSignal) isSet() bool { return s.state.Load() == signalSet }
-
-func (s *futexSignal) Wait(timeout time.Duration) bool {
-	if s.state.CompareAndSwap(signalClear, signalWaiting) {
-		startTime := time.Now()
-		for elapsed := time.Duration(0); elapsed < timeout && s.state.Load() == signalWaiting; elapsed = time.Since(startTime) {
-			waitFutex(&s.state, signalWaiting, timeout-elapsed)
-		}
-		for range sharedWakeCount {
-			s.client.wakeQueue.wakeNext()
-		}
-	}
-	return s.state.Swap(signalClear) == signalSet
-}
-
-// wakeQueue defers the wake-ups of a poller's batch to its end, and shares them
-// with the threads that are already awake. A wake-up costs the waker up to 20 us
-// in a virtual machine, which would limit one poller to 50,000 commits per second.
-type wakeQueue struct {
-	mutex      spin.Mutex
-	batchCount int
-	// batchSignalCount counts the signals since the latest batch began. The first ones are not
-	// deferred, so that their threads are awake to help when the batch ends.
-	batchSignalCount int
-	signals          []*futexSignal
-	nextIndex        int
-}
-
-func (q *wakeQueue) startBatch() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.batchCount++
-	q.batchSignalCount = 0
-}
-
-func (q *wakeQueue) finishBatch() {
-	q.mutex.Lock()
-	q.batchCount--
-	q.mutex.Unlock()
-	for hasWoken := true; hasWoken; {
-		hasWoken = q.wakeNext()
-	}
-}
-
-func (q *wakeQueue) addSignal(signal *futexSignal) {
-	q.mutex.Lock()
-	q.batchSignalCount++
-	isDeferred := q.batchCount > 0 && q.batchSignalCount > sharedWakeCount
-	if isDeferred {
-		q.signals = append(q.signals, signal)
-	}
-	q.mutex.Unlock()
-	if !isDeferred {
-		wakeFutex(&signal.state)
-	}
-}
-
-func (q *wakeQueue) wakeNext() (hasWoken bool) {
-	q.mutex.Lock()
-	if len(q.signals) == 0 {
-		q.mutex.Unlock()
-		return false
-	}
-	signal := q.signals[q.nextIndex]
-	if q.nextIndex++; q.nextIndex == len(q.signals) {
-		clear(q.signals)
-		q.signals, q.nextIndex = q.signals[:0], 0
-	}
-	q.mutex.Unlock()
-	wakeFutex(&signal.state)
-	return true
 }

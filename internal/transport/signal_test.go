@@ -11,7 +11,10 @@ import (
 )
 
 func TestSignalHoldsOneNotification(t *testing.T) {
-	for name, network := range map[string]transport.Network{"futex": newFixture(t).createClient(), "channel": nil} {
+	f := newFixture(t)
+	lockedClient := f.createClient()
+	lockedClient.ExpectLockedThreads()
+	for name, network := range map[string]transport.Network{"futex": lockedClient, "client": f.createClient(), "channel": nil} {
 		t.Run(name, func(t *testing.T) {
 			signal := transport.NewSignal(network)
 			signal.Notify()
@@ -35,6 +38,7 @@ func TestSignalWakesEveryLockedThread(t *testing.T) {
 	f := newFixture(t)
 	_, endpoint := f.startServer(echoHandler)
 	client := f.createClient()
+	client.ExpectLockedThreads()
 	var callers sync.WaitGroup
 	for callerIndex := range 100 {
 		callers.Go(func() {

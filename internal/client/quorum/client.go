@@ -71,6 +71,11 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 
 // Connect returns a client for the configured cluster. It contacts no server yet. logger may be nil.
 func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error) {
+	return ConnectForCallers(configuration, logger, false)
+}
+
+// ConnectForCallers is Connect for callers that may be locked to their threads; see transport.Client.ExpectLockedThreads.
+func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThreadsLocked bool) (*Client, error) {
 	host, err := os.Hostname()
 	if err != nil {
 		return nil, err
@@ -78,6 +83,9 @@ func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error)
 	network, err := configuration.NewNetwork()
 	if err != nil {
 		return nil, err
+	}
+	if areThreadsLocked {
+		network.ExpectLockedThreads()
 	}
 	seeds := configuration.ListNodeEndpoints()
 	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })

@@ -28,6 +28,8 @@ type workerPool struct {
 	idleWorkers []chan *request
 }
 
+func isHandoffEnabled() bool { return C.picket_requests.descriptor >= 0 }
+
 // ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
 	pool := &workerPool{

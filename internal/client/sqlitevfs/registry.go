@@ -148,7 +148,7 @@ func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, 
 		return nil, err
 	}
 	logger := createLogger()
-	client, err := quorum.Connect(clientConfig, logger)
+	client, err := quorum.ConnectForCallers(clientConfig, logger, !isHandoffEnabled())
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/spin"
+)
+
+// The states of a futexSignal.
+const (
+	signalClear uint32 = iota
+	signalWaiting
+	signalSet
+)
+
+// sharedWakeCount is the number of other threads that a woken thread wakes.
+const sharedWakeCount = 2
+
+// futexSignal wakes a thread with one system call. Through the Go scheduler, a
+// locked thread needs a second thread to be woken, only to hand over its processor.
+type futexSignal struct {
+	state     atomic.Uint32
+	wakeQueue *wakeQueue
+}
+
+func (s *futexSignal) Notify() {
+	if s.state.Swap(signalSet) == signalWaiting {
+		s.wakeQueue.addSignal(s)
+	}
+}
+
+func (s *futexSignal) isSet() bool { return s.state.Load() == signalSet }
+
+func (s *futexSignal) Wait(timeout time.Duration) bool {
+	if s.state.CompareAndSwap(signalClear, signalWaiting) {
+		startTime := time.Now()
+		for elapsed := time.Duration(0); elapsed < timeout && s.state.Load() == signalWaiting; elapsed = time.Since(startTime) {
+			waitFutex(&s.state, signalWaiting, timeout-elapsed)
+		}
+		for range sharedWakeCount {
+			s.wakeQueue.wakeNext()
+		}
+	}
+	return s.state.Swap(signalClear) == signalSet
+}
+
+// wakeQueue defers the wake-ups of a poller's batch to its end, and shares them
+// with the threads that are already awake. A wake-up costs the waker up to 20 us
+// in a virtual machine, which would limit one poller to 50,000 commits per second.
+type wakeQueue struct {
+	mutex      spin.Mutex
+	batchCount int
+	// batchSignalCount counts the signals since the latest batch began. The first ones are not
+	// deferred, so that their threads are awake to help when the batch ends.
+	batchSignalCount int
+	signals          []*futexSignal
+	nextIndex        int
+}
+
+func (q *wakeQueue) startBatch() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batchCount++
+	q.batchSignalCount = 0
+}
+
+func (q *wakeQueue) finishBatch() {
+	q.mutex.Lock()
+	q.batchCount--
+	q.mutex.Unlock()
+	for hasWoken := true; hasWoken; {
+		hasWoken = q.wakeNext()
+	}
+}
+
+func (q *wakeQueue) addSignal(signal *futexSignal) {
+	q.mutex.Lock()
+	q.batchSignalCount++
+	isDeferred := q.batchCount > 0 && q.batchSignalCount > sharedWakeCount
+	if isDeferred {
+		q.signals = append(q.signals, signal)
+	}
+	q.mutex.Unlock()
+	if !isDeferred {
+		wakeFutex(&signal.state)
+	}
+}
+
+func (q *wakeQueue) wakeNext() (hasWoken bool) {
+	q.mutex.Lock()
+	if len(q.signals) == 0 {
+		q.mutex.Unlock()
+		return false
+	}
+	signal := q.signals[q.nextIndex]
+	if q.nextIndex++; q.nextIndex == len(q.signals) {
+		clear(q.signals)
+		q.signals, q.nextIndex = q.signals[:0], 0
+	}
+	q.mutex.Unlock()
+	wakeFutex(&signal.state)
+	return true
+}
