@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -38,7 +38,7 @@ type clientConnection struct {
 	// stream.readMutex guards reply.
 	reply wire.Reply
 
-	callsMutex spin.Mutex
+	callsMutex sync.Mutex
 	calls      map[uint64]pendingCall
 	err        error
 	// timer runs checkTimeouts. It is nil once a check has found no pending call.

@@ -1,10 +1,9 @@
 package transport
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 // The states of a futexSignal.
@@ -49,7 +48,7 @@ func (s *futexSignal) Wait(timeout time.Duration) bool {
 // with the threads that are already awake. A wake-up costs the waker up to 20 us
 // in a virtual machine, which would limit one poller to 50,000 commits per second.
 type wakeQueue struct {
-	mutex      spin.Mutex
+	mutex      sync.Mutex
 	batchCount int
 	// batchSignalCount counts the signals since the latest batch began. The first ones are not
 	// deferred, so that their threads are awake to help when the batch ends.

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 const (
@@ -52,7 +50,7 @@ type stream struct {
 	readMutex sync.Mutex
 	reader    frameReader
 
-	mutex spin.Mutex
+	mutex sync.Mutex
 	link
 	poller *poller
 	// events is the set that the poller reports for the socket.

@@ -1,16 +1,15 @@
 package blockcache
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 // partition is an independent cache for a part of the key space.
 type partition struct {
-	mutex            spin.Mutex
+	mutex            sync.Mutex
 	version          atomic.Uint32 // See SharedPartition.
 	memory           []byte
 	stride, capacity int

@@ -1,11 +1,11 @@
 package cluster
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 )
 
 // requiredProbeCount is the number of consecutive timely probes that end the avoidance.
@@ -17,7 +17,7 @@ type AppendHealth struct {
 	// penalty is 0 for a healthy node, and otherwise its latest known latency.
 	penalty atomic.Int64
 
-	mutex            spin.Mutex
+	mutex            sync.Mutex
 	isProbing        bool
 	probeStart       time.Time
 	timelyProbeCount int

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -55,7 +54,7 @@ type round struct {
 	progress []partProgress
 	start    time.Time
 
-	mutex spin.Mutex
+	mutex sync.Mutex
 	// copies lists the members in order of preference.
 	copies               []memberCopy
 	copyStorage          [placement.MaxMemberCount]memberCopy

@@ -2,11 +2,11 @@ package logwriter
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/platform/spin"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -34,7 +34,7 @@ type stream struct {
 	// typicalLatencies holds, by lane, the moving average of the latency of a write.
 	typicalLatencies [transport.LaneCount]atomic.Int64
 
-	mutex spin.Mutex
+	mutex sync.Mutex
 	queue []*streamEntry
 	// inFlightCount is the number of records in the frames that are neither answered nor late. It is positive unless queue is empty.
 	inFlightCount int
