@@ -17,10 +17,12 @@ const (
 	maxFrameSize = 60 << 10
 	// recordOverhead is the usual size in bytes of a wire.GuardedRecord without its name and payload.
 	recordOverhead = 96
-	// With fewer than defaultBusyRecordCount writers, a record that waited for a frame would mostly wait a whole round trip.
-	defaultBusyRecordCount = 4
-	// framesInFlight is the number of frames that a busy stream sends in the typical latency of one.
-	framesInFlight = 2
+	// Up to defaultBusyRecordCount writers never wait for each other's round trips.
+	defaultBusyRecordCount = 2
+	// A busy stream sends one frame in the typical latency of one, and up to maxFramesInFlight
+	// as the waiting records approach efficientRecordCount, at which a frame's own cost is small.
+	maxFramesInFlight    = 4
+	efficientRecordCount = 32
 )
 
 // stream carries the records of all of a process's databases whose logs are in one group.
@@ -112,9 +114,10 @@ func (s *stream) enqueueEntry(e *streamEntry, now time.Time) (isLeader bool) {
 	return isLeader
 }
 
-// isFrameDueLocked spaces the frames of a busy stream evenly, so that a record waits at most a fraction of one round trip.
+// isFrameDueLocked spaces the frames of a busy stream evenly, so that a record waits at most one round trip.
 func (s *stream) isFrameDueLocked(now time.Time) bool {
-	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.LaneCommit)/framesInFlight
+	frameCount := 1 + (maxFramesInFlight-1)*min(len(s.queue), efficientRecordCount)/efficientRecordCount
+	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.LaneCommit)/time.Duration(frameCount)
 }
 
 func (s *stream) getTypicalLatency(lane transport.Lane) time.Duration {
