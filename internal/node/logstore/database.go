@@ -17,7 +17,9 @@ type Database struct {
 	group placement.GroupIndex
 	id    uint64
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	// maxLSN is at least the LSN of each record. It saves an append a cache miss in records.
+	maxLSN     uint64
 	lock       wire.Lock
 	checkpoint wire.Checkpoint
 	// stateLocation is zero until the lock object is stored.

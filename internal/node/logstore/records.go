@@ -87,7 +87,7 @@ func (d *Database) PutRecord(epoch uint64, record *wire.Record) (wal.Sequence, e
 // findRecordLocked returns the index of the first record at or above lsn, and whether it is at lsn.
 func (d *Database) findRecordLocked(lsn uint64) (index int, isFound bool) {
 	count := len(d.records)
-	if count == 0 || d.records[count-1].lsn < lsn {
+	if lsn > d.maxLSN || count == 0 || d.records[count-1].lsn < lsn {
 		return count, false
 	}
 	index = sort.Search(count, func(index int) bool { return d.records[index].lsn >= lsn })
@@ -109,7 +109,7 @@ func (d *Database) insertRecordLocked(index int, isFound bool, record indexedRec
 		free(d.records[index].location)
 		d.records[index] = record
 	} else {
-		d.records = slices.Insert(d.records, index, record)
+		d.records, d.maxLSN = slices.Insert(d.records, index, record), max(d.maxLSN, record.lsn)
 	}
 }
 
@@ -121,8 +121,10 @@ func (d *Database) trimRecordsLocked(lastLSN uint64, free freeFunc) {
 	for index := range count {
 		free(d.records[index].location)
 	}
-	// A new array, so that a database that goes idle does not keep the memory of its largest backlog.
-	d.records = append([]indexedRecord(nil), d.records[count:]...)
+	// A database that commits during its checkpoints keeps the array. One that goes idle frees it.
+	if d.records = slices.Delete(d.records, 0, count); len(d.records) == 0 {
+		d.records = nil
+	}
 }
 
 // findStoredRecordLocked returns the record at lsn if it is still at location, or nil.
