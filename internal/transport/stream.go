@@ -112,7 +112,7 @@ func (s *stream) queueFrame(buffer *[]byte) {
 // is writing and will include it.
 func (s *stream) flushFrames() {
 	if hasRemainder := s.writeInline(); hasRemainder {
-		// Delegating would take two system calls under the mutex, while senders spin on it.
+		// Delegating would take two system calls under the mutex, while senders wait for it.
 		s.poller.scheduleStream(s)
 	}
 }
@@ -264,7 +264,7 @@ func (s *stream) closeStream(err error) {
 	s.isClosed = true
 	s.discardOutputLocked()
 	s.mutex.Unlock()
-	// The rest can block, so it runs without the spin mutex. The link, poller and events of a closed stream never change.
+	// The rest can block, so it runs without the mutex. The link, poller and events of a closed stream never change.
 	if s.poller != nil {
 		// If the removal fails, closing the descriptor removes it.
 		_ = s.poller.epoll.changeEvents(s.socket.descriptor, s.events, 0)

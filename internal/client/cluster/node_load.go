@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"math"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -29,13 +31,14 @@ func (v *View) GetLoad(node placement.NodeID) float64 {
 	return float64(v.GetPeer(node).recordRate.Load())
 }
 
-// ComputeMeanLoad returns the mean over the usable nodes that have answered this client.
-func (v *View) ComputeMeanLoad() float64 {
+// SummarizeLoads returns the mean and the minimum over the usable nodes that have answered this client.
+func (v *View) SummarizeLoads() (mean, minimum float64) {
 	var sum, count float64
+	minimum = math.MaxUint32
 	for _, node := range v.Nodes {
-		if v.GetPeer(node.ID).reading.Load() != nil && v.IsUsable(node.ID) {
-			sum, count = sum+v.GetLoad(node.ID), count+1
+		if node.State == placement.NodeActive && v.GetPeer(node.ID).reading.Load() != nil && v.IsUsable(node.ID) {
+			sum, count, minimum = sum+v.GetLoad(node.ID), count+1, min(minimum, v.GetLoad(node.ID))
 		}
 	}
-	return sum / max(count, 1)
+	return sum / max(count, 1), minimum
 }

@@ -10,8 +10,9 @@ import (
 )
 
 // computeSearchProbability makes the processes on an overloaded node shed about its excess between them, instead of all leaving at once.
+// Every process sees an underloaded node, so its deficit has less weight.
 func computeSearchProbability(view *cluster.View, target *logTarget, rate float64) float64 {
-	const degradedProbability = 0.25
+	const degradedProbability, deficitWeight = 0.25, 0.5
 	if group := view.Groups[target.group]; view.CountUsableMembers(group) < len(group.Members) {
 		return degradedProbability
 	}
@@ -19,11 +20,12 @@ func computeSearchProbability(view *cluster.View, target *logTarget, rate float6
 	for _, node := range target.nodes {
 		maxLoad = max(maxLoad, view.GetLoad(node))
 	}
-	excess := maxLoad - max(view.ComputeMeanLoad(), rate)*(1+loadTolerance)
-	if rate < minBalancedRate || excess <= 0 {
+	meanLoad, minLoad := view.SummarizeLoads()
+	if rate < minBalancedRate || maxLoad-rate <= minLoad+loadTolerance*meanLoad {
 		return 0
 	}
-	return excess / maxLoad
+	excess, deficit := maxLoad-meanLoad*(1+loadTolerance), meanLoad*(1-loadTolerance)-minLoad
+	return (max(excess, 0) + max(deficit, 0)*deficitWeight) / maxLoad
 }
 
 // chooseTarget returns the candidate with the most usable voters, and then with the least load from
@@ -48,7 +50,8 @@ func chooseTarget(view *cluster.View, current logTarget, rate float64) logTarget
 	best, bestCount, bestLoad := logTarget{group: current.group, nodes: current.nodes}, -1, 0.0
 	if current.nodes != nil {
 		bestCount = view.CountUsableMembers(view.Groups[current.group])
-		bestLoad = sumLoads(current.nodes) - max(loadTolerance*view.ComputeMeanLoad(), rate/4)
+		meanLoad, _ := view.SummarizeLoads()
+		bestLoad = sumLoads(current.nodes) - max(loadTolerance*meanLoad, rate/4)
 	}
 	for _, candidate := range current.candidates {
 		group, count := view.Groups[candidate.index], candidate.countUsableVoters(view)
