@@ -67,7 +67,7 @@ On the code of 0.1.0, 338 of seeds 1 to 2,000 fail:
 | 129 | `healthy` with a commit on two members |
 | 2 (1229 and 1786) | `drained` with no current copy on any replica |
 
-With the audit, seeds 10,001 to 25,000 passed before logs were movable, and checked 181,787 healthy statuses.
+With the audit, seeds 10,001 to 25,000 passed before logs were movable, and checked 181,787 healthy statuses. After the last fix below, seeds 40,001 to 50,000 passed.
 
 ## Wrong guesses
 
