@@ -9,6 +9,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
+// feedbackUpdateCount is the number of updates from the start of a search until the nodes' rates show its move.
+// Reacting to the same excess in each of them makes the load oscillate.
+const feedbackUpdateCount = 3
+
 // computeSearchProbability makes the processes on an overloaded node shed about its excess between them, instead of all leaving at once.
 // Every process sees an underloaded node, so its deficit has less weight.
 func computeSearchProbability(view *cluster.View, target *logTarget, rate float64) float64 {
@@ -25,7 +29,7 @@ func computeSearchProbability(view *cluster.View, target *logTarget, rate float6
 		return 0
 	}
 	excess, deficit := maxLoad-meanLoad*(1+loadTolerance), meanLoad*(1-loadTolerance)-minLoad
-	return (max(excess, 0) + max(deficit, 0)*deficitWeight) / maxLoad
+	return (max(excess, 0) + max(deficit, 0)*deficitWeight) / maxLoad / feedbackUpdateCount
 }
 
 // chooseTarget returns the candidate with the most usable voters, and then with the least load from
