@@ -24,6 +24,7 @@ func buildFailingExtension(t *testing.T) string {
 				fmt.Sscanf(pragma, "picket_fail %s %d %d", &failureKind, &successesLeft, &failuresLeft)
 				return fmt.Sprint(hasFailed)
 			}
+			func FailsCachedReads() bool { return failureKind == "io" }
 			func InjectFailure(needsSpace bool) error {
 				if successesLeft--; successesLeft >= 0 || failuresLeft == 0 { return nil }
 				if failuresLeft--; needsSpace && failureKind == "full" { return unix.ENOSPC }
@@ -35,6 +36,8 @@ func buildFailingExtension(t *testing.T) string {
 		harness.Patch{Path: transactionPath, Function: "Commit", Statement: "if err := InjectFailure(true); err != nil { return err }"},
 		harness.Patch{Path: "internal/client/sqlitevfs/pagestore.go", Function: "write", Statement: "if err := volume.InjectFailure(true); err != nil { return err }"},
 		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "readPadded", Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
+		// Without a lease deadline the glue passes every read to Go.
+		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "CheckLease", Statement: "if volume.FailsCachedReads() { defer d.leaseCheckDeadline.Store(0) }"},
 		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
 			Statement: `if strings.HasPrefix(name, "picket_fail") { return volume.ArmFailures(name), nil }`},
 	)
