@@ -70,12 +70,14 @@ static bool read_volume(picket_file *file, char *data, int size, int64_t offset)
     }
     for (int start = 0, part_size; start < size; start += part_size) {
         part_size = MIN(size - start, BLOCK_SIZE - (offset + start) % BLOCK_SIZE);
+        // After the copy, this instruction would wait for all of its stores.
+        __atomic_fetch_add(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
         picket_block_status status = picket_read_block(
             volume->cache, LOAD(*volume->cache_namespace), data + start, part_size, offset + start);
         if (status == BLOCK_MISSING) {
+            __atomic_fetch_sub(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
             return false;
         }
-        __atomic_fetch_add(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
         if (status == BLOCK_PREFETCHED) {
             record_prefetched_read(file, (offset + start) / BLOCK_SIZE);
         }

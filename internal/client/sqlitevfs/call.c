@@ -37,8 +37,10 @@ static int64_t read_boot_time(void) {
     return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
 }
 
-// Returns whether a goroutine is polling the queue.
-static bool submit_request(picket_request *request) {
+// Reports whether a chain of calls would need no wake-ups. That is always true of direct calls.
+bool picket_are_calls_cheap(void) { return LOAD(picket_requests.busy_count) == 0; }
+
+static void submit_request(picket_request *request) {
     picket_request_queue *queue = &picket_requests;
     uintptr_t next = __atomic_load_n(&queue->newest_request, __ATOMIC_RELAXED);
     do {
@@ -50,7 +52,6 @@ static bool submit_request(picket_request *request) {
         // Unlike write, this is no cancellation point.
         syscall(SYS_write, queue->descriptor, &(uint64_t){1}, sizeof(uint64_t));
     }
-    return is_polled;
 }
 
 static void wait_for_completion(picket_request *request, int64_t spin_end_time) {
@@ -67,8 +68,9 @@ static void hand_off_request(picket_request *request) {
     int64_t start_time = read_boot_time();
     bool is_gap_short = start_time - history.completion_time < MAX_GAP_NANOSECONDS;
     bool *was_slow = &history.was_slow[request->call.operation];
-    request->is_chained = is_gap_short && history.was_gap_short;
-    bool spins = submit_request(request) && request->is_chained && !*was_slow;
+    request->is_chained = request->call.has_successor || (is_gap_short && history.was_gap_short);
+    bool spins = request->is_chained && !*was_slow && picket_are_calls_cheap();
+    submit_request(request);
     wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
     history.completion_time = read_boot_time();
     history.was_gap_short = is_gap_short;

@@ -61,6 +61,7 @@ typedef struct {
     void *output;
     int size; // Of data or output.
     abi_int64 offset;
+    bool has_successor; // Another call is about to follow.
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
@@ -82,6 +83,7 @@ typedef struct picket_request {
 typedef struct {
     uintptr_t newest_request;
     uint32_t is_polled; // A goroutine will look at newest_request without a notification.
+    int32_t busy_count; // The requests being served, plus 1 if the process has a single core.
     int descriptor;     // The eventfd for notifications.
 } picket_request_queue;
 

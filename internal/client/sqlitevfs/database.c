@@ -89,7 +89,7 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
                      picket_try_queue_write(file, NULL, data, size, offset);
     int code = is_queued ? ABI_OK
                          : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
-                                     .argument = is_unjournaled);
+                                     .argument = is_unjournaled, .has_successor = true);
     // A VFS that has withheld SQLITE_FCNTL_PDB would withhold the commit too.
     return code == ABI_OK && file->connection == NULL ? picket_check_synced(base) : code;
 }

@@ -109,6 +109,7 @@ typedef struct {
 
 // call.c
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
+bool picket_are_calls_cheap(void);
 bool picket_may_bypass_go(const picket_file *file);
 bool picket_has_lease(const picket_file *file);
 

@@ -20,8 +20,7 @@ import (
 type workerPool struct {
 	newestRequest *atomic.Pointer[request]
 	isPolled      *atomic.Uint32
-	activeCount   atomic.Int32 // Of the requests being served.
-	hasSpareCore  bool
+	busyCount     *atomic.Int32
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
@@ -35,7 +34,10 @@ func ServeHandoffs() {
 	pool := &workerPool{
 		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&C.picket_requests.newest_request)),
 		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&C.picket_requests.is_polled)),
-		hasSpareCore:  runtime.GOMAXPROCS(0) > 1,
+		busyCount:     (*atomic.Int32)(unsafe.Pointer(&C.picket_requests.busy_count)),
+	}
+	if runtime.GOMAXPROCS(0) == 1 {
+		pool.busyCount.Add(1)
 	}
 	notifications, err := os.NewFile(uintptr(C.picket_requests.descriptor), "eventfd").SyscallConn()
 	if err != nil {
@@ -95,9 +97,9 @@ func (p *workerPool) runWorker(r *request) {
 
 // serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
 func (p *workerPool) serveRequest(r *request) *request {
-	p.activeCount.Add(1)
+	p.busyCount.Add(1)
 	r.serveCall()
-	shouldPoll := p.activeCount.Add(-1) == 0 && bool(r.is_chained) && p.hasSpareCore && p.isPolled.CompareAndSwap(0, 1)
+	shouldPoll := p.busyCount.Add(-1) == 0 && bool(r.is_chained) && p.isPolled.CompareAndSwap(0, 1)
 	r.wakeCaller()
 	if !shouldPoll {
 		return nil

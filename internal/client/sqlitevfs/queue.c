@@ -11,7 +11,9 @@ static bool reserve_capacity(picket_file *file, int size) {
     if (size <= file->queue_capacity) {
         return true;
     }
-    int capacity = size <= RETAINED_CAPACITY ? RETAINED_CAPACITY : MAX_CAPACITY;
+    // A small queue stays in the processor's cache, and a large one saves wake-ups.
+    int capacity =
+        size <= RETAINED_CAPACITY || picket_are_calls_cheap() ? RETAINED_CAPACITY : MAX_CAPACITY;
     void *queue = size <= capacity ? realloc(file->state->queue, capacity) : NULL;
     if (queue != NULL) {
         file->state->queue = queue;

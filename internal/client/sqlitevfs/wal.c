@@ -43,7 +43,8 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
         !is_commit_header(header) && picket_try_queue_write(file, header, page, size, offset);
     int code = is_queued ? ABI_OK
                          : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
-                                     .size = size, .offset = offset, .argument = mode);
+                                     .size = size, .offset = offset, .argument = mode,
+                                     .has_successor = !is_commit_header(header));
     if (is_commit_header(header)) {
         picket_trim_queue(file);
     }
