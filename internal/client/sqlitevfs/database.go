@@ -15,7 +15,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
-// leaseCheckInterval is how long the glue relies on a check of the lease. It is far below the lease's allowance for clock drift.
+// leaseCheckInterval is how long the glue relies on a check of the lease.
+// The client's lease ends 1/256 of its duration before that of the nodes.
 const leaseCheckInterval = time.Millisecond
 
 var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)

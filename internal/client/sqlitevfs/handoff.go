@@ -15,6 +15,8 @@ import (
 	"unsafe"
 )
 
+var requestQueue = &C.picket_requests
+
 // workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
 // A worker outlives its request, so that the next one finds a grown stack.
 type workerPool struct {
@@ -27,19 +29,19 @@ type workerPool struct {
 	idleWorkers []chan *request
 }
 
-func isHandoffEnabled() bool { return C.picket_requests.descriptor >= 0 }
+func isHandoffEnabled() bool { return requestQueue.descriptor >= 0 }
 
 // ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
 	pool := &workerPool{
-		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&C.picket_requests.newest_request)),
-		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&C.picket_requests.is_polled)),
-		busyCount:     (*atomic.Int32)(unsafe.Pointer(&C.picket_requests.busy_count)),
+		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
+		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
+		busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
 	}
 	if runtime.GOMAXPROCS(0) == 1 {
 		pool.busyCount.Add(1)
 	}
-	notifications, err := os.NewFile(uintptr(C.picket_requests.descriptor), "eventfd").SyscallConn()
+	notifications, err := os.NewFile(uintptr(requestQueue.descriptor), "eventfd").SyscallConn()
 	if err != nil {
 		panic(err)
 	}

@@ -184,14 +184,6 @@ static int truncate_journal(abi_file *base, abi_int64 size) {
     return ABI_OK;
 }
 
-// A temporary database has one connection.
-static int ignore_lock(abi_file *base, int level) { return ABI_OK; }
-
-static int check_reserved_lock(abi_file *base, int *is_reserved) {
-    *is_reserved = false;
-    return ABI_OK;
-}
-
 static int get_journal_size(abi_file *base, abi_int64 *size) {
     *size = ((picket_journal *)base)->size;
     return ABI_OK;
@@ -205,9 +197,6 @@ static const abi_io_methods methods = {
     .xTruncate = truncate_journal,
     .xSync = picket_sync_nothing,
     .xFileSize = get_journal_size,
-    .xLock = ignore_lock,
-    .xUnlock = ignore_lock,
-    .xCheckReservedLock = check_reserved_lock,
     .xFileControl = picket_ignore_control,
     .xSectorSize = picket_get_sector_size,
     .xDeviceCharacteristics = picket_get_characteristics,
