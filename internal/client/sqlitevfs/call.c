@@ -2,8 +2,6 @@
 // no thread of the host ever runs Go code. A hand-off is async-signal-safe.
 #include <linux/futex.h>
 #include <sched.h>
-#include <signal.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -90,19 +88,7 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     if (picket_requests.descriptor < 0) {
         picketServeRequest(&request);
     } else {
-        static int is_direct = -1;
-        if (is_direct < 0) {
-            is_direct = getenv("PICKET_DIRECT_CALLS") != NULL;
-        }
-        if (is_direct) {
-            sigset_t all_signals, host_mask;
-            sigfillset(&all_signals);
-            pthread_sigmask(SIG_SETMASK, &all_signals, &host_mask);
-            picketServeRequest(&request);
-            pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
-        } else {
-            hand_off_request(&request);
-        }
+        hand_off_request(&request);
     }
     const char *end = request.log + request.log_size;
     for (const char *text = request.log; vfs != NULL && text < end; text += strlen(text) + 1) {
