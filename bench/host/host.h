@@ -1,5 +1,6 @@
 // A load generator that uses Picket as a C application does: through libpicket.so, with one thread
-// and one connection for each database. internal/admin/bench supplies its SQL and merges its results.
+// and one connection for each database. internal/admin/bench supplies its SQL and merges its
+// results.
 #ifndef PICKET_BENCH_HOST_H
 #define PICKET_BENCH_HOST_H
 

@@ -60,7 +60,7 @@ func runWriter(o options, client *transport.Client, replicas []transport.Endpoin
 	commitRecord := func() {
 		waiter.remainingCount.Store(replicaCount)
 		for _, replica := range replicas {
-			client.Send(replica, transport.LaneCommit, request, waiter)
+			client.Send(replica, transport.ClassCommit, request, waiter)
 		}
 		for isDone := false; !isDone; {
 			isDone = waiter.signal.Wait(hedgeDelay)

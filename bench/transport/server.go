@@ -39,7 +39,7 @@ func (h *logHandler) HandleRequest(_ *transport.Peer, request wire.Message, resp
 	h.responders = append(h.responders, responder)
 }
 
-func (h *logHandler) FinishBatch(transport.Lane) {
+func (h *logHandler) FinishBatch(transport.TrafficClass) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	alignedSize := (h.size + blockSize - 1) / blockSize * blockSize

@@ -61,7 +61,7 @@ func (c *adminClient) callLeader(ctx context.Context, request wire.Message) (*wi
 		errs := []error{fmt.Errorf("no monitor has led the cluster for %v", leaderTimeout)}
 		for _, endpoint := range c.settings.ListMonitorEndpoints() {
 			callContext, cancel := context.WithTimeout(ctx, monitorCallTimeout)
-			reply, err := transport.Call(callContext, c.network, endpoint, transport.LaneControl, request)
+			reply, err := transport.Call(callContext, c.network, endpoint, transport.ClassControl, request)
 			cancel()
 			isRefused := reply.Status != wire.StatusOK && reply.Status != wire.StatusNotLeader
 			if err == nil || isRefused || errors.Is(err, transport.ErrUntrusted) || errors.Is(err, transport.ErrIncompatible) {

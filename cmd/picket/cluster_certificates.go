@@ -83,7 +83,7 @@ func publishRevocations(command *cobra.Command, settings *config.Client, request
 	var calls sync.WaitGroup
 	for index, endpoint := range endpoints {
 		calls.Go(func() {
-			if _, err := transport.Call(command.Context(), network, endpoint, transport.LaneControl, request); err != nil {
+			if _, err := transport.Call(command.Context(), network, endpoint, transport.ClassControl, request); err != nil {
 				errs[index] = fmt.Errorf("%s: %w", endpoint.Address, err)
 			}
 		})

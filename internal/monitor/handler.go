@@ -39,7 +39,7 @@ func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, resp
 }
 
 // FinishBatch implements transport.Handler.
-func (*Monitor) FinishBatch(transport.Lane) {}
+func (*Monitor) FinishBatch(transport.TrafficClass) {}
 
 func validateRequest(peer *transport.Peer, request wire.Message) error {
 	switch request := request.(type) {

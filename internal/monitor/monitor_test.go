@@ -27,9 +27,9 @@ func (s *electedStore) GetLeaderTerm() uint64 { return s.term.Load() }
 
 type replyChannel chan wire.Reply
 
-func (c replyChannel) QueueReply(reply *wire.Reply) { c <- *reply }
-func (replyChannel) FlushReplies()                  {}
-func (replyChannel) GetLane() transport.Lane        { return transport.LaneControl }
+func (c replyChannel) QueueReply(reply *wire.Reply)          { c <- *reply }
+func (replyChannel) FlushReplies()                           {}
+func (replyChannel) GetTrafficClass() transport.TrafficClass { return transport.ClassControl }
 
 // fixture is a monitor with nodes that never have catch-ups or copies to do.
 type fixture struct {

@@ -9,6 +9,6 @@ import (
 type emptyNodes struct{}
 
 // Send implements transport.Network.
-func (emptyNodes) Send(_ transport.Endpoint, _ transport.Lane, _ wire.Message, completion transport.Completion) {
+func (emptyNodes) Send(_ transport.Endpoint, _ transport.TrafficClass, _ wire.Message, completion transport.Completion) {
 	completion.Complete(new(wire.NewReply(&wire.Inventory{IsLastPage: true}, nil)), nil)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// pointReadBatch holds the point reads of the current batch of transport.LaneRead. A miss of the page cache
+// pointReadBatch holds the point reads of the current batch of transport.ClassRead. A miss of the page cache
 // starts its disk read at once, so the misses of a batch overlap although one thread waits for
 // them all. A goroutine for each would wake two more threads; see journal/shard-storage.md.
 type pointReadBatch struct {
@@ -36,7 +36,7 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 	if blocks != nil {
 		c.queuePointReply(blocks)
 	}
-	if c.responder.GetLane() != transport.LaneRead {
+	if c.responder.GetTrafficClass() != transport.ClassRead {
 		if blocks == nil {
 			n.readBlocksInBackground(c, request)
 		}
@@ -62,10 +62,10 @@ func (n *Node) readBlocksInBackground(c *call, request *wire.ReadBlocks) {
 	c.replyInBackground(func() (wire.Message, error) { return n.shards.ReadBlocks(request) })
 }
 
-// finishPointReads answers the misses. Only a poller of transport.LaneRead touches the batch.
-func (n *Node) finishPointReads(lane transport.Lane) {
+// finishPointReads answers the misses. Only a poller of transport.ClassRead touches the batch.
+func (n *Node) finishPointReads(class transport.TrafficClass) {
 	batch := &n.pointReads
-	if lane != transport.LaneRead || !batch.hasReads.Load() {
+	if class != transport.ClassRead || !batch.hasReads.Load() {
 		return
 	}
 	batch.mutex.Lock()

@@ -14,16 +14,16 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-type laneResponder struct {
-	lane       transport.Lane
+type classResponder struct {
+	class      transport.TrafficClass
 	isAnswered bool
 }
 
-func (r *laneResponder) QueueReply(*wire.Reply)  { r.isAnswered = true }
-func (*laneResponder) FlushReplies()             {}
-func (r *laneResponder) GetLane() transport.Lane { return r.lane }
+func (r *classResponder) QueueReply(*wire.Reply)                  { r.isAnswered = true }
+func (*classResponder) FlushReplies()                             {}
+func (r *classResponder) GetTrafficClass() transport.TrafficClass { return r.class }
 
-func TestOnlyTheReadLaneBatchesPointReads(t *testing.T) {
+func TestOnlyTheReadClassBatchesPointReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shards, err := shardstore.Open(memdisk.New(memdisk.Options{}), "shards", shardstore.Options{
 			Layout: placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 16},
@@ -31,20 +31,20 @@ func TestOnlyTheReadLaneBatchesPointReads(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { require.NoError(t, shards.Close()) }()
 		n := &Node{ctx: t.Context(), shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
-		startMiss := func(lane transport.Lane) *laneResponder {
-			responder := &laneResponder{lane: lane}
+		startMiss := func(class transport.TrafficClass) *classResponder {
+			responder := &classResponder{class: class}
 			n.startBlockRead(&call{node: n, responder: responder}, &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, BlockCount: 1, MinVersion: 1})
 			return responder
 		}
-		batched := startMiss(transport.LaneRead)
-		for _, lane := range []transport.Lane{transport.LaneCommit, transport.LaneControl, transport.LaneBulk, transport.LaneRenewal} {
-			unbatched := startMiss(lane)
-			n.finishPointReads(lane)
+		batched := startMiss(transport.ClassRead)
+		for _, class := range []transport.TrafficClass{transport.ClassCommit, transport.ClassControl, transport.ClassBulk, transport.ClassRenewal} {
+			unbatched := startMiss(class)
+			n.finishPointReads(class)
 			synctest.Wait()
 			require.True(t, unbatched.isAnswered)
-			require.False(t, batched.isAnswered, "the poller of lane %d took a read of the read lane", lane)
+			require.False(t, batched.isAnswered, "the poller of traffic class %d took a read of the read class", class)
 		}
-		n.finishPointReads(transport.LaneRead)
+		n.finishPointReads(transport.ClassRead)
 		synctest.Wait()
 		require.True(t, batched.isAnswered)
 	})

@@ -122,7 +122,7 @@ func (n *Node) fetchMapFromNode(id placement.NodeID) {
 		ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 		defer cancel()
 		request := &wire.GetMap{Since: clusterMap.Version}
-		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.LaneControl, request)
+		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.ClassControl, request)
 		if err == nil {
 			err = n.installMap(&body.Update)
 		}

@@ -78,7 +78,7 @@ func (n *Node) getMinHeartbeatInterval() time.Duration {
 // the caller no longer waits: a large map would otherwise be sent again for as long as it is late.
 func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan *wire.MapUpdate) <-chan error {
 	outcome := make(chan error, 1)
-	n.options.Network.Send(monitor, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+	n.options.Network.Send(monitor, transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		var body *wire.MapUpdate
 		if err == nil {
 			body, err = wire.GetBody[*wire.MapUpdate](reply)

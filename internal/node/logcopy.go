@@ -169,7 +169,7 @@ func (c *logCopier) copyChunk(ctx context.Context, database *logstore.Database, 
 func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
-	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.LaneBulk, request)
+	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.ClassBulk, request)
 }
 
 // runMutator calls mutator under the group's mutex, waiting for log space if necessary.

@@ -103,7 +103,7 @@ func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLock
 	collector.Check = fanout.RequireBody[*wire.LockList]
 	for _, node := range nodes {
 		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(node))
-		n.options.Network.Send(endpoint, transport.LaneControl, request, collector.AddRequest(node))
+		n.options.Network.Send(endpoint, transport.ClassControl, request, collector.AddRequest(node))
 	}
 	return collector
 }

@@ -67,7 +67,7 @@ func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map,
 	pages.Check = fanout.RequireBody[*wire.LogPage]
 	for _, member := range home.Members {
 		request := &wire.ReadLog{Route: wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined}}
-		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.LaneControl, request, pages.AddRequest(member.Node))
+		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.ClassControl, request, pages.AddRequest(member.Node))
 	}
 	if pages.AwaitSuccesses(ctx, home.CountMajority()) != nil {
 		return wire.Position{}

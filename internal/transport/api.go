@@ -16,25 +16,25 @@ const CallTimeout = 10 * time.Second
 // RenewalBatchDelay lets the renewals of many clients share one wake-up of a server, which costs far more than a renewal.
 const RenewalBatchDelay = 200 * time.Millisecond
 
-// Lane selects one of the connections to a server, so that one kind of traffic
-// does not queue behind another. While a Client postpones a lane's dial it sends that lane's requests
-// on LaneControl, so a Handler must accept them there.
-type Lane uint8
+// TrafficClass selects one of the connections to a server, so that one kind of traffic
+// does not queue behind another. While a Client postpones a traffic class's dial it sends that traffic class's requests
+// on ClassControl, so a Handler must accept them there.
+type TrafficClass uint8
 
-// The lanes.
+// The traffic classes.
 const (
-	// LaneCommit carries small records, and the checkpoint LSNs that share their flushes.
-	LaneCommit Lane = iota
-	// LaneControl carries leases, maps and heartbeats.
-	LaneControl
-	// LaneBulk carries large records and reads, chunks, checkpoints, catch-ups and repair.
-	LaneBulk
-	// LaneRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
-	LaneRenewal
-	// LaneRead carries small reads.
-	LaneRead
-	// LaneCount is the number of lanes.
-	LaneCount
+	// ClassCommit carries small records, and the checkpoint LSNs that share their flushes.
+	ClassCommit TrafficClass = iota
+	// ClassControl carries leases, maps and heartbeats.
+	ClassControl
+	// ClassBulk carries large records and reads, chunks, checkpoints, catch-ups and repair.
+	ClassBulk
+	// ClassRenewal carries scheduled lease renewals. A server reads it only every RenewalBatchDelay.
+	ClassRenewal
+	// ClassRead carries small reads.
+	ClassRead
+	// ClassCount is the number of traffic classes.
+	ClassCount
 )
 
 // Server names that every certificate of a role has.
@@ -75,15 +75,15 @@ func (f CompletionFunc) Complete(reply *wire.Reply, err error) { f(reply, err) }
 // Network is the client side of the transport. It is safe for concurrent use.
 type Network interface {
 	// Send encodes request before it returns, and never waits for the server.
-	Send(endpoint Endpoint, lane Lane, request wire.Message, completion Completion)
+	Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion)
 }
 
 // Call sends request and waits for the reply. A status other than
 // wire.StatusOK is returned as an error, together with the reply.
-func Call(ctx context.Context, network Network, endpoint Endpoint, lane Lane, request wire.Message) (wire.Reply, error) {
+func Call(ctx context.Context, network Network, endpoint Endpoint, class TrafficClass, request wire.Message) (wire.Reply, error) {
 	var result wire.Reply
 	done := make(chan error, 1)
-	network.Send(endpoint, lane, request, CompletionFunc(func(reply *wire.Reply, err error) {
+	network.Send(endpoint, class, request, CompletionFunc(func(reply *wire.Reply, err error) {
 		if err == nil {
 			result, err = *reply, reply.GetError()
 		}
@@ -98,8 +98,8 @@ func Call(ctx context.Context, network Network, endpoint Endpoint, lane Lane, re
 }
 
 // Fetch is Call for a request whose reply has a body of type T.
-func Fetch[T wire.Message](ctx context.Context, network Network, endpoint Endpoint, lane Lane, request wire.Message) (body T, err error) {
-	reply, err := Call(ctx, network, endpoint, lane, request)
+func Fetch[T wire.Message](ctx context.Context, network Network, endpoint Endpoint, class TrafficClass, request wire.Message) (body T, err error) {
+	reply, err := Call(ctx, network, endpoint, class, request)
 	if err != nil {
 		return body, err
 	}
@@ -139,10 +139,10 @@ type Responder interface {
 	QueueReply(reply *wire.Reply)
 	// FlushReplies sends all queued replies of the request's connection in one
 	// write. The transport calls it after Handler.FinishBatch for the replies that
-	// were queued until then. On LaneCommit it may also defer an earlier call to that time.
+	// were queued until then. On ClassCommit it may also defer an earlier call to that time.
 	FlushReplies()
-	// GetLane returns the lane on which the request arrived.
-	GetLane() Lane
+	// GetTrafficClass returns the traffic class on which the request arrived.
+	GetTrafficClass() TrafficClass
 }
 
 // SendReply queues reply and sends it at once.
@@ -155,8 +155,8 @@ func SendReply(responder Responder, reply *wire.Reply) {
 type Handler interface {
 	// HandleRequest must not block. The request belongs to the handler, unless wire.IsTransient holds for it.
 	HandleRequest(peer *Peer, request wire.Message, responder Responder)
-	// FinishBatch is called when no further request of the lane is ready to be
-	// handled. On LaneCommit it may block until a disk flush ends, and on LaneRead for the batch's reads,
+	// FinishBatch is called when no further request of the traffic class is ready to be
+	// handled. On ClassCommit it may block until a disk flush ends, and on ClassRead for the batch's reads,
 	// which saves a thread handoff.
-	FinishBatch(lane Lane)
+	FinishBatch(class TrafficClass)
 }

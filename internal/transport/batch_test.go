@@ -22,7 +22,7 @@ func (h *batchSizeHandler) HandleRequest(peer *transport.Peer, request wire.Mess
 	echoHandler(peer, request, responder)
 }
 
-func (h *batchSizeHandler) FinishBatch(transport.Lane) {
+func (h *batchSizeHandler) FinishBatch(transport.TrafficClass) {
 	if h.requestCount > 0 {
 		h.batchSizes <- h.requestCount
 	}
@@ -35,7 +35,7 @@ func TestLargeBatchIncludesRequestsThatArriveWhileItIsRead(t *testing.T) {
 	listener, endpoint := f.openListener()
 	// The handler sends as many requests as the payload says, after the server's read system call.
 	sendRequest := func(followerCount byte) {
-		startCall(client, endpoint, transport.LaneCommit, createChunk(1, followerCount))
+		startCall(client, endpoint, transport.ClassCommit, createChunk(1, followerCount))
 	}
 	handler := &batchSizeHandler{batchSizes: make(chan int, 16)}
 	handler.onRequest = func(chunk *wire.Chunk) {
@@ -68,7 +68,7 @@ func TestDeferredRequestsLeaveAfterReply(t *testing.T) {
 			for burstSize := 1; burstSize <= 64; burstSize++ {
 				signal, remainingCount := transport.NewSignal(client), burstSize
 				for range burstSize {
-					client.Send(endpoint, transport.LaneCommit, createChunk(1, 0), transport.CompletionFunc(func(_ *wire.Reply, err error) {
+					client.Send(endpoint, transport.ClassCommit, createChunk(1, 0), transport.CompletionFunc(func(_ *wire.Reply, err error) {
 						if remainingCount--; err == nil && remainingCount == 0 {
 							signal.Notify()
 						}
@@ -80,7 +80,7 @@ func TestDeferredRequestsLeaveAfterReply(t *testing.T) {
 					}
 				}()
 				if waitsOnSocket {
-					require.True(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.LaneCommit, signal, transport.CallTimeout/2))
+					require.True(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.ClassCommit, signal, transport.CallTimeout/2))
 				} else {
 					require.True(t, signal.Wait(transport.CallTimeout/2))
 				}

@@ -10,7 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// BenchmarkBulkWrite sends 1 MiB to each of three servers. bench/transport measures LaneCommit.
+// BenchmarkBulkWrite sends 1 MiB to each of three servers. bench/transport measures ClassCommit.
 func BenchmarkBulkWrite(b *testing.B) {
 	for _, windowSize := range []int{1, 8} {
 		b.Run(fmt.Sprintf("window=%d", windowSize), func(b *testing.B) {
@@ -26,7 +26,7 @@ func BenchmarkBulkWrite(b *testing.B) {
 			var results []<-chan error
 			for b.Loop() {
 				for _, endpoint := range endpoints {
-					results = append(results, startCall(client, endpoint, transport.LaneBulk, request))
+					results = append(results, startCall(client, endpoint, transport.ClassBulk, request))
 				}
 				for ; len(results) > (windowSize-1)*len(endpoints); results = results[1:] {
 					require.NoError(b, <-results[0])

@@ -28,7 +28,7 @@ type replyReader struct {
 	// streams are borrowed, and descriptors has the socket of each.
 	streams     []*stream
 	descriptors []unix.PollFd
-	backoffs    [LaneCount]spinBackoff
+	backoffs    [ClassCount]spinBackoff
 	// lastReadTime is the end of the last wait for a single reply.
 	lastReadTime time.Time
 }
@@ -46,15 +46,15 @@ func (b *spinBackoff) allowSpin() bool {
 
 // AwaitReplies is signal.Wait for a signal that the completions of requests to endpoints set.
 // With the signal of a Client it may run other completions of those connections on the caller's
-// goroutine, except on LaneBulk, whose pollers decrypt large replies in parallel. If a request
-// went on the control connection and its own lane has connected since, the wait can last until timeout.
-func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.Duration) (isNotified bool) {
-	if owned, hasClient := signal.(*clientSignal); hasClient && lane != LaneBulk {
+// goroutine, except on ClassBulk, whose pollers decrypt large replies in parallel. If a request
+// went on the control connection and its own traffic class has connected since, the wait can last until timeout.
+func AwaitReplies(endpoints []Endpoint, class TrafficClass, signal Signal, timeout time.Duration) (isNotified bool) {
+	if owned, hasClient := signal.(*clientSignal); hasClient && class != ClassBulk {
 		client := owned.client
 		defer client.replyReader.waiterCount.Add(-1)
 		if client.replyReader.waiterCount.Add(1) == 1 {
 			deadline := time.Now().Add(timeout)
-			client.readReplies(endpoints, lane, signal, deadline)
+			client.readReplies(endpoints, class, signal, deadline)
 			timeout = time.Until(deadline)
 		}
 	}
@@ -62,11 +62,11 @@ func AwaitReplies(endpoints []Endpoint, lane Lane, signal Signal, timeout time.D
 }
 
 // readReplies returns when signal is set, at deadline, or when the pollers should take over.
-func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal Signal, deadline time.Time) {
+func (c *Client) readReplies(endpoints []Endpoint, class TrafficClass, signal Signal, deadline time.Time) {
 	r := &c.replyReader
 	defer r.returnStreams()
 	for _, endpoint := range endpoints {
-		if connection := c.findConnection(connectionKey{endpoint, lane}); connection == nil || !r.borrowStream(&connection.stream) {
+		if connection := c.findConnection(connectionKey{endpoint, class}); connection == nil || !r.borrowStream(&connection.stream) {
 			return
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Client) readReplies(endpoints []Endpoint, lane Lane, signal Signal, dea
 	}
 	// A spin costs more CPU time than it saves latency, so a read spins only within a chain of reads.
 	shouldSpin := len(endpoints) > 1 || time.Since(r.lastReadTime) < maxReadSpinDuration
-	if backoff := &r.backoffs[lane]; shouldSpin && !signal.isSet() && backoff.allowSpin() {
+	if backoff := &r.backoffs[class]; shouldSpin && !signal.isSet() && backoff.allowSpin() {
 		for spinEnd := time.Now().Add(spinDuration); r.shouldKeepReading(signal, spinEnd); {
 			r.readStreams(0)
 		}

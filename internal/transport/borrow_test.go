@@ -16,13 +16,13 @@ import (
 // awaitCall returns the outcome of one request whose caller waits with AwaitReplies.
 func awaitCall(client *transport.Client, endpoint transport.Endpoint, request wire.Message) (body wire.Message, isCompleted bool, err error) {
 	signal := transport.NewSignal(client)
-	client.Send(endpoint, transport.LaneControl, request, transport.CompletionFunc(func(reply *wire.Reply, callErr error) {
+	client.Send(endpoint, transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, callErr error) {
 		if err = callErr; err == nil {
 			body = reply.Body
 		}
 		signal.Notify()
 	}))
-	isCompleted = transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.LaneControl, signal, testTimeout)
+	isCompleted = transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.ClassControl, signal, testTimeout)
 	return body, isCompleted, err
 }
 
@@ -59,9 +59,9 @@ func TestAwaitRepliesEndsAtTimeoutAndAtClose(t *testing.T) {
 	handler, requests := newHoldingHandler()
 	server, endpoint := f.startServer(handler)
 	client := f.createClient()
-	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
+	result := startCall(client, endpoint, transport.ClassControl, createChunk(1, 0))
 	held := receiveValue(t, requests)
-	require.False(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.LaneControl, transport.NewSignal(client), time.Millisecond))
+	require.False(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.ClassControl, transport.NewSignal(client), time.Millisecond))
 	held.sendEcho()
 	require.NoError(t, receiveValue(t, result))
 
@@ -86,14 +86,14 @@ func TestAwaitRepliesReadsSeveralConnections(t *testing.T) {
 	for range 20 {
 		var replyCount atomic.Int32
 		for _, endpoint := range endpoints {
-			client.Send(endpoint, transport.LaneCommit, createChunk(1, 0), transport.CompletionFunc(func(_ *wire.Reply, err error) {
+			client.Send(endpoint, transport.ClassCommit, createChunk(1, 0), transport.CompletionFunc(func(_ *wire.Reply, err error) {
 				if err == nil && int(replyCount.Add(1)) == len(endpoints) {
 					signal.Notify()
 				}
 			}))
 		}
-		require.False(t, transport.AwaitReplies(endpoints, transport.LaneCommit, signal, time.Millisecond))
+		require.False(t, transport.AwaitReplies(endpoints, transport.ClassCommit, signal, time.Millisecond))
 		go receiveValue(t, requests).sendEcho()
-		require.True(t, transport.AwaitReplies(endpoints, transport.LaneCommit, signal, testTimeout))
+		require.True(t, transport.AwaitReplies(endpoints, transport.ClassCommit, signal, testTimeout))
 	}
 }

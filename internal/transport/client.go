@@ -21,11 +21,11 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// clientUserTimeout replaces a connection before TCP's retransmission back-off grows long.
 	clientUserTimeout = 5 * time.Second
-	// A client that has a control connection to a server opens those of the other lanes at no more than
-	// laneDialRate per second, over all servers. A handshake costs a server as much as several commits, so the
-	// processes that replace a rack would otherwise overload it. laneDialBurst covers all lanes of eight servers.
-	laneDialRate  = 8
-	laneDialBurst = 32
+	// A client that has a control connection to a server opens those of the other traffic classes at no more than
+	// classDialRate per second, over all servers. A handshake costs a server as much as several commits, so the
+	// processes that replace a rack would otherwise overload it. classDialBurst covers all traffic classes of eight servers.
+	classDialRate  = 8
+	classDialBurst = 32
 )
 
 // ClientOptions configures a Client.
@@ -36,17 +36,17 @@ type ClientOptions struct {
 	Revocations RevocationList
 }
 
-// Client is the Network over TCP. It opens a connection per endpoint and lane on first use; see getConnection.
+// Client is the Network over TCP. It opens a connection per endpoint and traffic class on first use; see getConnection.
 // A panic on one of its goroutines, a Completion's included, closes the connection concerned.
 type Client struct {
 	tlsConfig   *tls.Config
 	options     ClientOptions
 	callTimeout time.Duration
-	lanes       [LaneCount]*laneGroup
+	classes     [ClassCount]*classGroup
 	counters    trafficCounters
 	wakeQueue   wakeQueue
 	replyReader replyReader
-	laneDials   *rate.Limiter
+	classDials  *rate.Limiter
 
 	expectsLockedThreads bool
 
@@ -61,7 +61,7 @@ type Client struct {
 
 type connectionKey struct {
 	Endpoint
-	lane Lane
+	class TrafficClass
 }
 
 // NewClient returns a client that authenticates with tlsConfig. It contacts nobody yet.
@@ -73,17 +73,17 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		tlsConfig:   restrictTLSConfig(tlsConfig),
 		options:     options,
 		callTimeout: CallTimeout,
-		laneDials:   rate.NewLimiter(laneDialRate, laneDialBurst),
+		classDials:  rate.NewLimiter(classDialRate, classDialBurst),
 		connections: map[connectionKey]*clientConnection{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for lane := range LaneCount {
-		c.lanes[lane] = newLaneGroup(lane)
-		c.lanes[lane].recoversPanics = true
+	for class := range ClassCount {
+		c.classes[class] = newClassGroup(class)
+		c.classes[class].recoversPanics = true
 	}
-	c.lanes[LaneBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
+	c.classes[ClassBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
 	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
-	commits := c.lanes[LaneCommit]
+	commits := c.classes[ClassCommit]
 	commits.blocksThread = false
 	commits.startBatch, commits.finishBatch = c.wakeQueue.startBatch, c.wakeQueue.finishBatch
 	options.Revocations.Subscribe(c.applyRevocations)
@@ -92,8 +92,8 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 
 // Send implements Network. It fails with wire.StatusOverloaded while too much
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
-func (c *Client) Send(endpoint Endpoint, lane Lane, request wire.Message, completion Completion) {
-	key := connectionKey{endpoint, lane}
+func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) {
+	key := connectionKey{endpoint, class}
 	connection, err := c.getConnection(key, request)
 	if err == nil {
 		err = connection.startCall(request, completion)
@@ -110,7 +110,7 @@ func (c *Client) Close() {
 	clear(c.connections)
 	c.mutex.Unlock()
 	c.dials.Wait()
-	for _, group := range c.lanes {
+	for _, group := range c.classes {
 		group.stopPollers(net.ErrClosed)
 	}
 }
@@ -121,12 +121,12 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 	return c.connections[key]
 }
 
-// canUseControlLane excludes bulk traffic, which would delay the leases.
-func canUseControlLane(lane Lane, request wire.Message) bool {
-	return lane != LaneBulk || wire.IsUsuallySmall(request)
+// canUseControlClass excludes bulk traffic, which would delay the leases.
+func canUseControlClass(class TrafficClass, request wire.Message) bool {
+	return class != ClassBulk || wire.IsUsuallySmall(request)
 }
 
-// getConnection returns the connection of key, or the control connection while laneDials postpones the dial.
+// getConnection returns the connection of key, or the control connection while classDials postpones the dial.
 func (c *Client) getConnection(key connectionKey, request wire.Message) (*clientConnection, error) {
 	connection := c.findConnection(key)
 	if connection != nil {
@@ -140,8 +140,8 @@ func (c *Client) getConnection(key connectionKey, request wire.Message) (*client
 	if connection = c.connections[key]; connection != nil {
 		return connection, nil
 	}
-	control := c.connections[connectionKey{key.Endpoint, LaneControl}]
-	if control != nil && canUseControlLane(key.lane, request) && control.hasSpareCapacity() && !c.laneDials.Allow() {
+	control := c.connections[connectionKey{key.Endpoint, ClassControl}]
+	if control != nil && canUseControlClass(key.class, request) && control.hasSpareCapacity() && !c.classDials.Allow() {
 		return control, nil
 	}
 	connection = newClientConnection(c, key)
@@ -162,7 +162,7 @@ func (c *Client) removeConnection(connection *clientConnection) {
 func (c *Client) establishConnection(connection *clientConnection) {
 	established, err := c.dialLink(connection.key)
 	if err == nil {
-		err = c.lanes[connection.key.lane].attachStream(&connection.stream, established)
+		err = c.classes[connection.key.class].attachStream(&connection.stream, established)
 	}
 	if err == nil {
 		connection.applyRevocations()
@@ -191,13 +191,13 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	tlsConfig.ServerName = key.ServerName
 	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
 	result.session = tls.Client(result.socket, tlsConfig)
-	if err := result.requestLane(key.lane, c.options.Revocations); err != nil {
+	if err := result.requestClass(key.class, c.options.Revocations); err != nil {
 		if errors.Is(err, errRevoked) {
 			err = errors.Join(err, c.receiveRefusal(result))
 		}
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}
-	return result, result.socket.detachDescriptor(&c.lanes[key.lane].buffers, clientUserTimeout)
+	return result, result.socket.detachDescriptor(&c.classes[key.class].buffers, clientUserTimeout)
 }
 
 func (c *Client) getDialAddress(address string) string {

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxPendingCalls = 16384
-	// maxSharedCallCount bounds the requests of other lanes behind which a lease request can wait.
+	// maxSharedCallCount bounds the requests of other traffic classes behind which a lease request can wait.
 	maxSharedCallCount = 32
 	// timeoutCheckCount is the number of timeout checks per CallTimeout while calls are pending.
 	timeoutCheckCount = 20
@@ -50,13 +50,13 @@ type clientConnection struct {
 
 func newClientConnection(client *Client, key connectionKey) *clientConnection {
 	c := &clientConnection{client: client, key: key, calls: map[uint64]pendingCall{}}
-	c.owner, c.buffers = c, &client.lanes[key.lane].buffers
+	c.owner, c.buffers = c, &client.classes[key.class].buffers
 	return c
 }
 
 // startCall calls completion later if, and only if, it returns nil.
 func (c *clientConnection) startCall(request wire.Message, completion Completion) error {
-	if queuedSize := c.queuedSize.Load(); queuedSize >= c.client.lanes[c.key.lane].maxQueuedSize {
+	if queuedSize := c.queuedSize.Load(); queuedSize >= c.client.classes[c.key.class].maxQueuedSize {
 		return fmt.Errorf("%w: %d bytes are waiting to be sent", wire.StatusOverloaded, queuedSize)
 	}
 	requestID := c.lastRequestID.Add(1)
@@ -89,7 +89,7 @@ func (c *clientConnection) addCall(requestID uint64, call pendingCall) error {
 	return nil
 }
 
-// hasSpareCapacity reports whether a control connection may take the request of another lane.
+// hasSpareCapacity reports whether a control connection may take the request of another traffic class.
 func (c *clientConnection) hasSpareCapacity() bool {
 	c.callsMutex.Lock()
 	defer c.callsMutex.Unlock()

@@ -11,7 +11,9 @@ import (
 func (c *Client) SetCallTimeout(timeout time.Duration) { c.callTimeout = timeout }
 
 // GetMaxActiveRequests returns a server's limit of unanswered requests per connection.
-func GetMaxActiveRequests(lane Lane) int { return int(getLaneLimits(lane).maxActiveRequests) }
+func GetMaxActiveRequests(class TrafficClass) int {
+	return int(getClassLimits(class).maxActiveRequests)
+}
 
 // IsDelivered reports whether the servers' kernels have acknowledged all that client has queued.
 func IsDelivered(client *Client) bool {
@@ -28,5 +30,5 @@ func IsDelivered(client *Client) bool {
 	return true
 }
 
-// SetLaneDialBudget lets the client dial count further lanes beside control connections, and no more until the next call.
-func (c *Client) SetLaneDialBudget(count int) { c.laneDials = rate.NewLimiter(0, count) }
+// SetClassDialBudget lets the client dial count further traffic classes beside control connections, and no more until the next call.
+func (c *Client) SetClassDialBudget(count int) { c.classDials = rate.NewLimiter(0, count) }

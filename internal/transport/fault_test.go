@@ -23,10 +23,10 @@ func TestSendDoesNotBlockOnServerThatDoesNotRead(t *testing.T) {
 	listener, endpoint := f.openListener()
 	client := f.createClient()
 	request := createChunk(30000, 7)
-	results := []<-chan error{startCall(client, endpoint, transport.LaneCommit, request)}
+	results := []<-chan error{startCall(client, endpoint, transport.ClassCommit, request)}
 	server := f.acceptRawPeer(listener)
 	for {
-		result := startCall(client, endpoint, transport.LaneCommit, request)
+		result := startCall(client, endpoint, transport.ClassCommit, request)
 		if len(result) > 0 {
 			require.ErrorIs(t, <-result, wire.StatusOverloaded)
 			break
@@ -78,15 +78,15 @@ func TestServerBoundsUnansweredRequests(t *testing.T) {
 	client := f.createClient()
 	var results []<-chan error
 	for index := range requestCount {
-		results = append(results, startCall(client, endpoint, transport.LaneBulk, createChunk(500, byte(index))))
+		results = append(results, startCall(client, endpoint, transport.ClassBulk, createChunk(500, byte(index))))
 	}
 	for index, result := range results {
 		request := receiveValue(t, requests)
 		if !bytes.Equal(request.body.(*wire.Chunk).Payload, createChunk(500, byte(index)).Payload) {
 			t.Fatalf("request %d has another payload", index)
 		}
-		if len(requests) >= transport.GetMaxActiveRequests(transport.LaneBulk) {
-			t.Fatalf("%d further unanswered requests, expected less than %d", len(requests), transport.GetMaxActiveRequests(transport.LaneBulk))
+		if len(requests) >= transport.GetMaxActiveRequests(transport.ClassBulk) {
+			t.Fatalf("%d further unanswered requests, expected less than %d", len(requests), transport.GetMaxActiveRequests(transport.ClassBulk))
 		}
 		request.sendEcho()
 		require.NoError(t, receiveValue(t, result))
@@ -99,7 +99,7 @@ func TestReceivedRequestsAreHandledAfterClientResets(t *testing.T) {
 	_, endpoint := f.startServer(handler)
 	client := f.dialRawPeer(endpoint)
 	// The last requests stay in the server's buffers until the first are answered.
-	requestCount := transport.GetMaxActiveRequests(transport.LaneCommit) + 100
+	requestCount := transport.GetMaxActiveRequests(transport.ClassCommit) + 100
 	for requestID := range requestCount {
 		client.sendRequest(uint64(requestID), createChunk(1, 0))
 	}
@@ -117,7 +117,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	listener, endpoint := f.openListener()
 	client := f.createClient()
 	client.SetCallTimeout(shortCallTimeout)
-	result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
+	result := startCall(client, endpoint, transport.ClassControl, createChunk(1, 0))
 	silentServer := f.acceptRawPeer(listener)
 	require.ErrorIs(t, receiveValue(t, result), os.ErrDeadlineExceeded)
 	silentServer.requireClosed()
@@ -131,7 +131,7 @@ func TestConnectionWithProgressSurvivesTimeout(t *testing.T) {
 	listener, endpoint := f.openListener()
 	client := f.createClient()
 	client.SetCallTimeout(shortCallTimeout)
-	result := startCall(client, endpoint, transport.LaneBulk, createChunk(1, 0))
+	result := startCall(client, endpoint, transport.ClassBulk, createChunk(1, 0))
 	server := f.acceptRawPeer(listener)
 	expiredID, _ := server.receiveFrame()
 	waitUntil(t, "the call expires", func() bool {
@@ -140,7 +140,7 @@ func TestConnectionWithProgressSurvivesTimeout(t *testing.T) {
 	})
 	require.ErrorIs(t, <-result, os.ErrDeadlineExceeded)
 	server.sendSuccess(expiredID)
-	result = startCall(client, endpoint, transport.LaneBulk, createChunk(1, 0))
+	result = startCall(client, endpoint, transport.ClassBulk, createChunk(1, 0))
 	requestID, _ := server.receiveFrame()
 	server.sendSuccess(requestID)
 	require.NoError(t, receiveValue(t, result))
@@ -172,12 +172,12 @@ func TestServerClosesConnectionsThatViolateTheProtocol(t *testing.T) {
 	}
 	for _, testCase := range []struct {
 		protocols []string
-		lane      transport.Lane
-	}{{nil, transport.LaneCommit}, {[]string{"picket/0"}, transport.LaneCommit}, {wire.ListProtocols(), transport.LaneCount}} {
+		class     transport.TrafficClass
+	}{{nil, transport.ClassCommit}, {[]string{"picket/0"}, transport.ClassCommit}, {wire.ListProtocols(), transport.ClassCount}} {
 		peer := f.dialTLS(endpoint, testCase.protocols...)
-		_, writeErr := peer.session.Write([]byte{byte(testCase.lane)})
+		_, writeErr := peer.session.Write([]byte{byte(testCase.class)})
 		if _, readErr := peer.session.Read(make([]byte, 1)); errors.Join(writeErr, readErr) == nil {
-			t.Errorf("the server accepted protocols %q with lane %d", testCase.protocols, testCase.lane)
+			t.Errorf("the server accepted protocols %q with traffic class %d", testCase.protocols, testCase.class)
 		}
 		peer.requireClosed()
 	}
@@ -192,7 +192,7 @@ func TestClientRejectsMalformedReplies(t *testing.T) {
 		"malformed encoding": append(encodeHeader(1, 1), 255),
 		"exceeds the limit":  encodeHeader(wire.MaxMessageSize+1, 1),
 	} {
-		result := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
+		result := startCall(client, endpoint, transport.ClassControl, createChunk(1, 0))
 		f.acceptRawPeer(listener).writeBytes(data)
 		if err := receiveValue(t, result); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected one that contains %q", err, expected)

@@ -128,7 +128,7 @@ func (f handlerFunc) HandleRequest(peer *transport.Peer, request wire.Message, r
 	f(peer, request, responder)
 }
 
-func (handlerFunc) FinishBatch(transport.Lane) {}
+func (handlerFunc) FinishBatch(transport.TrafficClass) {}
 
 var echoHandler = handlerFunc(func(_ *transport.Peer, request wire.Message, responder transport.Responder) {
 	responder.QueueReply(&wire.Reply{Body: request})
@@ -157,9 +157,9 @@ func createChunk(size int, value byte) *wire.Chunk {
 }
 
 // startCall returns the channel that receives the call's error or status.
-func startCall(client *transport.Client, endpoint transport.Endpoint, lane transport.Lane, request wire.Message) <-chan error {
+func startCall(client *transport.Client, endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message) <-chan error {
 	result := make(chan error, 1)
-	client.Send(endpoint, lane, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+	client.Send(endpoint, class, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		if err == nil {
 			err = reply.GetError()
 		}
@@ -169,5 +169,5 @@ func startCall(client *transport.Client, endpoint transport.Endpoint, lane trans
 }
 
 func (f fixture) callServer(client *transport.Client, endpoint transport.Endpoint) error {
-	return receiveValue(f, startCall(client, endpoint, transport.LaneControl, createChunk(1, 0)))
+	return receiveValue(f, startCall(client, endpoint, transport.ClassControl, createChunk(1, 0)))
 }

@@ -20,7 +20,7 @@ const (
 	frameHeaderSize = 12
 )
 
-// freeBulkBufferCount is the number of send buffers that a client keeps for LaneBulk.
+// freeBulkBufferCount is the number of send buffers that a client keeps for ClassBulk.
 const freeBulkBufferCount = 16
 
 // bufferPool recycles send buffers, so that an idle connection holds none.

@@ -21,7 +21,7 @@ var ErrUntrusted = errors.New("certificate is not trusted (from another cluster,
 
 // link is an authenticated connection.
 //
-// After the TLS handshake the client sends its Lane as one byte, and the server
+// After the TLS handshake the client sends its TrafficClass as one byte, and the server
 // echoes it. TLS 1.3 verifies the client's certificate after the client's last
 // message, so the echo is what confirms that the server has accepted it.
 type link struct {
@@ -71,8 +71,8 @@ func (l *link) negotiateSession() (err error) {
 	return err
 }
 
-// requestLane performs the client's side of the handshake.
-func (l *link) requestLane(lane Lane, revocations RevocationList) error {
+// requestClass performs the client's side of the handshake.
+func (l *link) requestClass(class TrafficClass, revocations RevocationList) error {
 	if err := l.negotiateSession(); err != nil {
 		return markUntrusted(markIncompatible(err))
 	}
@@ -81,19 +81,19 @@ func (l *link) requestLane(lane Lane, revocations RevocationList) error {
 		return err
 	}
 	// If the write fails because the server has rejected the certificate, the read returns its alert.
-	_, writeErr := l.session.Write([]byte{byte(lane)})
-	echoedLane, err := l.readLane()
-	if echoedLane == revokedLane {
+	_, writeErr := l.session.Write([]byte{byte(class)})
+	echoedClass, err := l.readClass()
+	if echoedClass == revokedClass {
 		return errRevoked
 	}
-	if err == nil && echoedLane != lane {
-		err = fmt.Errorf("server confirmed lane %d, expected %d", echoedLane, lane)
+	if err == nil && echoedClass != class {
+		err = fmt.Errorf("server confirmed traffic class %d, expected %d", echoedClass, class)
 	}
 	return errors.Join(markUntrusted(err), writeErr)
 }
 
-// acceptLane performs the server's side of the handshake, up to the echo.
-func (l *link) acceptLane() (Peer, Lane, error) {
+// acceptClass performs the server's side of the handshake, up to the echo.
+func (l *link) acceptClass() (Peer, TrafficClass, error) {
 	if err := l.negotiateSession(); err != nil {
 		return Peer{}, 0, markUntrusted(err)
 	}
@@ -101,19 +101,19 @@ func (l *link) acceptLane() (Peer, Lane, error) {
 	if err != nil {
 		return Peer{}, 0, err
 	}
-	lane, err := l.readLane()
-	if lane >= LaneCount {
-		err = fmt.Errorf("peer sent lane %d, expected less than %d", lane, LaneCount)
+	class, err := l.readClass()
+	if class >= ClassCount {
+		err = fmt.Errorf("peer sent traffic class %d, expected less than %d", class, ClassCount)
 	}
-	return peer, lane, err
+	return peer, class, err
 }
 
-func (l *link) readLane() (Lane, error) {
+func (l *link) readClass() (TrafficClass, error) {
 	var value [1]byte
 	if _, err := io.ReadFull(l.session, value[:]); err != nil {
-		return 0, fmt.Errorf("read lane: %w", err)
+		return 0, fmt.Errorf("read class: %w", err)
 	}
-	return Lane(value[0]), nil
+	return TrafficClass(value[0]), nil
 }
 
 // markUntrusted wraps ErrUntrusted around an error that rejects a certificate.

@@ -79,7 +79,7 @@ func (f fixture) startIncompleteFrames(endpoint transport.Endpoint, connectionCo
 	for range connectionCount {
 		peer := f.wrapSocket(net.Dial("tcp", endpoint.Address))
 		peer.session = tls.Client(peer.socket, tlsConfig)
-		peer.writeBytes([]byte{byte(transport.LaneCommit)})
+		peer.writeBytes([]byte{byte(transport.ClassCommit)})
 		peer.readBytes(1)
 		// The server reads the second header before it sends its refusal of the empty frame.
 		peer.writeBytes(append(encodeHeader(0, 1), encodeHeader(payloadSize, 2)...))
@@ -104,7 +104,7 @@ func TestIncompleteFramesTakeBoundedMemory(t *testing.T) {
 			for _, peer := range []transport.Peer{nodePeer, clientPeer} {
 				client := f.createClientWithTLS(f.createTLS(peer))
 				require.NoError(t, f.callServer(client, endpoint))
-				require.NoError(t, receiveValue(t, startCall(client, endpoint, transport.LaneBulk, createChunk(wire.MaxPayloadSize, 1))))
+				require.NoError(t, receiveValue(t, startCall(client, endpoint, transport.ClassBulk, createChunk(wire.MaxPayloadSize, 1))))
 			}
 		})
 	}

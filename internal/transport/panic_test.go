@@ -17,20 +17,20 @@ func TestPanicInCompletionFailsOnlyItsConnection(t *testing.T) {
 	handler, requests := newHoldingHandler()
 	_, endpoint := f.startServer(handler)
 	client := f.createClient()
-	for lane := range transport.LaneCount {
+	for class := range transport.ClassCount {
 		// The first completion panics on a reply, and the second on the failure that follows.
-		client.Send(endpoint, lane, createChunk(1, 0), panickingCompletion)
+		client.Send(endpoint, class, createChunk(1, 0), panickingCompletion)
 		first := receiveValue(t, requests)
-		client.Send(endpoint, lane, createChunk(1, 0), panickingCompletion)
-		pendingResult := startCall(client, endpoint, lane, createChunk(1, 0))
+		client.Send(endpoint, class, createChunk(1, 0), panickingCompletion)
+		pendingResult := startCall(client, endpoint, class, createChunk(1, 0))
 		receiveValue(t, requests)
 		receiveValue(t, requests)
 		first.sendEcho()
 		if err := receiveValue(t, pendingResult); err == nil || !strings.Contains(err.Error(), "injected panic") {
-			t.Fatalf("the pending call on lane %d returned %v, expected the panic", lane, err)
+			t.Fatalf("the pending call on traffic class %d returned %v, expected the panic", class, err)
 		}
 
-		nextResult := startCall(client, endpoint, lane, createChunk(1, 0))
+		nextResult := startCall(client, endpoint, class, createChunk(1, 0))
 		receiveValue(t, requests).sendEcho()
 		require.NoError(t, receiveValue(t, nextResult))
 	}

@@ -38,10 +38,10 @@ func (f fixture) dialTLS(endpoint transport.Endpoint, protocols ...string) *rawP
 	return peer
 }
 
-// dialRawPeer opens a connection on LaneCommit.
+// dialRawPeer opens a connection on ClassCommit.
 func (f fixture) dialRawPeer(endpoint transport.Endpoint) *rawPeer {
 	peer := f.dialTLS(endpoint, wire.ListProtocols()...)
-	peer.writeBytes([]byte{byte(transport.LaneCommit)})
+	peer.writeBytes([]byte{byte(transport.ClassCommit)})
 	peer.readBytes(1)
 	return peer
 }

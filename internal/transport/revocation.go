@@ -16,9 +16,9 @@ import (
 const (
 	// announcementID is the request ID of a server's wire.Revocations. A client's own IDs start at 1.
 	announcementID = 0
-	// revokedLane replaces the echo of the lane if the client's certificate is revoked. The server's
+	// revokedClass replaces the echo of the traffic class if the client's certificate is revoked. The server's
 	// revocations follow, so that a server with a revoked key still learns whom to refuse.
-	revokedLane = 0xff
+	revokedClass = 0xff
 )
 
 var errRevoked = fmt.Errorf("%w: the certificate of this process is revoked", ErrUntrusted)
@@ -55,7 +55,7 @@ func (s *Server) EnforceRevocations(revocations RevocationList) {
 }
 
 func (s *Server) applyRevocations() {
-	for _, group := range s.lanes {
+	for _, group := range s.classes {
 		for _, attached := range group.listStreams() {
 			attached.owner.(*serverConnection).applyRevocations()
 		}
@@ -67,9 +67,9 @@ func (s *Server) applyRevocations() {
 	})
 }
 
-// encodeRevocations omits the names of clients unless the peer is a server, which gets them on one lane.
-func (s *Server) encodeRevocations(peer Peer, lane Lane) []byte {
-	return s.revocations.Encode(peer.Role.IsServer() && lane == LaneControl)
+// encodeRevocations omits the names of clients unless the peer is a server, which gets them on one traffic class.
+func (s *Server) encodeRevocations(peer Peer, class TrafficClass) []byte {
+	return s.revocations.Encode(peer.Role.IsServer() && class == ClassControl)
 }
 
 func (c *serverConnection) applyRevocations() {
@@ -82,7 +82,7 @@ func (c *serverConnection) applyRevocations() {
 }
 
 func (c *serverConnection) queueRevocations() {
-	if encoded := c.server.encodeRevocations(c.peer, c.lane); c.markAnnounced(encoded) {
+	if encoded := c.server.encodeRevocations(c.peer, c.class); c.markAnnounced(encoded) {
 		c.queueReply(announcementID, &wire.Reply{Body: &wire.Revocations{Encoded: encoded}})
 	}
 }
@@ -119,7 +119,7 @@ func (c *clientConnection) applyRevocations() {
 	}
 	revocations := c.client.options.Revocations
 	err := revocations.CheckCertificate(certificate)
-	if encoded := revocations.Encode(c.key.lane == LaneControl); err == nil && c.markAnnounced(encoded) {
+	if encoded := revocations.Encode(c.key.class == ClassControl); err == nil && c.markAnnounced(encoded) {
 		// If the connection fails, the next one sends the list again.
 		err = c.startCall(&wire.Revocations{Encoded: encoded}, CompletionFunc(func(*wire.Reply, error) {}))
 	}
@@ -128,7 +128,7 @@ func (c *clientConnection) applyRevocations() {
 	}
 }
 
-// receiveRefusal merges the revocations that follow revokedLane.
+// receiveRefusal merges the revocations that follow revokedClass.
 func (c *Client) receiveRefusal(refused link) error {
 	encoded, err := io.ReadAll(io.LimitReader(refused.session, wire.MaxMessageSize))
 	if err != nil {

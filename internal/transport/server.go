@@ -31,7 +31,7 @@ type Server struct {
 	logger    *slog.Logger
 	// logLimiter keeps a misconfigured peer from flooding the log.
 	logLimiter *rate.Limiter
-	lanes      [LaneCount]*laneGroup
+	classes    [ClassCount]*classGroup
 
 	revocations RevocationList
 	handshakes  *evictionSet[handshakeSource, net.Conn]
@@ -61,16 +61,16 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	}
 	s.tlsConfig.GetConfigForClient = s.recordClientHello
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for lane := range LaneCount {
-		s.lanes[lane] = newLaneGroup(lane)
-		s.lanes[lane].finishBatch = func() { handler.FinishBatch(lane) }
+	for class := range ClassCount {
+		s.classes[class] = newClassGroup(class)
+		s.classes[class].finishBatch = func() { handler.FinishBatch(class) }
 	}
 	// A second poller would find a flush running, and so would wake for every request.
-	commits := s.lanes[LaneCommit]
-	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerLane)-1, 1
+	commits := s.classes[ClassCommit]
+	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerClass)-1, 1
 	commits.readsTwice = true
 	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
-	renewals := s.lanes[LaneRenewal]
+	renewals := s.classes[ClassRenewal]
 	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1
 	return s
 }
@@ -114,7 +114,7 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.tasks.Wait()
-	for _, group := range s.lanes {
+	for _, group := range s.classes {
 		group.stopPollers(net.ErrClosed)
 	}
 }
@@ -144,35 +144,35 @@ func (s *Server) establishConnection(connection net.Conn) {
 func (s *Server) acceptLink(connection net.Conn) error {
 	accepted := link{socket: &socket{Conn: connection, counters: &s.counters, maxHandshakeSize: maxClientHandshakeSize}}
 	accepted.session = tls.Server(accepted.socket, s.tlsConfig)
-	peer, lane, err := accepted.acceptLane()
+	peer, class, err := accepted.acceptClass()
 	if err == nil {
-		err = s.confirmLane(accepted, peer, lane)
+		err = s.confirmClass(accepted, peer, class)
 	}
 	if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
-	group := s.lanes[lane]
+	group := s.classes[class]
 	if err := accepted.socket.detachDescriptor(&group.buffers, serverUserTimeout); err != nil {
 		return err
 	}
 	s.acceptedCount.Add(1)
-	established := newServerConnection(s, lane, peer, connection.RemoteAddr())
+	established := newServerConnection(s, class, peer, connection.RemoteAddr())
 	// The revocations precede every reply, so a node has them before its first map.
 	established.queueRevocations()
 	if err := group.attachStream(&established.stream, accepted); err != nil {
 		return err
 	}
-	// A revocation that has arrived since confirmLane did not find this connection.
+	// A revocation that has arrived since confirmClass did not find this connection.
 	established.applyRevocations()
 	return nil
 }
 
-// confirmLane ends the handshake with the echo of lane, or with a refusal.
-func (s *Server) confirmLane(accepted link, peer Peer, lane Lane) error {
-	answer := []byte{byte(lane)}
+// confirmClass ends the handshake with the echo of traffic class, or with a refusal.
+func (s *Server) confirmClass(accepted link, peer Peer, class TrafficClass) error {
+	answer := []byte{byte(class)}
 	refusal := s.revocations.CheckCertificate(accepted.certificate)
 	if refusal != nil {
-		answer = append([]byte{revokedLane}, s.encodeRevocations(peer, lane)...)
+		answer = append([]byte{revokedClass}, s.encodeRevocations(peer, class)...)
 	}
 	_, err := accepted.session.Write(answer)
 	return cmp.Or(refusal, err)

@@ -19,7 +19,7 @@ type serverConnection struct {
 	stream
 	server            *Server
 	peer              Peer
-	lane              Lane
+	class             TrafficClass
 	account           frameAccount
 	address           net.Addr
 	maxActiveRequests int64
@@ -27,9 +27,9 @@ type serverConnection struct {
 	activeCount, activeSize atomic.Int64
 }
 
-func newServerConnection(server *Server, lane Lane, peer Peer, address net.Addr) *serverConnection {
-	group := server.lanes[lane]
-	c := &serverConnection{server: server, peer: peer, lane: lane, address: address, maxActiveRequests: group.maxActiveRequests}
+func newServerConnection(server *Server, class TrafficClass, peer Peer, address net.Addr) *serverConnection {
+	group := server.classes[class]
+	c := &serverConnection{server: server, peer: peer, class: class, address: address, maxActiveRequests: group.maxActiveRequests}
 	c.owner, c.buffers = c, &group.buffers
 	c.account = frameAccount{frameBudget: server.frameBudget, connection: c}
 	c.reader.account = &c.account
@@ -104,8 +104,8 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 	c.connection.activeCount.Add(-1)
 }
 
-// GetLane implements Responder.
-func (c *serverCall) GetLane() Lane { return c.connection.lane }
+// GetTrafficClass implements Responder.
+func (c *serverCall) GetTrafficClass() TrafficClass { return c.connection.class }
 
 // FlushReplies implements Responder.
 func (c *serverCall) FlushReplies() {

@@ -46,7 +46,7 @@ func TestSignalWakesEveryLockedThread(t *testing.T) {
 			signal := transport.NewSignal(client)
 			for callIndex := range 100 {
 				startTime := time.Now()
-				client.Send(endpoint, transport.LaneCommit, createChunk(100, 0), transport.CompletionFunc(func(*wire.Reply, error) { signal.Notify() }))
+				client.Send(endpoint, transport.ClassCommit, createChunk(100, 0), transport.CompletionFunc(func(*wire.Reply, error) { signal.Notify() }))
 				if !signal.Wait(testTimeout) || time.Since(startTime) >= testTimeout {
 					t.Errorf("caller %d was not woken for call %d", callerIndex, callIndex)
 					return

@@ -19,7 +19,7 @@ func TestSendersDoNotSpinWhileCloseWaitsForSystemCall(t *testing.T) {
 	const timeout = 10 * time.Second
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
-	group := newLaneGroup(LaneControl)
+	group := newClassGroup(ClassControl)
 	defer group.stopPollers(net.ErrClosed)
 	s := &stream{owner: saturatedOwner{}, buffers: &group.buffers}
 	require.NoError(t, group.attachStream(s, link{socket: &socket{descriptor: descriptor}}))

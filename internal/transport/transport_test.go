@@ -35,10 +35,10 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	var callers sync.WaitGroup
 	for callerIndex := range 24 {
 		callers.Go(func() {
-			lane := transport.Lane(callerIndex) % transport.LaneCount
+			class := transport.TrafficClass(callerIndex) % transport.ClassCount
 			for sizeIndex, size := range []int{1, 1600, 16384, 0, 40000, 65536, 300000, 5, 1 << 20, 100} {
 				expected := createChunk(size, byte(callerIndex*10+sizeIndex))
-				actual, err := transport.Fetch[*wire.Chunk](t.Context(), client, endpoint, lane, expected)
+				actual, err := transport.Fetch[*wire.Chunk](t.Context(), client, endpoint, class, expected)
 				if err != nil || !bytes.Equal(actual.Payload, expected.Payload) {
 					t.Errorf("caller %d: echo of %d bytes differs, error %v", callerIndex, size, err)
 					return
@@ -54,8 +54,8 @@ func TestRepliesMayArriveOutOfOrder(t *testing.T) {
 	handler, requests := newHoldingHandler()
 	_, endpoint := f.startServer(handler)
 	client := f.createClient()
-	first := startCall(client, endpoint, transport.LaneCommit, createChunk(1, 1))
-	second := startCall(client, endpoint, transport.LaneCommit, createChunk(1, 2))
+	first := startCall(client, endpoint, transport.ClassCommit, createChunk(1, 1))
+	second := startCall(client, endpoint, transport.ClassCommit, createChunk(1, 2))
 	firstRequest, secondRequest := receiveValue(t, requests), receiveValue(t, requests)
 	secondRequest.sendEcho()
 	require.NoError(t, receiveValue(t, second))
@@ -76,7 +76,7 @@ func (h *batchHandler) HandleRequest(_ *transport.Peer, _ wire.Message, responde
 	responder.QueueReply(&wire.Reply{})
 }
 
-func (h *batchHandler) FinishBatch(transport.Lane) {
+func (h *batchHandler) FinishBatch(transport.TrafficClass) {
 	if requestCount := h.requestCount.Swap(0); requestCount > 0 {
 		h.batchSizes <- int(requestCount)
 		<-h.flushDone
@@ -126,8 +126,8 @@ func TestOversizedMessagesFailOnlyTheirCall(t *testing.T) {
 		responder.QueueReply(&wire.Reply{Body: request})
 	}))
 	client := f.createClient()
-	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, oversized)), wire.StatusInvalid)
-	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.LaneControl, &wire.ReadChunk{})), wire.StatusInternal)
+	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.ClassControl, oversized)), wire.StatusInvalid)
+	require.ErrorIs(t, receiveValue(t, startCall(client, endpoint, transport.ClassControl, &wire.ReadChunk{})), wire.StatusInternal)
 	require.NoError(t, f.callServer(client, endpoint))
 	if actual := getCounter(server, "accepted_connections"); actual != 1 {
 		t.Errorf("%d connections, expected 1", actual)
@@ -139,7 +139,7 @@ func TestClientReconnectsAfterServerRestart(t *testing.T) {
 	handler, requests := newHoldingHandler()
 	server, endpoint := f.startServer(handler)
 	client := f.createClient()
-	pending := startCall(client, endpoint, transport.LaneControl, createChunk(1, 0))
+	pending := startCall(client, endpoint, transport.ClassControl, createChunk(1, 0))
 	request := receiveValue(t, requests)
 	server.Close()
 	request.sendEcho()
@@ -171,8 +171,8 @@ func TestCloseFailsPendingDialingAndLaterCalls(t *testing.T) {
 	_, endpoint := f.startServer(handler)
 	_, unservedEndpoint := f.openListener()
 	client := f.createClient()
-	pending := startCall(client, endpoint, transport.LaneBulk, createChunk(1, 0))
-	dialing := startCall(client, unservedEndpoint, transport.LaneBulk, createChunk(1, 0))
+	pending := startCall(client, endpoint, transport.ClassBulk, createChunk(1, 0))
+	dialing := startCall(client, unservedEndpoint, transport.ClassBulk, createChunk(1, 0))
 	receiveValue(t, requests)
 	client.Close()
 	for _, err := range []error{receiveValue(t, pending), receiveValue(t, dialing), f.callServer(client, endpoint)} {
@@ -193,9 +193,9 @@ func TestCloseUnderLoadCompletesEveryCallAndReleasesEverything(t *testing.T) {
 		var callers sync.WaitGroup
 		for callerIndex := range 12 {
 			callers.Go(func() {
-				lane, request := transport.Lane(callerIndex)%transport.LaneCount, createChunk(callerIndex*10000, 0)
+				class, request := transport.TrafficClass(callerIndex)%transport.ClassCount, createChunk(callerIndex*10000, 0)
 				for err := error(nil); err == nil; {
-					err = <-startCall(client, endpoint, lane, request)
+					err = <-startCall(client, endpoint, class, request)
 				}
 			})
 		}

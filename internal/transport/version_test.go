@@ -31,7 +31,7 @@ func TestUnsupportedRequestNamesTheUpgrade(t *testing.T) {
 	f := newFixture(t)
 	_, endpoint := f.startServer(echoHandler)
 	for _, request := range []wire.Message{futureRequest{}, &extendedRequest{}} {
-		err := receiveValue(t, startCall(f.createClient(), endpoint, transport.LaneControl, request))
+		err := receiveValue(t, startCall(f.createClient(), endpoint, transport.ClassControl, request))
 		require.ErrorIs(t, err, wire.StatusInvalid)
 		require.ErrorContains(t, err, "the server cannot decode a message as "+wire.MaxProtocolVersion.String())
 		require.ErrorContains(t, err, expectedAdvice)
@@ -41,7 +41,7 @@ func TestUnsupportedRequestNamesTheUpgrade(t *testing.T) {
 func TestRefusedHandshakeNamesTheUpgrade(t *testing.T) {
 	f := newFixture(t)
 	listener, endpoint := f.openListener()
-	result := startCall(f.createClient(), endpoint, transport.LaneRead, &wire.GetMap{})
+	result := startCall(f.createClient(), endpoint, transport.ClassRead, &wire.GetMap{})
 	tlsConfig := f.createTLS(nodePeer)
 	tlsConfig.NextProtos = []string{"picket/1"}
 	require.Error(t, tls.Server(f.wrapSocket(listener.Accept()).socket, tlsConfig).Handshake())

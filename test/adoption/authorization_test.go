@@ -22,7 +22,7 @@ import (
 func expectDenied(t *testing.T, network transport.Network, endpoint transport.Endpoint, requests ...wire.Message) {
 	t.Helper()
 	for _, request := range requests {
-		if _, err := transport.Call(t.Context(), network, endpoint, transport.LaneControl, request); !errors.Is(err, wire.StatusDenied) {
+		if _, err := transport.Call(t.Context(), network, endpoint, transport.ClassControl, request); !errors.Is(err, wire.StatusDenied) {
 			t.Errorf("%s answered %T with error %v, expected %q", endpoint.Address, request, err, wire.StatusDenied)
 		}
 	}
@@ -52,7 +52,7 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 	server := transport.NewServer(tlsConfig, nil, slog.New(slog.DiscardHandler))
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
-	_, err = transport.Call(t.Context(), cluster.ConnectNetwork(cluster.AdminConfigPath), transport.GetNodeEndpoint(node), transport.LaneControl, &wire.GetMap{})
+	_, err = transport.Call(t.Context(), cluster.ConnectNetwork(cluster.AdminConfigPath), transport.GetNodeEndpoint(node), transport.ClassControl, &wire.GetMap{})
 	if !errors.Is(err, transport.ErrUntrusted) {
 		t.Errorf("the call returned error %v, expected %q", err, transport.ErrUntrusted)
 	}
@@ -112,7 +112,7 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 			&wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
-		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.LaneControl, &wire.Renew{Claims: []wire.Claim{claim}})
+		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.ClassControl, &wire.Renew{Claims: []wire.Claim{claim}})
 		require.NoError(t, err)
 		expectEqual(t, "status of the renewal", result.Statuses[0], wire.StatusDenied)
 	}

@@ -44,7 +44,7 @@ func listEndpoints(cluster *harness.Cluster) []transport.Endpoint {
 
 // exchangeRequest returns nil if endpoint replies, with any status.
 func exchangeRequest(t *testing.T, network transport.Network, endpoint transport.Endpoint) error {
-	reply, err := transport.Call(t.Context(), network, endpoint, transport.LaneControl, &wire.GetMap{})
+	reply, err := transport.Call(t.Context(), network, endpoint, transport.ClassControl, &wire.GetMap{})
 	if reply.Status != wire.StatusOK {
 		return nil
 	}

@@ -77,13 +77,13 @@ func exchangeFrame(t *testing.T, cluster *harness.Cluster, node *harness.Server,
 	if err := connection.SetDeadline(time.Now().Add(failureTimeout)); err != nil {
 		return reply, err
 	}
-	if _, err := connection.Write(append([]byte{byte(transport.LaneCommit)}, frame...)); err != nil {
+	if _, err := connection.Write(append([]byte{byte(transport.ClassCommit)}, frame...)); err != nil {
 		return reply, err
 	}
 	var header struct {
-		Lane        transport.Lane
-		PayloadSize uint32
-		RequestID   uint64
+		TrafficClass transport.TrafficClass
+		PayloadSize  uint32
+		RequestID    uint64
 	}
 	if err := binary.Read(connection, binary.LittleEndian, &header); err != nil {
 		return reply, err

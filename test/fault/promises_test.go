@@ -24,7 +24,7 @@ var (
 	timeScale       = flag.Duration("time-scale", 0, "the unit of the durations of sessions and faults; 0 means the lease")
 	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
 	nodeCount       = flag.Int("nodes", 5, "number of storage nodes: 3, or 5 or more")
-	stripeSize      = flag.String("stripe-size", smallStripeSize, "the cluster's stripe size; only above 64KiB do reads of blocks take the bulk lane")
+	stripeSize      = flag.String("stripe-size", smallStripeSize, "the cluster's stripe size; only above 64KiB do reads of blocks take the bulk class")
 	outputDirectory = flag.String("output-directory", "", "keep the history and the logs in this directory")
 )
 

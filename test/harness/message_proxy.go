@@ -92,7 +92,7 @@ func (p *MessageProxy) Release(ctx context.Context) []Outcome {
 	p.mutex.Unlock()
 	outcomes := make([]Outcome, len(released))
 	for index, held := range released {
-		reply, err := transport.Call(ctx, p.network, p.endpoint, selectLane(held.request), held.request)
+		reply, err := transport.Call(ctx, p.network, p.endpoint, selectClass(held.request), held.request)
 		if err != nil && reply.Status == wire.StatusOK {
 			reply = wire.NewReply(nil, err)
 		}
@@ -107,7 +107,7 @@ func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, re
 	if p.tryHold(request, responder) {
 		return
 	}
-	p.network.Send(p.endpoint, selectLane(request), request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+	p.network.Send(p.endpoint, selectClass(request), request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		if err != nil {
 			reply = new(wire.NewReply(nil, err))
 		}
@@ -116,7 +116,7 @@ func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, re
 }
 
 // FinishBatch implements transport.Handler.
-func (*MessageProxy) FinishBatch(transport.Lane) {}
+func (*MessageProxy) FinishBatch(transport.TrafficClass) {}
 
 func (p *MessageProxy) tryHold(request wire.Message, responder transport.Responder) bool {
 	p.mutex.Lock()
@@ -135,13 +135,13 @@ func (p *MessageProxy) tryHold(request wire.Message, responder transport.Respond
 	return true
 }
 
-func selectLane(request wire.Message) transport.Lane {
+func selectClass(request wire.Message) transport.TrafficClass {
 	switch request.(type) {
 	case *wire.Append:
-		return transport.LaneCommit
+		return transport.ClassCommit
 	case *wire.WriteShard, *wire.WriteChunk, *wire.ReadBlocks, *wire.ReadChunk:
-		return transport.LaneBulk
+		return transport.ClassBulk
 	default:
-		return transport.LaneControl
+		return transport.ClassControl
 	}
 }

@@ -84,7 +84,7 @@ func Fetch[T wire.Message](node *Server, request wire.Message) T {
 	c.t.Helper()
 	network := c.ConnectNetwork(c.AdminConfigPath)
 	defer network.Close()
-	body, err := transport.Fetch[T](c.t.Context(), network, getEndpoint(node.LoadNodeConfig()), transport.LaneControl, request)
+	body, err := transport.Fetch[T](c.t.Context(), network, getEndpoint(node.LoadNodeConfig()), transport.ClassControl, request)
 	if err != nil {
 		c.t.Fatalf("send %T to %s: %v", request, node.Name, err)
 	}

@@ -81,7 +81,7 @@ func compareReplicas(t *testing.T, network transport.Network, m *placement.Map, 
 		}
 		isRackUsed[node.Rack] = true
 		request := &wire.ListShards{Groups: []placement.GroupIndex{group.Index}}
-		list, err := transport.Fetch[*wire.ShardList](t.Context(), network, transport.GetNodeEndpoint(node), transport.LaneBulk, request)
+		list, err := transport.Fetch[*wire.ShardList](t.Context(), network, transport.GetNodeEndpoint(node), transport.ClassBulk, request)
 		if err != nil {
 			return 0, err
 		}

@@ -184,7 +184,7 @@ func (c *cluster) findNode(name string) *nodeHost {
 
 // callNode sends the auditor's request to a node.
 func callNode[T wire.Message](c *cluster, id placement.NodeID, request wire.Message) (T, error) {
-	body, err := transport.Fetch[T](c.ctx, c.auditor, c.getNode(id).getEndpoint(), transport.LaneBulk, request)
+	body, err := transport.Fetch[T](c.ctx, c.auditor, c.getNode(id).getEndpoint(), transport.ClassBulk, request)
 	if err != nil {
 		err = fmt.Errorf("%T to node %d: %w", request, id, err)
 	}

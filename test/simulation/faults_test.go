@@ -368,6 +368,6 @@ func (in *injector) drainNode() func() {
 // sendDrain asks every monitor once, and ignores the outcome.
 func (c *cluster) sendDrain(id placement.NodeID, cancels bool) {
 	for _, endpoint := range c.monitors.endpoints {
-		c.admin.Send(endpoint, transport.LaneControl, &wire.DrainNode{Node: id, Cancels: cancels}, transport.CompletionFunc(func(*wire.Reply, error) {}))
+		c.admin.Send(endpoint, transport.ClassControl, &wire.DrainNode{Node: id, Cancels: cancels}, transport.CompletionFunc(func(*wire.Reply, error) {}))
 	}
 }

@@ -90,7 +90,7 @@ func TestContendersNoticeRenewalAndRelease(t *testing.T) {
 	}
 }
 
-// A node reads the renewal lane late, so it can count a dead owner's last renewal after a contender's first probe.
+// A node reads the renewal class late, so it can count a dead owner's last renewal after a contender's first probe.
 func TestLateRenewalOfDeadOwnerIsNotASignOfLife(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
 		sessions := s.openDatabases(1)

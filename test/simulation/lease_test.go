@@ -16,7 +16,7 @@ func (s *scenario) getRoute(letter rune) wire.Route {
 }
 
 func (s *scenario) callMember(letter rune, request wire.Message) error {
-	_, err := transport.Call(s.ctx, s.auditor, s.getMember(letter).getEndpoint(), transport.LaneControl, request)
+	_, err := transport.Call(s.ctx, s.auditor, s.getMember(letter).getEndpoint(), transport.ClassControl, request)
 	return err
 }
 

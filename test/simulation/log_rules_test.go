@@ -62,7 +62,7 @@ func TestRuleGapFailsOpen(t *testing.T) {
 		forged := captured.Load().Records[0]
 		forged.Record.LSN += 2
 		forged.Record.Checksum = forged.Record.ComputeChecksum()
-		_, err := transport.Call(s.ctx, s.admin, s.getMember('A').getEndpoint(), transport.LaneCommit, &wire.Append{Records: []wire.GuardedRecord{forged}})
+		_, err := transport.Call(s.ctx, s.admin, s.getMember('A').getEndpoint(), transport.ClassCommit, &wire.Append{Records: []wire.GuardedRecord{forged}})
 		s.requireSuccess("store a record after a gap", err)
 
 		contender := s.startLimitedClient("ABC")

@@ -29,7 +29,7 @@ func (s *moveScenario) abandonDisks(members string) {
 	s.wipeDisks(hosts)
 	s.requireSuccess("abandon the disks", s.waitUntil(func() error {
 		for _, endpoint := range s.monitors.endpoints {
-			_, _ = transport.Call(s.ctx, s.admin, endpoint, transport.LaneControl, request) // Only the leader accepts it.
+			_, _ = transport.Call(s.ctx, s.admin, endpoint, transport.ClassControl, request) // Only the leader accepts it.
 		}
 		for offset := range uint32(moveGroupCount) {
 			if _, probes := s.queryMembers(s.model.name, s.getLogGroup(offset), buildProbe); len(probes.Failures) > 0 {

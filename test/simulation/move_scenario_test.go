@@ -93,7 +93,7 @@ func captureRequest[T any](s *scenario) *atomic.Pointer[T] {
 
 // readClock returns the clock of a member.
 func (s *scenario) readClock(letter rune) wire.NodeTime {
-	reply, err := transport.Call(s.ctx, s.auditor, s.getMember(letter).getEndpoint(), transport.LaneControl, &wire.GetMap{})
+	reply, err := transport.Call(s.ctx, s.auditor, s.getMember(letter).getEndpoint(), transport.ClassControl, &wire.GetMap{})
 	s.requireSuccess("read the clock", err)
 	return reply.Clock
 }

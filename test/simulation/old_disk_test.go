@@ -71,7 +71,7 @@ func (s *scenario) acceptOldDisks(members string) {
 	s.applyToMembers(members, func(host *nodeHost) { request.Nodes = append(request.Nodes, host.id) })
 	s.requireSuccess("accept the disks of "+members, s.waitUntil(func() (err error) {
 		for _, endpoint := range s.monitors.endpoints {
-			if _, err = transport.Call(s.ctx, s.admin, endpoint, transport.LaneControl, request); err == nil {
+			if _, err = transport.Call(s.ctx, s.admin, endpoint, transport.ClassControl, request); err == nil {
 				break
 			}
 		}

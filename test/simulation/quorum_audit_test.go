@@ -42,7 +42,7 @@ func (c *cluster) queryMembers(name string, logGroup placement.LogGroup, buildRe
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
 		request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined, Group: logGroup}, member.Node)
-		c.auditor.Send(c.getNode(member.Node).getEndpoint(), transport.LaneBulk, request, collector.AddRequest(member.Node))
+		c.auditor.Send(c.getNode(member.Node).getEndpoint(), transport.ClassBulk, request, collector.AddRequest(member.Node))
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, quorumAuditTimeout)
 	defer cancel()

@@ -110,7 +110,7 @@ func TestRuleCopyIsNotOlderThanDestination(t *testing.T) {
 		owner := s.leaveReplicaBehind()
 		_, copyCount := s.addFilter(simnet.Deliver, selectTypes("A", &wire.ReadChanges{}))
 		report := &wire.ReportCorruption{Route: wire.Route{Name: s.model.name}, Block: 1}
-		_, err := transport.Call(s.ctx, s.admin, s.getMember('B').getEndpoint(), transport.LaneControl, report)
+		_, err := transport.Call(s.ctx, s.admin, s.getMember('B').getEndpoint(), transport.ClassControl, report)
 		s.requireSuccess("report a corrupt block", err)
 		time.Sleep(checkpointDelay)
 		s.requireEqual("B has asked A for the block", copyCount.Load() > 0, true)

@@ -77,7 +77,7 @@ func FetchNodeSamples(ctx context.Context, network transport.Network, clusterMap
 		group.Go(func() {
 			samples[index].Index = index
 			endpoint := transport.GetNodeEndpoint(&clusterMap.Nodes[index])
-			if report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.LaneControl, &wire.GetNodeReport{}); err == nil {
+			if report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.ClassControl, &wire.GetNodeReport{}); err == nil {
 				samples[index].BootID, samples[index].Counters = report.BootID, Counters{}
 				for _, counter := range report.Counters {
 					samples[index].Counters[counter.Name] = float64(counter.Value)

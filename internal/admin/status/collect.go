@@ -78,7 +78,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	for _, endpoint := range endpoints {
 		go func() {
 			var m *placement.Map
-			reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.LaneControl, &wire.GetMap{})
+			reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
 			if err == nil {
 				m, err = m.ApplyUpdate(&reply.Update)
 			}
@@ -125,7 +125,7 @@ func (c *collector) listOutdatedNodes(previous, next *placement.Map) []placement
 func (c *collector) queryServer(ctx context.Context, endpoint transport.Endpoint, request wire.Message) wire.Message {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	reply, err := transport.Call(ctx, c.network, endpoint, transport.LaneControl, request)
+	reply, err := transport.Call(ctx, c.network, endpoint, transport.ClassControl, request)
 	if err != nil {
 		return nil
 	}
@@ -156,7 +156,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 func (c *collector) requestAudit(ctx context.Context, leader transport.Endpoint) {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	audit, err := transport.Fetch[*wire.AuditReport](ctx, c.network, leader, transport.LaneControl, &wire.AuditCopies{})
+	audit, err := transport.Fetch[*wire.AuditReport](ctx, c.network, leader, transport.ClassControl, &wire.AuditCopies{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil && (c.audit == nil || audit.MapVersion > c.audit.MapVersion) {

@@ -43,7 +43,7 @@ func (m *medianLatency) addSample(latency time.Duration) {
 // HedgedRead is a request that any one of nodes can answer.
 type HedgedRead struct {
 	Nodes        []placement.NodeID
-	Lane         transport.Lane
+	TrafficClass transport.TrafficClass
 	HedgeDelay   time.Duration
 	IsPrefetch   bool
 	BuildRequest func(placement.NodeID) wire.Message
@@ -75,12 +75,12 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 	}
 	for index, node := range read.Nodes {
 		completion := collector.AddRequest(node)
-		c.SendRequest(view, node, read.Lane, read.BuildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		c.SendRequest(view, node, read.TrafficClass, read.BuildRequest(node), transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
 		if index == 0 {
-			transport.AwaitReplies(view.endpoints[node-1:node], read.Lane, signal, read.HedgeDelay)
+			transport.AwaitReplies(view.endpoints[node-1:node], read.TrafficClass, signal, read.HedgeDelay)
 		} else {
 			signal.Wait(read.HedgeDelay)
 		}
@@ -94,7 +94,7 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		}
 	}
 	if len(collector.Successes) > 0 {
-		if read.Lane == transport.LaneRead {
+		if read.TrafficClass == transport.ClassRead {
 			c.readLatency.addSample(time.Since(startTime))
 		}
 		for _, node := range read.Nodes[:slices.Index(read.Nodes, collector.Successes[0].Node)] {

@@ -22,7 +22,7 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	request := &wire.GetMap{Since: c.getMapVersion()}
 	interval := timing.FirstSeedInterval
 	for _, seed := range c.Seeds {
-		c.Network.Send(seed, transport.LaneControl, request, collector.AddRequest(0))
+		c.Network.Send(seed, transport.ClassControl, request, collector.AddRequest(0))
 		if receiveWithin(ctx, collector, interval); len(collector.Successes) > 0 {
 			break
 		}
@@ -105,7 +105,7 @@ func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackof
 		return
 	}
 	view := c.view.Load()
-	c.Network.Send(view.endpoints[node-1], transport.LaneControl, &wire.GetMap{Since: view.Version},
+	c.Network.Send(view.endpoints[node-1], transport.ClassControl, &wire.GetMap{Since: view.Version},
 		transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				_ = c.installMap(reply) // An operation that still needs a newer map asks again.

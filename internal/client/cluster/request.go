@@ -7,13 +7,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// MaxCommitLanePayloadSize is the size in bytes above which a record would delay
-// other databases' commits, and so takes the bulk lane.
-const MaxCommitLanePayloadSize = 64 << 10
+// MaxCommitClassPayloadSize is the size in bytes above which a record would delay
+// other databases' commits, and so takes the bulk class.
+const MaxCommitClassPayloadSize = 64 << 10
 
 // SendRequest sends request to node, and observes the outcome before completion does.
-func (c *Client) SendRequest(view *View, node placement.NodeID, lane transport.Lane, request wire.Message, completion transport.Completion) {
-	c.Network.Send(view.endpoints[node-1], lane, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+func (c *Client) SendRequest(view *View, node placement.NodeID, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	c.Network.Send(view.endpoints[node-1], class, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		if c.ObserveReply(node, reply, err); err == nil {
 			c.ObserveClock(node, reply)
 		}
@@ -37,18 +37,18 @@ func (a LogAddress) GetRoute(group *placement.Group, member placement.Member) wi
 
 // SendToMembers sends a request to every member of the group of address. All
 // requests carry one generation, so any majority of the replies is a quorum.
-func (c *Client) SendToMembers(view *View, address LogAddress, lane transport.Lane, buildRequest func(wire.Route, placement.NodeID) wire.Message) *fanout.Collector {
+func (c *Client) SendToMembers(view *View, address LogAddress, class transport.TrafficClass, buildRequest func(wire.Route, placement.NodeID) wire.Message) *fanout.Collector {
 	group := view.GetLogGroup(address)
 	collector := fanout.NewCollector(len(group.Members))
 	for _, member := range group.Members {
-		c.SendRequest(view, member.Node, lane, buildRequest(address.GetRoute(group, member), member.Node), collector.AddRequest(member.Node))
+		c.SendRequest(view, member.Node, class, buildRequest(address.GetRoute(group, member), member.Node), collector.AddRequest(member.Node))
 	}
 	return collector
 }
 
 // ProbeMembers reads the members' states without side effects.
 func (c *Client) ProbeMembers(view *View, address LogAddress) *fanout.Collector {
-	collector := c.SendToMembers(view, address, transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+	collector := c.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 		return &wire.Probe{Route: route}
 	})
 	collector.Check = fanout.RequireBody[*wire.LockState]
@@ -56,15 +56,15 @@ func (c *Client) ProbeMembers(view *View, address LogAddress) *fanout.Collector 
 }
 
 // PostRequest is SendRequest for a caller that ignores the outcome.
-func (c *Client) PostRequest(view *View, node placement.NodeID, lane transport.Lane, request wire.Message) {
-	c.SendRequest(view, node, lane, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+func (c *Client) PostRequest(view *View, node placement.NodeID, class transport.TrafficClass, request wire.Message) {
+	c.SendRequest(view, node, class, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
 }
 
-// SendToNodes sends request to each of nodes on the control lane.
+// SendToNodes sends request to each of nodes in the control class.
 func (c *Client) SendToNodes(view *View, nodes []placement.NodeID, request wire.Message) *fanout.Collector {
 	collector := fanout.NewCollector(len(nodes))
 	for _, node := range nodes {
-		c.SendRequest(view, node, transport.LaneControl, request, collector.AddRequest(node))
+		c.SendRequest(view, node, transport.ClassControl, request, collector.AddRequest(node))
 	}
 	return collector
 }

@@ -29,7 +29,7 @@ type transferWindow struct {
 	latency      time.Duration
 }
 
-// transfer is an operation on the bulk lane: a chunk, a large record or read, or a part of a batch.
+// transfer is an operation in the bulk class: a chunk, a large record or read, or a part of a batch.
 type transfer struct {
 	nodes    []placement.NodeID
 	windows  []*transferWindow

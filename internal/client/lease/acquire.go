@@ -63,7 +63,7 @@ func (l *Lease) FinishAcquisition() {
 
 func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint64) (grant Grant, err error) {
 	grant = Grant{Epoch: epoch, Term: StartTerm(l.Client)}
-	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner}
 	})
 	grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector)

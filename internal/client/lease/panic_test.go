@@ -18,7 +18,7 @@ import (
 // panickingNetwork answers the first request for the map, and panics on every other request.
 type panickingNetwork struct{}
 
-func (panickingNetwork) Send(_ transport.Endpoint, _ transport.Lane, request wire.Message, completion transport.Completion) {
+func (panickingNetwork) Send(_ transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	if getMap, isGetMap := request.(*wire.GetMap); !isGetMap || getMap.Since > 0 {
 		panic("injected panic")
 	}

@@ -21,7 +21,7 @@ func (l *Lease) ReleaseGrants(ctx context.Context) {
 
 // SendRelease makes one attempt to release the grants of a majority.
 func (l *Lease) SendRelease(ctx context.Context, view *cluster.View) error {
-	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.LaneControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 		return &wire.Release{Claim: l.BuildClaim(route, l.GetEpoch())}
 	})
 	return collector.AwaitSuccesses(ctx, view.Groups[l.HomeGroup].CountMajority())

@@ -116,9 +116,9 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 		m.client.RequestMapFromAnyNode()
 	}
 	// A delayed reply must arrive well before the round is repeated.
-	lane := transport.LaneControl
+	class := transport.ClassControl
 	if !isRetry && view.LeaseDuration/timing.RoundTimeoutsPerLease >= 4*transport.RenewalBatchDelay {
-		lane = transport.LaneRenewal
+		class = transport.ClassRenewal
 	}
 	batches := map[placement.NodeID]*renewalBatch{}
 	// The members of each log's group get a request even without a claim, because the next renewal confirms the clock in their replies.
@@ -148,7 +148,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 	term := StartTerm(m.client)
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		batch := batches[node]
-		m.client.SendRequest(view, node, lane, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		m.client.SendRequest(view, node, class, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				batch.countGrants(reply, term)
 			}

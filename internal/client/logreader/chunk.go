@@ -34,7 +34,7 @@ func ReadChunk(ctx context.Context, ownerLease *lease.Lease, locator ChunkLocato
 		group := view.GetLogGroup(address)
 		nodes := placement.ListNodes(group.Members)
 		return ownerLease.Client.ReadFromAny(ctx, view, cluster.HedgedRead{
-			Nodes: nodes, Lane: transport.LaneBulk, HedgeDelay: max(timing.ChunkHedgeDelay, ownerLease.Client.StripeTransfers.GetHedgeDelay(nodes)),
+			Nodes: nodes, TrafficClass: transport.ClassBulk, HedgeDelay: max(timing.ChunkHedgeDelay, ownerLease.Client.StripeTransfers.GetHedgeDelay(nodes)),
 			BuildRequest: func(node placement.NodeID) wire.Message {
 				member, _ := group.FindMember(node)
 				return &wire.ReadChunk{Route: address.GetRoute(group, member), ID: id}

@@ -63,7 +63,7 @@ func (r *Reader) fetchResponses(ctx context.Context, group placement.LogGroup) (
 	client := r.lease.Client
 	view := client.GetView()
 	address := cluster.LogAddress{Name: r.lease.Name, Group: group}
-	responses, err := r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.LaneControl, r.buildSeal))
+	responses, err := r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.ClassControl, r.buildSeal))
 	if err == nil {
 		r.groups = append(r.groups, groupResponses{group, responses})
 	}
@@ -128,7 +128,7 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 			defer cancel()
 			request.Route = address.GetRoute(group, member)
 			request.Reading = r.term.Readings.GetReading(response.Node).Node
-			return transport.Fetch[*wire.LogPage](ctx, client.Network, view.GetEndpoint(response.Node), transport.LaneBulk, &request)
+			return transport.Fetch[*wire.LogPage](ctx, client.Network, view.GetEndpoint(response.Node), transport.ClassBulk, &request)
 		}
 	}
 	union, err := commitlog.ReadUnion(ctx, sources, firstLSN)

@@ -40,26 +40,26 @@ func (w *Writer) SendCheckpoint(ctx context.Context, view *cluster.View, checkpo
 	checkpoint.Position = w.skipOwnRecords(checkpoint.Position)
 	w.checkpointLSN.Store(max(checkpoint.LSN, w.checkpointLSN.Load()))
 	epoch := w.lease.GetEpoch()
-	// On the commit lane the request shares a flush with records, instead of making them wait for its own.
-	lane := transport.LaneCommit
+	// In the commit class the request shares a flush with records, instead of making them wait for its own.
+	class := transport.ClassCommit
 	if releasesLease {
-		lane = transport.LaneControl
+		class = transport.ClassControl
 	}
-	collector := w.client.SendToMembers(view, cluster.GetHomeAddress(w.lease.Name), lane, func(route wire.Route, receiver placement.NodeID) wire.Message {
+	collector := w.client.SendToMembers(view, cluster.GetHomeAddress(w.lease.Name), class, func(route wire.Route, receiver placement.NodeID) wire.Message {
 		return &wire.SetCheckpoint{Guard: w.lease.BuildGuard(route, epoch, view, receiver), Checkpoint: checkpoint, ReleasesLease: releasesLease}
 	})
 	if err := collector.AwaitSuccesses(ctx, view.Groups[w.lease.HomeGroup].CountMajority()); err != nil {
 		return err
 	}
-	w.sendTrims(view, lane, checkpoint.Position)
+	w.sendTrims(view, class, checkpoint.Position)
 	return nil
 }
 
 // sendTrims waits for no reply. A member that misses its request asks the home group.
-func (w *Writer) sendTrims(view *cluster.View, lane transport.Lane, position wire.Position) {
+func (w *Writer) sendTrims(view *cluster.View, class transport.TrafficClass, position wire.Position) {
 	for _, group := range w.trimSpans(position.LSN) {
 		if group != placement.HomeGroup {
-			w.client.SendToMembers(view, cluster.LogAddress{Name: w.lease.Name, Group: group}, lane, func(route wire.Route, _ placement.NodeID) wire.Message {
+			w.client.SendToMembers(view, cluster.LogAddress{Name: w.lease.Name, Group: group}, class, func(route wire.Route, _ placement.NodeID) wire.Message {
 				return &wire.TrimLog{Route: route, Position: position}
 			})
 		}

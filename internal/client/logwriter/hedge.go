@@ -50,7 +50,7 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	credit := &r.stream.shared.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
 	switch {
-	case r.acknowledgementCount == 0 && r.lane == transport.LaneBulk:
+	case r.acknowledgementCount == 0 && r.class == transport.ClassBulk:
 		delay = timing.TransferResendTimeout
 	case r.acknowledgementCount == 0:
 		delay = timing.FirstAttemptTimeout

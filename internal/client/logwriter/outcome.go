@@ -66,7 +66,7 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	if !hasQuorum {
 		return hasPendingCopy
 	}
-	typicalLatency := &r.stream.typicalLatencies[r.lane]
+	typicalLatency := &r.stream.typicalLatencies[r.class]
 	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
 	isTwoCopy := r.acknowledgementCount < placement.ReplicaCount
 	for index, part := range r.progress {

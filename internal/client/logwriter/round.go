@@ -127,7 +127,7 @@ func (r *round) sendFirstCopies() {
 	receivers := make([]*memberCopy, 0, placement.MaxMemberCount)
 	for index := range r.copies {
 		c := &r.copies[index]
-		c.isProbe = r.lane == transport.LaneCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start)
+		c.isProbe = r.class == transport.ClassCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start)
 		if index < placement.ReplicaCount || c.isProbe {
 			c.state, c.isHedged = copyPending, index >= placement.ReplicaCount
 			receivers = append(receivers, c)
@@ -138,14 +138,14 @@ func (r *round) sendFirstCopies() {
 
 // awaitFirstCopies waits for the preferred members, until a third copy would be late for a typical write.
 func (r *round) awaitFirstCopies() {
-	timeout := min(getHedgeDelay(r.stream.getTypicalLatency(r.lane)), timing.PollInterval)
+	timeout := min(getHedgeDelay(r.stream.getTypicalLatency(r.class)), timing.PollInterval)
 	endpoints := make([]transport.Endpoint, 0, placement.ReplicaCount)
 	for index := range min(len(r.copies), placement.ReplicaCount) {
 		endpoints = append(endpoints, r.view.GetEndpoint(r.copies[index].member.Node))
 	}
 	// The signal may still be set from an earlier write.
 	for isNotified := true; isNotified && !r.hasFirstResult(); {
-		isNotified = transport.AwaitReplies(endpoints, r.lane, r.signal, timeout)
+		isNotified = transport.AwaitReplies(endpoints, r.class, r.signal, timeout)
 	}
 }
 
@@ -162,6 +162,6 @@ func (r *round) sendCopies(receivers []*memberCopy) {
 			route := cluster.LogAddress{Name: part.writer.lease.Name, Group: part.group}.GetRoute(r.group, c.member)
 			*part.guard = part.writer.lease.BuildGuard(route, r.progress[index].epoch, r.view, c.member.Node)
 		}
-		r.stream.client.Network.Send(r.view.GetEndpoint(c.member.Node), r.lane, r.request, c)
+		r.stream.client.Network.Send(r.view.GetEndpoint(c.member.Node), r.class, r.request, c)
 	}
 }

@@ -33,8 +33,8 @@ type stream struct {
 	client     *cluster.Client
 	shared     *Streams
 	groupIndex placement.GroupIndex
-	// typicalLatencies holds, by lane, the moving average of the latency of a write.
-	typicalLatencies [transport.LaneCount]atomic.Int64
+	// typicalLatencies holds, by traffic class, the moving average of the latency of a write.
+	typicalLatencies [transport.ClassCount]atomic.Int64
 
 	mutex sync.Mutex
 	queue []*streamEntry
@@ -77,7 +77,7 @@ func (e *streamEntry) wakeWriter(state entryState) {
 // appendEntry returns once three members have the record of e.
 func (s *stream) appendEntry(e *streamEntry, timeout time.Duration) error {
 	defer func() { clear(e.request.Records) }()
-	if size := len(e.record.Payload); size > cluster.MaxCommitLanePayloadSize {
+	if size := len(e.record.Payload); size > cluster.MaxCommitClassPayloadSize {
 		return s.replicateLargeWrite(e.buildWrite(e), size)
 	}
 	now := time.Now()
@@ -117,11 +117,11 @@ func (s *stream) enqueueEntry(e *streamEntry, now time.Time) (isLeader bool) {
 // isFrameDueLocked spaces the frames of a busy stream evenly, so that a record waits at most one round trip.
 func (s *stream) isFrameDueLocked(now time.Time) bool {
 	frameCount := 1 + (maxFramesInFlight-1)*min(len(s.queue), efficientRecordCount)/efficientRecordCount
-	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.LaneCommit)/time.Duration(frameCount)
+	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.ClassCommit)/time.Duration(frameCount)
 }
 
-func (s *stream) getTypicalLatency(lane transport.Lane) time.Duration {
-	return time.Duration(s.typicalLatencies[lane].Load())
+func (s *stream) getTypicalLatency(class transport.TrafficClass) time.Duration {
+	return time.Duration(s.typicalLatencies[class].Load())
 }
 
 // startFrameLocked gives leader the oldest waiting entries that fit in its frame.
@@ -186,5 +186,5 @@ func (e *streamEntry) buildWrite(entries ...*streamEntry) write {
 		e.request.Records[index].Record = entry.record
 		e.parts = append(e.parts, writePart{writer: entry.writer, group: entry.group, guard: &e.request.Records[index].Guard})
 	}
-	return write{lane: transport.LaneCommit, request: &e.request, parts: e.parts, signal: e.signal, deadline: entries[0].deadline}
+	return write{class: transport.ClassCommit, request: &e.request, parts: e.parts, signal: e.signal, deadline: entries[0].deadline}
 }

@@ -12,7 +12,7 @@ import (
 
 // write is a frame or a chunk that must reach three members.
 type write struct {
-	lane    transport.Lane
+	class   transport.TrafficClass
 	request wire.Message
 	parts   []writePart
 	// signal wakes the writer, possibly for an earlier write.
@@ -42,7 +42,7 @@ func (s *stream) replicateLargeWrite(w write, size int) error {
 				return err
 			}
 		}
-		isRepetition, w.lane, w.deadline = true, transport.LaneBulk, time.Now().Add(timing.OperationTimeout)
+		isRepetition, w.class, w.deadline = true, transport.ClassBulk, time.Now().Add(timing.OperationTimeout)
 		return s.replicateWrite(w)
 	})
 }

@@ -83,7 +83,7 @@ func (b *Batch) sendPart(view *cluster.View, group *placement.Group, receivers [
 	c := b.client
 	route, epoch := wire.Route{Name: c.lease.Name, Generation: group.Generation}, c.lease.GetEpoch()
 	collector := fanout.NewCollector(len(receivers))
-	isSpaced := b.part.Index == 0 && b.part.IsLast && len(b.part.Deltas) > cluster.MaxCommitLanePayloadSize
+	isSpaced := b.part.Index == 0 && b.part.IsLast && len(b.part.Deltas) > cluster.MaxCommitClassPayloadSize
 	for index, node := range receivers {
 		if isSpaced && index > 0 {
 			time.Sleep(timing.CopySpacing)
@@ -91,7 +91,7 @@ func (b *Batch) sendPart(view *cluster.View, group *placement.Group, receivers [
 		start := time.Now()
 		receiver, completion := view.GetPeer(node), collector.AddRequest(node)
 		request := &wire.WriteShard{Guard: c.lease.BuildGuard(route, epoch, view, node), Shard: b.shard, Part: b.part}
-		c.cluster.SendRequest(view, node, transport.LaneBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		c.cluster.SendRequest(view, node, transport.ClassBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil && time.Since(start) < timing.LateReplicaTimeout {
 				cluster.SetFlag(&receiver.MissesBatches, false)
 			}

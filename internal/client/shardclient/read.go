@@ -14,8 +14,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// maxReadLaneBlockCount is the size above which a read takes the bulk lane.
-const maxReadLaneBlockCount = 16
+// maxReadClassBlockCount is the size above which a read takes the bulk class.
+const maxReadClassBlockCount = 16
 
 // BlockRead selects consecutive blocks of one stripe; see wire.ReadBlocks.
 type BlockRead struct {
@@ -41,11 +41,11 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
-	lane, hedgeDelay := transport.LaneRead, timing.ReadHedgeDelay+time.Duration(read.BlockCount)*timing.ReadHedgeDelayPerBlock
+	class, hedgeDelay := transport.ClassRead, timing.ReadHedgeDelay+time.Duration(read.BlockCount)*timing.ReadHedgeDelayPerBlock
 	var bulkNodes []placement.NodeID
-	if read.BlockCount > maxReadLaneBlockCount {
+	if read.BlockCount > maxReadClassBlockCount {
 		bulkNodes = c.cluster.GetView().GetShardGroup(c.lease.Name, c.lease.Layout.GetShard(read.FirstBlock)).ListShardHolders()
-		lane, hedgeDelay = transport.LaneBulk, max(hedgeDelay, c.cluster.StripeTransfers.GetHedgeDelay(bulkNodes))
+		class, hedgeDelay = transport.ClassBulk, max(hedgeDelay, c.cluster.StripeTransfers.GetHedgeDelay(bulkNodes))
 	}
 	attempt := func(ctx context.Context, view *cluster.View) error {
 		group := view.GetShardGroup(c.lease.Name, c.lease.Layout.GetShard(read.FirstBlock))
@@ -59,7 +59,7 @@ func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wi
 			MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
 		}
 		return c.cluster.ReadFromAny(ctx, view, cluster.HedgedRead{
-			Nodes: holders, Lane: lane, IsPrefetch: read.IsPrefetch, HedgeDelay: hedgeDelay,
+			Nodes: holders, TrafficClass: class, IsPrefetch: read.IsPrefetch, HedgeDelay: hedgeDelay,
 			BuildRequest: func(placement.NodeID) wire.Message { return request },
 			IsSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
 			Check: func(response *fanout.Response) error {
@@ -73,14 +73,14 @@ func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wi
 				err = verify(blocks)
 				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
 					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
-					c.cluster.PostRequest(view, response.Node, transport.LaneControl, report)
+					c.cluster.PostRequest(view, response.Node, transport.ClassControl, report)
 					return fmt.Errorf("replica with applied LSN %d and maximum written LSN %d: %w", blocks.AppliedLSN, blocks.MaxWrittenLSN, err)
 				}
 				return err
 			},
 		})
 	}
-	if lane == transport.LaneRead {
+	if class == transport.ClassRead {
 		return c.lease.RetryWithLease(ctx, attempt)
 	}
 	return c.lease.RetryTransfer(ctx, bulkNodes, read.BlockCount*placement.BlockSize, attempt)

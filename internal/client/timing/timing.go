@@ -61,7 +61,7 @@ const (
 	// ProcessPollsPerLease is shared by the contenders of a process, but each has at least RenewalsPerLease.
 	ProcessPollsPerLease = 640
 	// A renewal within one RenewalDelaysPerLease-th of a lease after the first probe may have been
-	// sent before it, by an owner that has died since: a member reads transport.LaneRenewal late.
+	// sent before it, by an owner that has died since: a member reads transport.ClassRenewal late.
 	RenewalDelaysPerLease = 25
 )
 
@@ -105,13 +105,13 @@ const (
 	ReadAvoidanceDuration = time.Second
 )
 
-// Transfers on the bulk lane.
+// Transfers in the bulk class.
 const (
 	// TargetTransferLatency is the latency above which a node's transfer window shrinks, well before TransferResendTimeout.
 	TargetTransferLatency = time.Second
 	// TransferResendTimeout is the wait for replies before further copies are sent, which add to the load that has delayed them.
 	TransferResendTimeout = OperationTimeout / 2
-	// A transfer outlasts OperationTimeout if its nodes answer on the control lane within PingTimeout, and
+	// A transfer outlasts OperationTimeout if its nodes answer in the control class within PingTimeout, and
 	// so are overloaded rather than lost. It ends when none has succeeded for MaxTransferStallDuration.
 	PingTimeout              = 2 * time.Second
 	MaxTransferStallDuration = 2 * OperationTimeout

@@ -80,7 +80,7 @@ func (s *storedGroup) addRecords(firstLSN, count, originEpoch uint64) {
 }
 
 // Send implements transport.Network.
-func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.Lane, message wire.Message, completion transport.Completion) {
+func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.TrafficClass, message wire.Message, completion transport.Completion) {
 	groups, isReachable := c.groupsByAddress[endpoint.Address]
 	if !isReachable {
 		completion.Complete(nil, errors.New("node is unreachable"))

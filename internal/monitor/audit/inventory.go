@@ -77,7 +77,7 @@ func (r *inventoryReader) readPages(ctx context.Context, endpoint transport.Endp
 	for firstGroup := placement.GroupIndex(0); ; {
 		pageContext, cancel := context.WithTimeout(ctx, servertiming.InventoryPageTimeout)
 		request := &wire.GetInventory{FirstGroup: firstGroup, ListsCopies: listsCopies}
-		page, err := transport.Fetch[*wire.Inventory](pageContext, r.network, endpoint, transport.LaneBulk, request)
+		page, err := transport.Fetch[*wire.Inventory](pageContext, r.network, endpoint, transport.ClassBulk, request)
 		if cancel(); err != nil {
 			return nil, err
 		}

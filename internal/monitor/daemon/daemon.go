@@ -148,7 +148,7 @@ func (d *daemon) HandleRequest(peer *transport.Peer, request wire.Message, respo
 }
 
 // FinishBatch implements transport.Handler.
-func (*daemon) FinishBatch(transport.Lane) {}
+func (*daemon) FinishBatch(transport.TrafficClass) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {

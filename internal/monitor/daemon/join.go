@@ -67,7 +67,7 @@ func (d *daemon) requestAdmission(ctx context.Context, network transport.Network
 		case report == nil:
 		case report.IsLeader:
 			request := &wire.JoinMonitors{Peer: convertPeer(d.settings.GetSelf())}
-			reply, err := transport.Fetch[*wire.MonitorPeerList](ctx, network, getEndpoint(d.settings.Monitors[index]), transport.LaneControl, request)
+			reply, err := transport.Fetch[*wire.MonitorPeerList](ctx, network, getEndpoint(d.settings.Monitors[index]), transport.ClassControl, request)
 			if err != nil {
 				return nil, err
 			}
@@ -103,7 +103,7 @@ func (d *daemon) fetchReports(ctx context.Context, network transport.Network) []
 			continue
 		}
 		requests.Go(func() {
-			reports[index], _ = transport.Fetch[*wire.MonitorReport](ctx, network, getEndpoint(peer), transport.LaneControl, &wire.GetMonitorReport{})
+			reports[index], _ = transport.Fetch[*wire.MonitorReport](ctx, network, getEndpoint(peer), transport.ClassControl, &wire.GetMonitorReport{})
 		})
 	}
 	requests.Wait()

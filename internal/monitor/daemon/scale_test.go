@@ -36,7 +36,7 @@ func (n *lightNode) run(ctx context.Context, network transport.Network) {
 	for time.Sleep(rand.N(servertiming.HeartbeatInterval)); ctx.Err() == nil; time.Sleep(servertiming.HeartbeatInterval) {
 		report := wire.NodeReport{Node: n.settings.ID, BootID: n.bootID.Load(), MapVersion: n.mapVersion.Load(), IsInitialized: true}
 		callContext, cancel := context.WithTimeout(ctx, servertiming.HeartbeatTimeout)
-		reply, err := transport.Fetch[*wire.MapUpdate](callContext, network, endpoint, transport.LaneControl,
+		reply, err := transport.Fetch[*wire.MapUpdate](callContext, network, endpoint, transport.ClassControl,
 			&wire.Heartbeat{Report: report, Address: n.settings.Address, Rack: n.settings.Rack, HostLabel: n.settings.HostLabel})
 		cancel()
 		if err != nil {

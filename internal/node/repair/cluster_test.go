@@ -100,7 +100,7 @@ type testNetwork struct {
 }
 
 // Send implements transport.Network.
-func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.Lane, request wire.Message, completion transport.Completion) {
+func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	node := c.nodes[placement.NodeID(endpoint.Address[0]-'0')]
 	if node.isUnreachable.Load() {
 		completion.Complete(nil, errors.New("node is unreachable"))

@@ -43,7 +43,7 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 		for _, member := range members {
 			request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined})
 			endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
-			r.options.Network.Send(endpoint, transport.LaneBulk, request, collector.AddRequest(member.Node))
+			r.options.Network.Send(endpoint, transport.ClassBulk, request, collector.AddRequest(member.Node))
 		}
 		ctx, cancel := context.WithTimeout(ctx, servertiming.ShardListTimeout)
 		defer cancel()

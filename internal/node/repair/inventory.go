@@ -136,7 +136,7 @@ func (r *Repairer) listPeer(
 }
 
 func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request *wire.ListShards) (list *wire.ShardList, mapVersion uint64, err error) {
-	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(node), transport.LaneBulk, request)
+	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(node), transport.ClassBulk, request)
 	if err != nil {
 		return nil, 0, err
 	}

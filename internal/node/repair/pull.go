@@ -103,7 +103,7 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 	if err != nil {
 		return err
 	}
-	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.LaneBulk, request)
+	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
 	if err != nil {
 		r.throttle.finishPage(reserved, 0, 0)
 		return err

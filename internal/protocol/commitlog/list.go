@@ -23,7 +23,7 @@ func ListStates(ctx context.Context, network transport.Network, clusterMap *plac
 		for err == nil && !page.IsLastPage && len(page.Locks) > 0 {
 			states = append(states, page.Locks...)
 			request.AfterName = page.Locks[len(page.Locks)-1].Name
-			page, err = transport.Fetch[*wire.LockList](ctx, network, endpoint, transport.LaneControl, &request)
+			page, err = transport.Fetch[*wire.LockList](ctx, network, endpoint, transport.ClassControl, &request)
 		}
 		if err != nil {
 			return nil, err

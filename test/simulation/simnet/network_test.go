@@ -18,7 +18,7 @@ func (h *countingHandler) HandleRequest(_ *transport.Peer, _ wire.Message, respo
 	responder.QueueReply(&wire.Reply{})
 }
 
-func (*countingHandler) FinishBatch(transport.Lane) {}
+func (*countingHandler) FinishBatch(transport.TrafficClass) {}
 
 func addAction(network *Network, action Action) (removeFilter func()) {
 	return network.AddFilter(func(*Message) Action { return action })
@@ -49,7 +49,7 @@ func TestFaultsReachCalls(t *testing.T) {
 			server.Serve(handler)
 			testCase.startFault(network, server)
 			client := network.StartProcess("client", transport.Peer{})
-			_, err := transport.Call(t.Context(), client, transport.Endpoint{Address: "server"}, transport.LaneControl, &wire.GetMap{})
+			_, err := transport.Call(t.Context(), client, transport.Endpoint{Address: "server"}, transport.ClassControl, &wire.GetMap{})
 			if duration := time.Since(start); !errors.Is(err, testCase.expectedErr) || duration < testCase.minDuration {
 				t.Errorf("%s: call returned %v after %v, expected %v after at least %v", testCase.name, err, duration, testCase.expectedErr, testCase.minDuration)
 			}

@@ -108,7 +108,7 @@ func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, de
 
 type call struct {
 	client      *Process
-	lane        transport.Lane
+	class       transport.TrafficClass
 	encoding    []byte
 	message     Message
 	completion  transport.Completion
@@ -117,8 +117,8 @@ type call struct {
 }
 
 // Send implements transport.Network.
-func (p *Process) Send(endpoint transport.Endpoint, lane transport.Lane, request wire.Message, completion transport.Completion) {
-	c := &call{client: p, lane: lane, completion: completion, encoding: encodeMessage(&wire.Request{Body: request})}
+func (p *Process) Send(endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	c := &call{client: p, class: class, completion: completion, encoding: encodeMessage(&wire.Request{Body: request})}
 	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
 	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, ErrTimeout) })
 	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
@@ -160,7 +160,7 @@ func (c *call) deliverRequest() {
 		clear(encoding)
 	}
 	isQueued := r.queued.Load() != nil
-	server.handler.FinishBatch(c.lane)
+	server.handler.FinishBatch(c.class)
 	if isQueued {
 		r.FlushReplies()
 	}
@@ -182,7 +182,7 @@ func (r *responder) QueueReply(reply *wire.Reply) {
 	r.queued.Store(new(encodeMessage(reply)))
 }
 
-func (r *responder) GetLane() transport.Lane { return r.call.lane }
+func (r *responder) GetTrafficClass() transport.TrafficClass { return r.call.class }
 
 func (r *responder) FlushReplies() {
 	encoding := r.queued.Swap(nil)

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// laneLimits holds the parameters that differ between lanes.
-type laneLimits struct {
+// classLimits holds the parameters that differ between traffic classes.
+type classLimits struct {
 	// streamsPerPoller is the number of connections above which another poller starts.
 	streamsPerPoller int
 	// maxQueuedSize bounds the bytes that a client holds for a server that does not read.
@@ -17,29 +17,29 @@ type laneLimits struct {
 	bufferSize int
 }
 
-func getLaneLimits(lane Lane) laneLimits {
-	switch lane {
-	case LaneCommit, LaneRead:
-		// On a server, the connections of one poller share each wait for the disk. NewServer and NewClient adjust LaneCommit.
-		return laneLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
-	case LaneControl, LaneRenewal:
-		return laneLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}
+func getClassLimits(class TrafficClass) classLimits {
+	switch class {
+	case ClassCommit, ClassRead:
+		// On a server, the connections of one poller share each wait for the disk. NewServer and NewClient adjust ClassCommit.
+		return classLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
+	case ClassControl, ClassRenewal:
+		return classLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}
 	default:
 		// Encryption limits one poller to about a gigabyte per second.
-		return laneLimits{streamsPerPoller: 1, maxQueuedSize: 128 << 20, maxActiveRequests: 64, bufferSize: maxTransferSize + 8<<10}
+		return classLimits{streamsPerPoller: 1, maxQueuedSize: 128 << 20, maxActiveRequests: 64, bufferSize: maxTransferSize + 8<<10}
 	}
 }
 
 const (
-	maxPollersPerLane = 8
+	maxPollersPerClass = 8
 	// A poller that blocks its thread keeps a processor for up to 10 ms after its
 	// last event, so such pollers are limited to a fraction of GOMAXPROCS.
 	processorsPerBlockingPoller = 4
 )
 
-// laneGroup holds what the connections of one lane share in a client or a server.
-type laneGroup struct {
-	laneLimits
+// classGroup holds what the connections of one traffic class share in a client or a server.
+type classGroup struct {
+	classLimits
 	pollerOptions
 	maxPollerCount int
 	buffers        bufferPool
@@ -48,21 +48,21 @@ type laneGroup struct {
 	pollers []*poller
 }
 
-func newLaneGroup(lane Lane) *laneGroup {
-	group := &laneGroup{laneLimits: getLaneLimits(lane), maxPollerCount: runtime.GOMAXPROCS(0)}
+func newClassGroup(class TrafficClass) *classGroup {
+	group := &classGroup{classLimits: getClassLimits(class), maxPollerCount: runtime.GOMAXPROCS(0)}
 	group.buffers.initialSize = group.bufferSize
-	group.parksWhenIdle = lane != LaneCommit
-	if lane != LaneBulk && group.maxPollerCount >= processorsPerBlockingPoller {
+	group.parksWhenIdle = class != ClassCommit
+	if class != ClassBulk && group.maxPollerCount >= processorsPerBlockingPoller {
 		// Waiting in the kernel saves a second thread's wake-up for every batch.
 		group.blocksThread = true
 		group.maxPollerCount /= processorsPerBlockingPoller
 	}
-	group.maxPollerCount = min(group.maxPollerCount, maxPollersPerLane)
+	group.maxPollerCount = min(group.maxPollerCount, maxPollersPerClass)
 	return group
 }
 
 // attachStream assigns s to the poller with the fewest streams, and starts its I/O on connection.
-func (g *laneGroup) attachStream(s *stream, connection link) error {
+func (g *classGroup) attachStream(s *stream, connection link) error {
 	g.mutex.Lock()
 	selected, err := g.selectPollerLocked()
 	if err == nil {
@@ -77,7 +77,7 @@ func (g *laneGroup) attachStream(s *stream, connection link) error {
 	return nil
 }
 
-func (g *laneGroup) selectPollerLocked() (*poller, error) {
+func (g *classGroup) selectPollerLocked() (*poller, error) {
 	var selected *poller
 	for _, candidate := range g.pollers {
 		if selected == nil || candidate.countStreams() < selected.countStreams() {
@@ -94,7 +94,7 @@ func (g *laneGroup) selectPollerLocked() (*poller, error) {
 	return created, err
 }
 
-func (g *laneGroup) listStreams() (streams []*stream) {
+func (g *classGroup) listStreams() (streams []*stream) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, running := range g.pollers {
@@ -104,7 +104,7 @@ func (g *laneGroup) listStreams() (streams []*stream) {
 }
 
 // stopPollers closes every stream with err. No call of attachStream may run or follow.
-func (g *laneGroup) stopPollers(err error) {
+func (g *classGroup) stopPollers(err error) {
 	g.mutex.Lock()
 	pollers := g.pollers
 	g.pollers = nil
