@@ -37,9 +37,6 @@ func (p *poller) serveBatch() {
 	if len(p.batch) == 0 {
 		return
 	}
-	if p.startBatch != nil {
-		p.startBatch()
-	}
 	p.readBatch(0)
 	if p.readsTwice && p.frameCount.Load() >= minRereadFrameCount {
 		readCount := len(p.batch)

@@ -83,9 +83,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	}
 	c.classes[ClassBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
 	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
-	commits := c.classes[ClassCommit]
-	commits.blocksThread = false
-	commits.startBatch, commits.finishBatch = c.wakeQueue.startBatch, c.wakeQueue.finishBatch
+	c.classes[ClassCommit].blocksThread = false
 	options.Revocations.Subscribe(c.applyRevocations)
 	return c
 }

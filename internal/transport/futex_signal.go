@@ -25,7 +25,19 @@ type futexSignal struct {
 
 func (s *futexSignal) Notify() {
 	if s.state.Swap(signalSet) == signalWaiting {
+		wakeFutex(&s.state)
+	}
+}
+
+func (s *futexSignal) queueNotification() {
+	if s.state.Swap(signalSet) == signalWaiting {
 		s.wakeQueue.addSignal(s)
+	}
+}
+
+func (s *futexSignal) flushNotifications() {
+	for hasWoken := true; hasWoken; {
+		hasWoken = s.wakeQueue.wakeNext()
 	}
 }
 
@@ -44,46 +56,18 @@ func (s *futexSignal) Wait(timeout time.Duration) bool {
 	return s.state.Swap(signalClear) == signalSet
 }
 
-// wakeQueue defers the wake-ups of a poller's batch to its end, and shares them
-// with the threads that are already awake. A wake-up costs the waker up to 20 us
-// in a virtual machine, which would limit one poller to 50,000 commits per second.
+// wakeQueue shares the wake-ups after a frame with the threads that are already awake. A wake-up
+// costs the waker up to 20 us in a virtual machine, so the last of 30 threads would otherwise wait 0.6 ms.
 type wakeQueue struct {
-	mutex      sync.Mutex
-	batchCount int
-	// batchSignalCount counts the signals since the latest batch began. The first ones are not
-	// deferred, so that their threads are awake to help when the batch ends.
-	batchSignalCount int
-	signals          []*futexSignal
-	nextIndex        int
-}
-
-func (q *wakeQueue) startBatch() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.batchCount++
-	q.batchSignalCount = 0
-}
-
-func (q *wakeQueue) finishBatch() {
-	q.mutex.Lock()
-	q.batchCount--
-	q.mutex.Unlock()
-	for hasWoken := true; hasWoken; {
-		hasWoken = q.wakeNext()
-	}
+	mutex     sync.Mutex
+	signals   []*futexSignal
+	nextIndex int
 }
 
 func (q *wakeQueue) addSignal(signal *futexSignal) {
 	q.mutex.Lock()
-	q.batchSignalCount++
-	isDeferred := q.batchCount > 0 && q.batchSignalCount > sharedWakeCount
-	if isDeferred {
-		q.signals = append(q.signals, signal)
-	}
-	q.mutex.Unlock()
-	if !isDeferred {
-		wakeFutex(&signal.state)
-	}
+	defer q.mutex.Unlock()
+	q.signals = append(q.signals, signal)
 }
 
 func (q *wakeQueue) wakeNext() (hasWoken bool) {

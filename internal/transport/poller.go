@@ -13,9 +13,8 @@ import (
 )
 
 type pollerOptions struct {
-	// startBatch and finishBatch, if set, are called before and after the
-	// frames of all readable streams are handled.
-	startBatch, finishBatch func()
+	// finishBatch, if set, is called after the frames of all readable streams are handled.
+	finishBatch func()
 	// maxHelperCount is the number of further goroutines that may read a large batch.
 	// If it is not 0, further goroutines also send the replies of a large batch.
 	maxHelperCount int

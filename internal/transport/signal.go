@@ -16,6 +16,19 @@ type Signal interface {
 	// after timeout. Only one goroutine may wait at a time.
 	Wait(timeout time.Duration) (isNotified bool)
 	isSet() bool
+	// queueNotification is Notify, but the wake-up may wait for flushNotifications of any signal of the same network.
+	queueNotification()
+	flushNotifications()
+}
+
+// NotifyAll notifies signals, which must be results of NewSignal for one network.
+func NotifyAll(signals []Signal) {
+	for _, signal := range signals {
+		signal.queueNotification()
+	}
+	if len(signals) > 0 {
+		signals[0].flushNotifications()
+	}
 }
 
 // NoTimeout makes Signal.Wait start no timer.
@@ -49,6 +62,10 @@ func NewChannelSignal() Signal { return make(channelSignal, 1) }
 type channelSignal chan struct{}
 
 func (s channelSignal) Notify() { channels.Notify(s) }
+
+func (s channelSignal) queueNotification() { s.Notify() }
+
+func (channelSignal) flushNotifications() {}
 
 func (s channelSignal) isSet() bool { return len(s) > 0 }
 

@@ -63,15 +63,11 @@ type streamEntry struct {
 	deadline time.Time
 	state    atomic.Uint32
 
-	// frame lists the entries of which this one is the leader, oldest first. request and parts are kept for their memory.
-	frame   []*streamEntry
-	request wire.Append
-	parts   []writePart
-}
-
-func (e *streamEntry) wakeWriter(state entryState) {
-	e.state.Store(uint32(state))
-	e.signal.Notify()
+	// frame lists the entries of which this one is the leader, oldest first. The other fields are kept for their memory.
+	frame     []*streamEntry
+	request   wire.Append
+	parts     []writePart
+	followers []transport.Signal
 }
 
 // appendEntry returns once three members have the record of e.
@@ -150,7 +146,8 @@ func (s *stream) releaseRecords(count int) {
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.startFrameLocked(leader, now)
 	s.mutex.Unlock()
-	leader.wakeWriter(entryLeading)
+	leader.state.Store(uint32(entryLeading))
+	leader.signal.Notify()
 }
 
 // replicateFrame sets the state of each entry in the frame of leader.
@@ -165,12 +162,12 @@ func (s *stream) replicateFrame(leader *streamEntry) (err error) {
 			if w.parts[index].hasQuorum {
 				state = entryCommitted
 			}
-			if e == leader {
-				e.state.Store(uint32(state))
-			} else {
-				e.wakeWriter(state)
+			if e.state.Store(uint32(state)); e != leader {
+				leader.followers = append(leader.followers, e.signal)
 			}
 		}
+		transport.NotifyAll(leader.followers)
+		leader.followers = leader.followers[:0]
 	}()
 	return s.replicateWrite(w)
 }
