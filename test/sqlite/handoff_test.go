@@ -16,8 +16,6 @@ func TestWriteTakesOneHandoffAndReadTakesNone(t *testing.T) {
 	const directory = "internal/client/sqlitevfs/"
 	cluster := startCluster(t)
 	extensionPath := harness.BuildPatchedExtension(t,
-		// The checks of the lease depend on time, and so are not counted.
-		harness.Patch{Path: directory + "database.go", Function: "CheckLease", Statement: "defer d.leaseCheckDeadline.Store(1 << 62)"},
 		harness.Patch{Path: directory + "handoff.go", Function: "serveRequest", Statement: "handoffCount.Add(1)", Declarations: "var handoffCount atomic.Int64"},
 		harness.Patch{Path: directory + "file.go", Function: "runPragma",
 			Statement: `if name == "picket_handoff_count" { return fmt.Sprint(handoffCount.Load()), nil }`})

@@ -37,7 +37,8 @@ func buildFailingExtension(t *testing.T) string {
 		harness.Patch{Path: "internal/client/sqlitevfs/pagestore.go", Function: "write", Statement: "if err := volume.InjectFailure(true); err != nil { return err }"},
 		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "readPadded", Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
 		// Without a lease deadline the glue passes every read to Go.
-		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "CheckLease", Statement: "if volume.FailsCachedReads() { defer d.leaseCheckDeadline.Store(0) }"},
+		harness.Patch{Path: "internal/client/sqlitevfs/shared.go", Function: "publishState", Declarations: "var zeroDeadline C.int64_t",
+			Statement: "if volume.FailsCachedReads() { f.database.state.volume.lease_deadline = &zeroDeadline }"},
 		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
 			Statement: `if strings.HasPrefix(name, "picket_fail") { return volume.ArmFailures(name), nil }`},
 	)

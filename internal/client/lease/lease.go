@@ -49,6 +49,8 @@ type Lease struct {
 	awaitsAllStates bool
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
+	// readDeadline is the deadline of the term in state, or 0 after a failure.
+	readDeadline atomic.Int64
 
 	// mutex serializes updateState, and guards changed.
 	mutex sync.Mutex

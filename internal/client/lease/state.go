@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
@@ -57,6 +58,11 @@ func (l *Lease) updateState(change func(*state)) (previous *state) {
 	previous = l.state.Load()
 	next := *previous
 	change(&next)
+	if next.failure == nil {
+		l.readDeadline.Store(int64(next.term.deadline))
+	} else {
+		l.readDeadline.Store(0)
+	}
 	l.state.Store(&next)
 	if l.changed != nil && (next.failure != nil || next.term.deadline > previous.term.deadline) {
 		close(l.changed)
@@ -85,6 +91,9 @@ func (l *Lease) GetFailure() error { return l.state.Load().failure }
 
 // IsValid reports whether the lease has neither failed nor lapsed.
 func (l *Lease) IsValid() bool { return l.GetFailure() == nil && l.hasValidTerm() }
+
+// GetReadDeadline returns the word that holds the time, on the client's clock, until which IsValid is true.
+func (l *Lease) GetReadDeadline() *atomic.Int64 { return &l.readDeadline }
 
 func (l *Lease) hasValidTerm() bool { return l.Client.Clock() < l.GetTerm().deadline }
 

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -66,6 +67,9 @@ func (s *Session) GetStatus() SessionStatus {
 
 // CheckLease returns nil while no other owner can have opened the database.
 func (s *Session) CheckLease() error { return s.lease.CheckLease() }
+
+// GetReadDeadline is that of lease.Lease.
+func (s *Session) GetReadDeadline() *atomic.Int64 { return s.lease.GetReadDeadline() }
 
 // Append makes commit the next record, and returns once three members have it on disk.
 func (s *Session) Append(commit Commit) (wire.Position, error) { return s.writer.Append(commit) }

@@ -107,5 +107,5 @@ bool picket_may_bypass_go(const picket_file *file) {
 // Is picket_may_bypass_go for a call that needs the lease.
 bool picket_has_lease(const picket_file *file) {
     return picket_may_bypass_go(file) &&
-           read_boot_time() < LOAD(*file->state->database->lease_deadline);
+           read_boot_time() < LOAD(*file->state->database->volume.lease_deadline);
 }

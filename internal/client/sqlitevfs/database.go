@@ -7,17 +7,11 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
-
-// leaseCheckInterval is how long the glue relies on a check of the lease.
-// The client's lease ends 1/256 of its duration before that of the nodes.
-const leaseCheckInterval = time.Millisecond
 
 var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
 
@@ -40,9 +34,6 @@ type Database struct {
 	closeOnce sync.Once
 	// commitMutex orders commits, and closing after them.
 	commitMutex sync.Mutex
-
-	// leaseCheckDeadline is the boot time until which the latest check of the lease is valid.
-	leaseCheckDeadline atomic.Int64
 
 	state databaseState
 	wal   sharedWAL
@@ -152,11 +143,8 @@ func (d *Database) CheckLease() error {
 	if err := d.GetFailure(); err != nil {
 		return err
 	}
-	checkTime := clock.ReadBootTime()
 	err := d.volume.CheckLease()
-	if err == nil {
-		d.leaseCheckDeadline.Store(int64(checkTime + leaseCheckInterval))
-	} else if errors.Is(err, quorum.ErrFailed) {
+	if errors.Is(err, quorum.ErrFailed) {
 		d.setFailure(err)
 	}
 	return err

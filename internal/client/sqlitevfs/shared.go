@@ -32,7 +32,6 @@ func getAtomic(word *C.uint32_t) *atomic.Uint32 { return (*atomic.Uint32)(unsafe
 
 func (d *Database) publishVolume() {
 	*(*volume.SharedState)(unsafe.Pointer(&d.state.volume)) = d.volume.GetSharedState()
-	d.state.lease_deadline = (*C.int64_t)(unsafe.Pointer(&d.leaseCheckDeadline))
 }
 
 // pinState returns the address of f.state, which the glue may use until f is closed.
@@ -41,7 +40,7 @@ func (f *file) pinState(handle uintptr) uintptr {
 	f.pinner.Pin(f)
 	f.pinner.Pin(f.database)
 	f.pinner.Pin(f.database.volume)
-	f.pinner.Pin(f.database.state.lease_deadline)
+	f.pinner.Pin(f.database.state.volume.lease_deadline)
 	return uintptr(unsafe.Pointer(&f.state))
 }
 

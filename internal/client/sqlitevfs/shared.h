@@ -50,12 +50,12 @@ typedef struct {
     picket_cache_index *cache;
     uint64_t *cache_namespace, *cache_hit_count;
     int64_t *size;
+    int64_t *lease_deadline; // In nanoseconds of CLOCK_BOOTTIME. Reads are current until then.
 } picket_volume_state;
 
 // Of a Database. The words that change are atomic.
 typedef struct {
     picket_volume_state volume;
-    int64_t *lease_deadline; // In nanoseconds of CLOCK_BOOTTIME. Reads are current until then.
     uint32_t is_failed;
     uint32_t locks; // See locks.c.
 } picket_database_state;

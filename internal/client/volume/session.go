@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -15,6 +16,7 @@ type session interface {
 	GetLayout() placement.Layout
 	GetStatus() quorum.SessionStatus
 	CheckLease() error
+	GetReadDeadline() *atomic.Int64
 	Append(quorum.Commit) (wire.Position, error)
 	WriteChunk(payload []byte) (wire.ChunkID, error)
 	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)

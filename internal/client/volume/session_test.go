@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,6 +163,8 @@ func (s *modelSession) call(method string, handle func() error) (err error) {
 	s.waitForNetwork()
 	return err
 }
+
+func (s *modelSession) GetReadDeadline() *atomic.Int64 { return new(atomic.Int64) }
 
 func (s *modelSession) CheckLease() error {
 	return s.call("CheckLease", func() error { return nil })

@@ -11,12 +11,12 @@ import (
 type SharedState struct {
 	Cache                         *blockcache.SharedIndex
 	CacheNamespace, CacheHitCount *atomic.Uint64
-	Size                          *atomic.Int64
+	Size, LeaseDeadline           *atomic.Int64
 }
 
 // GetSharedState returns addresses that stay the same for the life of v.
 func (v *Volume) GetSharedState() SharedState {
-	return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size}
+	return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size, v.session.GetReadDeadline()}
 }
 
 // PeekAt reports whether it has filled p from the cache alone. It counts as no read.
