@@ -74,7 +74,7 @@ func TestVacuumInto(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "copy.db")
 	writer := cluster.StartClient(harness.Extension, "source")
 	expected := writer.MustExecute("PRAGMA journal_mode=WAL", createItems, insertItems("item", 1000, 1000), sumItems)
-	writer.MustExecute("VACUUM INTO 'copy'", fmt.Sprintf("VACUUM INTO 'file:%s?vfs=unix'", path))
+	writer.MustExecute("VACUUM INTO 'file:copy?vfs=picket'", fmt.Sprintf("VACUUM INTO 'file:%s?vfs=unix'", path))
 	expectStored(cluster, "copy", sumItems, expected)
 	local := takeConnection(t, openLocalPool(t, path))
 	local.expectOutput(sumItems, expected)
