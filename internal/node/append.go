@@ -25,8 +25,7 @@ func (n *Node) appendRecords(c *call, peer *transport.Peer, request *wire.Append
 		}
 		lastSequence = max(lastSequence, sequence)
 	}
-	n.counters.appendedFrames.Add(1)
-	n.counters.appendedRecords.Add(uint64(len(request.Records) - len(refusals)))
+	n.counters.countFrame(len(request.Records), len(refusals))
 	hasOtherStatus := func(refusal wire.Refusal) bool { return refusal.Status != refusals[0].Status }
 	if len(refusals) > 0 && (len(refusals) < len(request.Records) || slices.ContainsFunc(refusals, hasOtherStatus)) {
 		c.body, lastErr = &wire.AppendResult{Refusals: refusals}, nil

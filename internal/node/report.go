@@ -13,10 +13,24 @@ import (
 type counters struct {
 	appendedRecords         atomic.Uint64
 	appendedFrames          atomic.Uint64
+	sharedFrames            atomic.Uint64
+	partiallyRefusedFrames  atomic.Uint64
 	appliedShardParts       atomic.Uint64
 	rejectedStaleEpoch      atomic.Uint64
 	rejectedLeaseExpired    atomic.Uint64
 	rejectedDeadlineExpired atomic.Uint64
+}
+
+// countFrame counts a frame of recordCount records, of which the node has refused refusalCount.
+func (c *counters) countFrame(recordCount, refusalCount int) {
+	c.appendedFrames.Add(1)
+	c.appendedRecords.Add(uint64(recordCount - refusalCount))
+	if recordCount > 1 {
+		c.sharedFrames.Add(1)
+	}
+	if refusalCount > 0 && refusalCount < recordCount {
+		c.partiallyRefusedFrames.Add(1)
+	}
 }
 
 // countRejection counts a write that fencing refused with err, and returns err.
@@ -42,6 +56,8 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},
 			wire.Counter{Name: "appended_frames", Value: n.counters.appendedFrames.Load()},
+			wire.Counter{Name: "shared_frames", Value: n.counters.sharedFrames.Load()},
+			wire.Counter{Name: "partially_refused_frames", Value: n.counters.partiallyRefusedFrames.Load()},
 			wire.Counter{Name: "applied_shard_parts", Value: n.counters.appliedShardParts.Load()},
 			wire.Counter{Name: "rejected_stale_epoch", Value: n.counters.rejectedStaleEpoch.Load()},
 			wire.Counter{Name: "rejected_lease_expired", Value: n.counters.rejectedLeaseExpired.Load()},

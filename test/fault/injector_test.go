@@ -25,10 +25,14 @@ type injector struct {
 	recorder *recorder.Recorder
 }
 
-var faults = []struct {
+type fault struct {
 	name   string
 	inject func(*injector)
-}{
+}
+
+var faults = slices.Concat(nodeFaults, monitorFaults)
+
+var nodeFaults = []fault{
 	{"kill one or two nodes", func(i *injector) { i.killServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause one or two nodes", func(i *injector) { i.pauseServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause a majority of every group", (*injector).pauseMajority},
@@ -36,13 +40,16 @@ var faults = []struct {
 	{"wipe a node and a monitor", func(i *injector) { i.wipeServers(append(i.chooseNodes(1), i.chooseMonitor())) }},
 	{"roll back a node's disk", func(i *injector) { i.rollBackDisk(i.chooseNodes(1)[0]) }},
 	{"damage a node's files", (*injector).damageNode},
+	{"cut off writers from some nodes", func(i *injector) { i.cutOffWriters(chooseSubset(i.network.writerProxies)) }},
+	{"cut off writers from all nodes", func(i *injector) { i.cutOffWriters(i.network.writerProxies) }},
+	{"cut off a node from everything", func(i *injector) { holdLinks(append(i.network.monitorProxies[0], i.network.nodeProxy)) }},
+}
+
+var monitorFaults = []fault{
 	{"roll back and damage a monitor's disk", (*injector).damageMonitor},
 	{"kill every monitor and a node", func(i *injector) { i.killServers(append(i.cluster.ListMonitors(), i.chooseNodes(1)...)) }},
 	{"pause monitors", func(i *injector) { i.pauseServers(chooseElements(i.cluster.ListMonitors(), 1+rand.IntN(2))) }},
-	{"cut off writers from some nodes", func(i *injector) { i.cutOffWriters(chooseSubset(i.network.writerProxies)) }},
-	{"cut off writers from all nodes", func(i *injector) { i.cutOffWriters(i.network.writerProxies) }},
 	{"cut off nodes from monitors", func(i *injector) { holdLinks(slices.Concat(chooseSubset(i.network.monitorProxies)...)) }},
-	{"cut off a node from everything", func(i *injector) { holdLinks(append(i.network.monitorProxies[0], i.network.nodeProxy)) }},
 }
 
 func (i *injector) chooseNodes(count int) []*harness.Server {
@@ -64,7 +71,7 @@ func applyToServers(servers []*harness.Server, action func(*harness.Server)) {
 
 // recordDisruption records a fault that began at start and ends now, if it has affected a majority of a group.
 func (i *injector) recordDisruption(start time.Duration, affectedNodeCount int) {
-	if 2*affectedNodeCount > min(*nodeCount, placement.MaxMemberCount) {
+	if 2*affectedNodeCount > min(len(i.cluster.ListNodes()), placement.MaxMemberCount) {
 		i.recorder.AddEvent(&history.Event{Kind: history.Disruption, Start: start})
 	}
 }
@@ -93,7 +100,7 @@ func (i *injector) pauseServers(servers []*harness.Server) {
 }
 
 func (i *injector) pauseMajority() {
-	nodes := i.chooseNodes(max(2, *nodeCount-2))
+	nodes := i.chooseNodes(max(2, len(i.cluster.ListNodes())-2))
 	applyToServers(nodes, (*harness.Server).Pause)
 	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
 	sleepDuringFault()

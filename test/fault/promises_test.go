@@ -39,9 +39,9 @@ const maxPrintedViolationCount = 10
 func getTimeScale() time.Duration { return cmp.Or(*timeScale, *lease) }
 
 // startFaultCluster starts the cluster that the flags describe, and its proxies.
-func startFaultCluster(t *testing.T) (*harness.Cluster, *network) {
+func startFaultCluster(t *testing.T, nodeCount int) (*harness.Cluster, *network) {
 	t.Helper()
-	cluster := harness.StartCluster(t, listClusterFlags(*nodeCount,
+	cluster := harness.StartCluster(t, listClusterFlags(nodeCount,
 		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
@@ -53,45 +53,55 @@ func startFaultCluster(t *testing.T) (*harness.Cluster, *network) {
 }
 
 func TestPromisesUnderFaults(t *testing.T) {
-	cluster, network := startFaultCluster(t)
-	historyFile, writerLog := createFile(t, cluster, "history.jsonl"), createFile(t, cluster, "writers.log")
-	historyRecorder := recorder.New(historyFile, recorder.Options{
-		PythonPath: harness.RequirePython(t), ExtensionPath: harness.BuildExtension(t),
-		ConfigPaths:    []string{cluster.ClientConfigPath, network.proxiedConfigPath},
-		DatabasePrefix: "fault", DatabaseCount: *databaseCount, WritersPerDatabase: 2, Lease: *lease, TimeScale: getTimeScale(), ErrorOutput: writerLog,
-	})
-	ctx, stopWriters := context.WithCancel(t.Context())
-	recorderResult := make(chan error, 1)
-	go func() { recorderResult <- historyRecorder.Run(ctx) }()
-
-	injector := &injector{t: t, cluster: cluster, network: network, recorder: historyRecorder}
-	roundCount := injector.runRounds(*duration)
-	stopWriters()
-	require.NoError(t, <-recorderResult)
-
-	events, err := history.LoadFiles(historyFile.Name())
-	require.NoError(t, err)
-	summary, violations := history.Check(events, history.Options{
+	cluster, network := startFaultCluster(t, *nodeCount)
+	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
+	checkHistory(t, events, history.Options{
 		Lease:            *lease,
 		TimeScale:        getTimeScale(),
 		HasThreeNodes:    *nodeCount == 3,
 		MinCommitCount:   minCommitCount * *databaseCount * roundCount,
 		MinTakeoverCount: minTakeoverCount * *databaseCount * roundCount,
 	})
+}
+
+// recordHistory completes options, and runs two writers per database during rounds of injectedFaults.
+func recordHistory(t *testing.T, cluster *harness.Cluster, network *network, injectedFaults []fault, options recorder.Options) (events []*history.Event, roundCount int) {
+	historyFile := createFile(t, cluster, "history.jsonl")
+	options.PythonPath, options.ExtensionPath = harness.RequirePython(t), harness.BuildExtension(t)
+	options.ConfigPaths, options.ErrorOutput = []string{cluster.ClientConfigPath, network.proxiedConfigPath}, createFile(t, cluster, "writers.log")
+	options.DatabasePrefix, options.WritersPerDatabase, options.Lease = "fault", 2, *lease
+	historyRecorder := recorder.New(historyFile, options)
+	ctx, stopWriters := context.WithCancel(t.Context())
+	recorderResult := make(chan error, 1)
+	go func() { recorderResult <- historyRecorder.Run(ctx) }()
+
+	injector := &injector{t: t, cluster: cluster, network: network, recorder: historyRecorder}
+	roundCount = injector.runRounds(injectedFaults, *duration)
+	stopWriters()
+	require.NoError(t, <-recorderResult)
+	t.Logf("faults=%d", roundCount*len(injectedFaults))
+
+	events, err := history.LoadFiles(historyFile.Name())
+	require.NoError(t, err)
+	return events, roundCount
+}
+
+func checkHistory(t *testing.T, events []*history.Event, options history.Options) {
+	summary, violations := history.Check(events, options)
 	for _, violation := range violations[:min(len(violations), maxPrintedViolationCount)] {
 		t.Error(violation)
 	}
-	t.Logf("faults=%d %v violations=%d", roundCount*len(faults), summary, len(violations))
+	t.Logf("%v violations=%d", summary, len(violations))
 }
 
-// runRounds injects all faults in random order, at least once and until minDuration has passed.
-func (i *injector) runRounds(minDuration time.Duration) (roundCount int) {
+// runRounds injects injectedFaults in random order, at least once and until minDuration has passed.
+func (i *injector) runRounds(injectedFaults []fault, minDuration time.Duration) (roundCount int) {
 	for deadline := time.Now().Add(minDuration); roundCount == 0 || time.Now().Before(deadline); roundCount++ {
-		for _, index := range rand.Perm(len(faults)) {
+		for _, index := range rand.Perm(len(injectedFaults)) {
 			// A restart renews every lease, so a time scale below the lease needs more time for an open between two outages.
 			time.Sleep(2**lease - getTimeScale())
-			i.t.Logf("%d %s", i.recorder.GetTime(), faults[index].name)
-			faults[index].inject(i)
+			i.t.Logf("%d %s", i.recorder.GetTime(), injectedFaults[index].name)
+			injectedFaults[index].inject(i)
 		}
 	}
 	return roundCount

@@ -68,7 +68,7 @@ type databaseHistory struct {
 }
 
 func TestTransfersUnderFaults(t *testing.T) {
-	cluster, network := startFaultCluster(t)
+	cluster, network := startFaultCluster(t, *nodeCount)
 	w := &transferWorkload{
 		t: t, cluster: cluster, picketPath: harness.BuildPicket(t), pythonPath: harness.RequirePython(t), extensionPath: harness.BuildExtension(t),
 		configPaths: []string{cluster.ClientConfigPath, network.proxiedConfigPath}, historyFile: createFile(t, cluster, "history.jsonl"),

@@ -21,9 +21,10 @@ type MessageProxy struct {
 	network  transport.Network
 	endpoint transport.Endpoint
 
-	mutex      sync.Mutex
-	shouldHold func(wire.Message) bool
-	held       []heldRequest
+	mutex          sync.Mutex
+	shouldHold     func(wire.Message) bool
+	held           []heldRequest
+	rewriteRequest func(wire.Message)
 }
 
 type heldRequest struct {
@@ -60,6 +61,13 @@ func (p *MessageProxy) Hold(shouldHold func(wire.Message) bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.shouldHold = shouldHold
+}
+
+// RewriteRequests lets rewriteRequest modify each later request before it is held or forwarded.
+func (p *MessageProxy) RewriteRequests(rewriteRequest func(wire.Message)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.rewriteRequest = rewriteRequest
 }
 
 // ListHeld returns the held requests. The caller may modify them before Release.
@@ -121,6 +129,9 @@ func (*MessageProxy) FinishBatch(transport.TrafficClass) {}
 func (p *MessageProxy) tryHold(request wire.Message, responder transport.Responder) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.rewriteRequest != nil {
+		p.rewriteRequest(request)
+	}
 	if p.shouldHold == nil || !p.shouldHold(request) {
 		return false
 	}

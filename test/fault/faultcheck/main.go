@@ -54,6 +54,7 @@ func newRecordCommand(lease, timeScale *time.Duration) *cobra.Command {
 	flags.StringVar(&options.DatabasePrefix, "prefix", "fault", "the prefix of the database names: new for each run, equal on all recorders")
 	flags.IntVar(&options.DatabaseCount, "databases", 8, "number of databases")
 	flags.IntVar(&options.WritersPerDatabase, "writers", 2, "number of writer processes per database")
+	flags.BoolVar(&options.UsesStreams, "streams", false, "give each process all databases and half as many of its own, so that logs move and share frames")
 	flags.DurationVar(&duration, "duration", time.Minute, "time until the final reads; SIGTERM ends it early")
 	return command
 }
@@ -86,5 +87,7 @@ func newCheckCommand(lease, timeScale *time.Duration) *cobra.Command {
 	flags.BoolVar(&options.HasThreeNodes, "three-nodes", false, "the cluster has three nodes, so a commit may have two copies")
 	flags.IntVar(&options.MinCommitCount, "min-commits", 1000, "fail with fewer acknowledged commits")
 	flags.IntVar(&options.MinTakeoverCount, "min-takeovers", 10, "fail with fewer takeovers")
+	flags.IntVar(&options.MinMoveCount, "min-moves", 0, "fail with fewer moves of a log")
+	flags.IntVar(&options.MinMovedTakeoverCount, "min-moved-takeovers", 0, "fail with fewer takeovers of a log outside its home group")
 	return command
 }

@@ -41,8 +41,8 @@ type Options struct {
 	HasThreeNodes bool
 	// ClockTolerance bounds the difference between the clocks of two recorders.
 	ClockTolerance time.Duration
-	// A history with fewer acknowledged commits or takeovers violates Traffic.
-	MinCommitCount, MinTakeoverCount int
+	// A history with fewer acknowledged commits, takeovers, moves or takeovers of moved logs violates Traffic.
+	MinCommitCount, MinTakeoverCount, MinMoveCount, MinMovedTakeoverCount int
 }
 
 // Violation is evidence that a rule does not hold.
@@ -118,6 +118,8 @@ func (c *checker) checkTraffic() {
 	}{
 		{"commits", summary.CommitCount, c.MinCommitCount},
 		{"takeovers", summary.TakeoverCount, c.MinTakeoverCount},
+		{"moves of a log", summary.MoveCount, c.MinMoveCount},
+		{"takeovers of a moved log", summary.MovedTakeoverCount, c.MinMovedTakeoverCount},
 		{"WAL commits", summary.WALCommitCount, 1},
 		{"rollback journal commits", summary.CommitCount - summary.WALCommitCount, 1},
 		{"multi-stripe commits", summary.MultiStripeCommitCount, 1},

@@ -73,6 +73,8 @@ type Event struct {
 
 	// Epoch is that of an Open.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// LogGroup is the group of the next record, if the operation has read the status. After an Open it is the home group.
+	LogGroup *uint32 `json:"log_group,omitempty"`
 	// Transaction is the ID that a transaction wrote or a read returned. An empty database has 0.
 	Transaction int64 `json:"transaction,omitempty"`
 	// Parent is the ID that the session of a transaction last read or committed.

@@ -75,9 +75,13 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 			opensAndKills = append(opensAndKills, event)
 		}
 	}
+	endsOutsideHome := c.countMoves(events)
 	for index := 1; index < len(owners.opens); index++ {
 		if closing := closes[owners.opens[index-1].Session]; closing == nil || c.isBefore(owners.opens[index], closing) {
 			c.summary.TakeoverCount++
+			if endsOutsideHome[owners.opens[index-1].Session] {
+				c.summary.MovedTakeoverCount++
+			}
 		}
 	}
 	slices.SortStableFunc(opensAndKills, func(a, b *Event) int { return cmp.Compare(a.End, b.End) })

@@ -19,6 +19,8 @@ type Summary struct {
 	KillCount, PauseCount               int
 	BusyCount, IOErrorCount             int
 	MaxKillToOpenTime, MaxOperationTime time.Duration
+	// A repeated move starts outside the home group. MovedTakeoverCount counts the takeovers of logs that were last seen outside it.
+	MoveCount, RepeatedMoveCount, MovedTakeoverCount int
 }
 
 func (s *Summary) addEvent(event *Event) {
@@ -64,9 +66,11 @@ func (s *Summary) addCommit(event *Event) {
 func (s Summary) String() string {
 	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d large_commits=%d "+
 		"shared_process_commits=%d second_connection_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
+		"moves=%d repeated_moves=%d moved_takeovers=%d "+
 		"opens=%d takeovers=%d reads=%d kills=%d pauses=%d busy=%d ioerr=%d max_kill_to_open_s=%.1f max_operation_s=%.1f",
 		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.LargeCommitCount,
 		s.SharedProcessCommitCount, s.SecondConnectionCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
+		s.MoveCount, s.RepeatedMoveCount, s.MovedTakeoverCount,
 		s.OpenCount, s.TakeoverCount, s.ReadCount, s.KillCount, s.PauseCount, s.BusyCount, s.IOErrorCount,
 		s.MaxKillToOpenTime.Seconds(), s.MaxOperationTime.Seconds())
 }

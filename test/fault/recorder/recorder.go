@@ -1,7 +1,7 @@
 // Package recorder runs competing writers through the loadable extension, kills
 // and pauses them, and writes their history.
 //
-// A writer has one or two connections in a Python process, which half of the writers share with
+// A writer has one or two connections in a Python process, which half or all of the writers share with
 // those of other databases. The recorder sends the statements and takes the times, so a killed
 // writer loses no event.
 package recorder
@@ -11,8 +11,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +32,8 @@ type Options struct {
 	// Recorders with the same DatabasePrefix compete for the same databases, which must be new.
 	DatabasePrefix                    string
 	DatabaseCount, WritersPerDatabase int
+	// UsesStreams puts all databases in each process, and makes most of them small, so that logs move and share frames.
+	UsesStreams bool
 	// Lease is the cluster's. TimeScale is the unit of the random durations of sessions and pauses.
 	Lease, TimeScale time.Duration
 	// ErrorOutput receives the writers' standard error.
@@ -70,16 +72,8 @@ func (r *Recorder) AddEvent(event *history.Event) {
 // Run runs the writers until ctx ends, and then audits every database.
 func (r *Recorder) Run(ctx context.Context) error {
 	var groups errgroup.Group
-	var sharedNames []string
-	for index := range r.options.DatabaseCount {
-		if name := fmt.Sprintf("%s-%d", r.options.DatabasePrefix, index); index%2 == 0 {
-			groups.Go(func() error { return r.runDatabases(ctx, name) })
-		} else {
-			sharedNames = append(sharedNames, name)
-		}
-	}
-	if len(sharedNames) > 0 {
-		groups.Go(func() error { return r.runDatabases(ctx, sharedNames...) })
+	for _, group := range r.options.listProcessGroups() {
+		groups.Go(func() error { return r.runProcessGroup(ctx, group) })
 	}
 	err := groups.Wait()
 	r.mutex.Lock()
@@ -87,37 +81,36 @@ func (r *Recorder) Run(ctx context.Context) error {
 	return errors.Join(err, r.output.Flush())
 }
 
-// runDatabases runs competing processes, each of which writes to all of names.
-func (r *Recorder) runDatabases(ctx context.Context, names ...string) error {
+func (r *Recorder) runProcessGroup(ctx context.Context, group processGroup) error {
 	var processes, audits errgroup.Group
-	for range r.options.WritersPerDatabase {
+	for _, uncontended := range group.uncontended {
 		processes.Go(func() error {
-			return r.repeatSessions(ctx, names, func(s *session) { s.runWorkload(ctx) })
+			return r.repeatSessions(ctx, slices.Concat(uncontended, group.contended), func(s *session) { s.runWorkload(ctx) })
 		})
 	}
 	if err := processes.Wait(); err != nil {
 		return err
 	}
-	for _, name := range names {
-		audits.Go(func() error { return r.auditDatabase(context.WithoutCancel(ctx), name) })
+	for _, audited := range append(slices.Concat(group.uncontended...), group.contended...) {
+		audits.Go(func() error { return r.auditDatabase(context.WithoutCancel(ctx), audited) })
 	}
 	return audits.Wait()
 }
 
-func (r *Recorder) auditDatabase(ctx context.Context, name string) error {
+func (r *Recorder) auditDatabase(ctx context.Context, audited database) error {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	return r.repeatSessions(ctx, []string{name}, func(s *session) {
+	return r.repeatSessions(ctx, []database{audited}, func(s *session) {
 		if s.openDatabase() && s.readHead(history.Audit, 0) {
 			cancel()
 		}
 	})
 }
 
-// repeatSessions calls runSession for each of names until ctx ends, and replaces the process when it has ended.
-func (r *Recorder) repeatSessions(ctx context.Context, names []string, runSession func(*session)) error {
+// repeatSessions calls runSession for each of databases until ctx ends, and replaces the process when it has ended.
+func (r *Recorder) repeatSessions(ctx context.Context, databases []database, runSession func(*session)) error {
 	for ctx.Err() == nil {
-		p, err := startProcess(r, names)
+		p, err := startProcess(r, databases)
 		if err != nil {
 			return err
 		}

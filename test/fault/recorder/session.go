@@ -12,6 +12,9 @@ import (
 // openRetryDelay keeps a writer whose opens fail at once from filling the history.
 const openRetryDelay = 20 * time.Millisecond
 
+// commitsPerStatus is the mean number of commits between two samples of a log's group.
+const commitsPerStatus = 8
+
 // session is one ownership of a database, from the open of a writer's first connection to its close.
 type session struct {
 	writer *writer
@@ -95,6 +98,10 @@ func (s *session) configureConnection(connection int, handleOutput func(string, 
 	return s.writer.executeOperation(s.newEvent(history.Configure, connection), handleOutput, statements...)
 }
 
+func (s *session) recordStatus(connection int) bool {
+	return s.configureConnection(connection, decodeOutput, "PRAGMA picket_status")
+}
+
 func (s *session) openDatabase() bool {
 	if s.isOpen = s.writer.executeOperation(s.newEvent(history.Open, 0), decodeOutput, "PRAGMA picket_status"); !s.isOpen {
 		time.Sleep(openRetryDelay)
@@ -102,11 +109,11 @@ func (s *session) openDatabase() bool {
 	}
 	setJournalMode := func(output string, _ *history.Event) { s.isWAL = output == "wal" }
 	return s.configureConnection(0, setJournalMode, append(generateSettings(), "PRAGMA journal_mode = "+chooseElement(journalModes))...) &&
-		s.configureConnection(0, nil, schemaStatements...)
+		s.configureConnection(0, nil, s.writer.database.listSchemaStatements()...)
 }
 
 func (s *session) readDatabase(event *history.Event) bool {
-	return s.writer.executeOperation(event, decodeReadOutput, readStatement)
+	return s.writer.executeOperation(event, decodeReadOutput, s.writer.database.buildReadStatement())
 }
 
 // readHead reads the database while no other connection writes.
@@ -122,7 +129,7 @@ func (s *session) readHead(kind history.Kind, connection int) bool {
 // closeDatabase also runs after a failed open, which may have left a connection.
 func (s *session) closeDatabase() {
 	if s.isOpen {
-		s.configureConnection(0, decodeOutput, "PRAGMA picket_status")
+		s.recordStatus(0)
 	}
 	s.writer.executeOperation(s.newEvent(history.Close, 0), nil)
 }
@@ -164,9 +171,12 @@ func (s *session) executeRandomOperation(connection int) bool {
 	case draw < 57:
 		return s.configureConnection(connection, nil, "PRAGMA picket_drop_cache")
 	}
-	isSuccess := s.writer.executeOperation(event, nil, generateTransaction(event)...)
+	isSuccess := s.writer.executeOperation(event, nil, s.writer.database.generateTransaction(event)...)
 	if isSuccess && event.Kind == history.Commit {
 		s.head = event.Transaction
+		if s.writer.recorder.options.UsesStreams && rand.IntN(commitsPerStatus) == 0 {
+			return s.recordStatus(connection)
+		}
 	}
 	return isSuccess
 }

@@ -31,16 +31,16 @@ type process struct {
 // writer runs the sessions of one database in a process. Each connection has its own thread.
 type writer struct {
 	*process
-	database    string
+	database    database
 	connections [2]*sqlclient.Client
 }
 
-func startProcess(recorder *Recorder, databases []string) (*process, error) {
+func startProcess(recorder *Recorder, databases []database) (*process, error) {
 	options := &recorder.options
 	arguments := []string{"-S", "-c", sqlclient.ExtensionScript, options.ExtensionPath}
 	for _, database := range databases {
 		// Half of the writers wait for a live owner's lease, and the others get SQLITE_BUSY.
-		uri := database + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
+		uri := database.name + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
 		arguments = append(arguments, uri, uri)
 	}
 	command := exec.Command(options.PythonPath, arguments...)
@@ -49,7 +49,7 @@ func startProcess(recorder *Recorder, databases []string) (*process, error) {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	clients, err := sqlclient.StartClients(command, 2*len(databases))
 	if err != nil {
-		return nil, fmt.Errorf("start a process for databases %q: %w", databases, err)
+		return nil, fmt.Errorf("start a process for databases %v: %w", databases, err)
 	}
 	p := &process{recorder: recorder, handle: command.Process}
 	for index, database := range databases {
@@ -68,7 +68,7 @@ func (w *writer) executeOperation(event *history.Event, handleOutput func(string
 	watchdog := time.AfterFunc(2*(w.recorder.options.Lease+history.OperationTimeout), client.Kill)
 	defer watchdog.Stop()
 	initialPausedTime := w.getPausedTime()
-	event.Database, event.IsSharedProcess, event.Start = w.database, len(w.writers) > 1, w.recorder.GetTime()
+	event.Database, event.IsSharedProcess, event.Start = w.database.name, len(w.writers) > 1, w.recorder.GetTime()
 	output, err := client.Execute(statements...)
 	event.PausedTime = w.getPausedTime() - initialPausedTime
 	if err != nil {
@@ -100,7 +100,7 @@ func (p *process) recordFault(kind history.Kind, inject func()) {
 	start := p.recorder.GetTime()
 	inject()
 	for _, w := range p.writers {
-		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database, Start: start})
+		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database.name, Start: start})
 	}
 }
 
