@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -30,7 +31,10 @@ func TestOnlyTheReadClassBatchesPointReads(t *testing.T) {
 		})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, shards.Close()) }()
-		n := &Node{ctx: t.Context(), shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
+		locks, err := logstore.Open(memdisk.New(memdisk.Options{}), "locks", logstore.Options{})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, locks.Close()) }()
+		n := &Node{ctx: t.Context(), locks: locks, shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
 		startMiss := func(class transport.TrafficClass) *classResponder {
 			responder := &classResponder{class: class}
 			n.startBlockRead(&call{node: n, responder: responder}, &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, BlockCount: 1, MinVersion: 1})

@@ -17,7 +17,12 @@ const feedbackUpdateCount = 3
 // Every process sees an underloaded node, so its deficit has less weight.
 func computeSearchProbability(view *cluster.View, target *logTarget, rate float64) float64 {
 	const degradedProbability, deficitWeight = 0.25, 0.5
-	if group := view.Groups[target.group]; view.CountUsableMembers(group) < len(group.Members) {
+	group := view.Groups[target.group]
+	if usableCount := view.CountUsableMembers(group); usableCount < len(group.Members) {
+		// Without a standby, each commit waits for the slowest member.
+		if usableCount <= placement.ReplicaCount {
+			return 1
+		}
 		return degradedProbability
 	}
 	var maxLoad float64
