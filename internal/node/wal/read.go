@@ -136,7 +136,11 @@ func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
 		l.mutex.Unlock()
 		return nil, err
 	}
-	for _, unflushed := range [...]*batch{l.pending, l.flushing} {
+	var older *batch
+	if l.flushing != nil {
+		older = l.flushing.previous
+	}
+	for _, unflushed := range [...]*batch{l.pending, l.flushing, older} {
 		if unflushed != nil && position >= unflushed.start {
 			copy(data, unflushed.data[position-unflushed.start:])
 			l.mutex.Unlock()
