@@ -101,7 +101,7 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 // FinishBatch implements transport.Handler. It is the group commit.
 func (n *Node) FinishBatch(class transport.TrafficClass) {
 	n.finishPointReads(class)
-	if wal.XFlushes == 0 && class == transport.ClassCommit {
+	if class == transport.ClassCommit {
 		n.locks.Flush()
 	} else {
 		n.locks.StartFlush()

@@ -22,7 +22,6 @@ import (
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
 func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
-	runtime.GOMAXPROCS(clock.X("X_NPROCS", 0))
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err

@@ -4,10 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
 
 const (
@@ -38,7 +34,6 @@ type batchState struct {
 
 // serveBatch reads the streams in p.batch, and then sends their replies.
 func (p *poller) serveBatch() {
-	start := time.Now()
 	if len(p.batch) == 0 {
 		return
 	}
@@ -57,9 +52,6 @@ func (p *poller) serveBatch() {
 	}
 	p.flushStreams(remaining)
 	p.batch = slices.Delete(p.batch, 0, len(p.batch))
-	if rest := xGap - time.Since(start); p.readsTwice && rest > 0 {
-		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(rest))), nil)
-	}
 }
 
 // readBatch reads the streams from firstIndex on. It shares a large batch with helpers.
@@ -94,5 +86,3 @@ func (p *poller) flushStreams(streams []*stream) {
 		p.serveStream(s, s.flushFrames)
 	}
 }
-
-var xGap = time.Duration(clock.X("X_GAP", 0)) * time.Microsecond

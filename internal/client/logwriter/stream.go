@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -19,8 +18,11 @@ const (
 	// recordOverhead is the usual size in bytes of a wire.GuardedRecord without its name and payload.
 	recordOverhead = 96
 	// Up to defaultBusyRecordCount writers never wait for each other's round trips.
+	defaultBusyRecordCount = 2
 	// A busy stream sends one frame in the typical latency of one, and up to maxFramesInFlight
 	// as the waiting records approach efficientRecordCount, at which a frame's own cost is small.
+	maxFramesInFlight    = 4
+	efficientRecordCount = 32
 )
 
 // stream carries the records of all of a process's databases whose logs are in one group.
@@ -183,8 +185,3 @@ func (e *streamEntry) buildWrite(entries ...*streamEntry) write {
 	}
 	return write{class: transport.ClassCommit, request: &e.request, parts: e.parts, signal: e.signal, deadline: entries[0].deadline}
 }
-
-var defaultBusyRecordCount = clock.X("X_BUSY", 2)
-var maxFramesInFlight = clock.X("X_FRAMES", 4)
-var efficientRecordCount = clock.X("X_EFF", 32)
-var xByName = clock.X("X_BYNAME", 0)

@@ -116,7 +116,7 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 // chooseNextGroup keeps the log of an empty database at home, where repair looks for the records of a bulk load.
 func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 	view := w.client.GetView()
-	if xByName == 1 || size == 0 || view.Settings.ClusterVersion < placement.MovableLogVersion {
+	if size == 0 || view.Settings.ClusterVersion < placement.MovableLogVersion {
 		return placement.HomeGroup
 	}
 	current := view.GetLogGroup(w.getLogAddress()).Index

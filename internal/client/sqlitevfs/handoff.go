@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
 
 var requestQueue = &C.picket_requests
@@ -35,7 +33,6 @@ func isHandoffEnabled() bool { return requestQueue.descriptor >= 0 }
 
 // ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
-	runtime.GOMAXPROCS(clock.X("X_PROCS", 0))
 	pool := &workerPool{
 		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
 		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),

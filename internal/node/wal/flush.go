@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
@@ -27,12 +26,10 @@ type Waiter interface {
 
 // batch is the entries of one flush.
 type batch struct {
-	start    uint64
-	data     []byte
-	waiters  []Waiter
-	extents  []extent
-	previous *batch
-	done     chan struct{}
+	start   uint64
+	data    []byte
+	waiters []Waiter
+	extents []extent
 }
 
 func (b *batch) getEnd() uint64 { return b.start + uint64(len(b.data)) }
@@ -118,18 +115,11 @@ func (l *Log) Flush() {
 // running it returns at once, and the entries are flushed in the background after that one.
 func (l *Log) writePending() (isDeferred bool) {
 	l.mutex.Lock()
-	if isEmpty := len(l.pending.data) == 0; isEmpty || l.flushCount >= max(XFlushes, 1) || l.err != nil {
+	if isEmpty := len(l.pending.data) == 0; isEmpty || l.flushing != nil || l.err != nil {
 		l.mutex.Unlock()
 		return !isEmpty
 	}
-	var previousDone chan struct{}
-	previous := l.flushing
-	if previous != nil {
-		previousDone = previous.done
-	}
 	current := l.beginFlushLocked()
-	current.previous, current.done = previous, make(chan struct{})
-	l.flushCount++
 	l.mutex.Unlock()
 
 	startTime := time.Now()
@@ -139,16 +129,8 @@ func (l *Log) writePending() (isDeferred bool) {
 		err = l.stopLog(fmt.Errorf("flush %d bytes at position %d of log %s: %w", len(current.data), current.start, l.pool.directory, err))
 	}
 
-	if previousDone != nil {
-		<-previousDone
-	}
 	l.mutex.Lock()
-	if l.flushCount--; l.flushing == current {
-		l.flushing = nil
-	} else {
-		l.flushing.previous = nil
-	}
-	close(current.done)
+	l.flushing = nil
 	if err == nil {
 		l.durableEnd = current.getEnd()
 		l.statistics.FlushCount++
@@ -199,13 +181,6 @@ func (b *batch) writeExtents() error {
 }
 
 func (l *Log) runFlusher() {
-	if XFlushes == 2 {
-		go l.runOneFlusher()
-	}
-	l.runOneFlusher()
-}
-
-func (l *Log) runOneFlusher() {
 	for {
 		select {
 		case <-l.flushSignal:
@@ -215,6 +190,3 @@ func (l *Log) runOneFlusher() {
 		}
 	}
 }
-
-// XFlushes is the number of flushes in flight. With 0 the poller writes.
-var XFlushes = clock.X("X_FLUSHES", 0)

@@ -122,7 +122,6 @@ type Log struct {
 	position Position
 	// pending receives appends while flushing, if it is not nil, is being written.
 	pending, flushing *batch
-	flushCount        int
 	freeBatches       []*batch
 	// spareTarget is the space to keep prepared beyond the reserve. It adapts to the load.
 	spareTarget uint64

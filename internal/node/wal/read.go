@@ -136,11 +136,7 @@ func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
 		l.mutex.Unlock()
 		return nil, err
 	}
-	var older *batch
-	if l.flushing != nil {
-		older = l.flushing.previous
-	}
-	for _, unflushed := range [...]*batch{l.pending, l.flushing, older} {
+	for _, unflushed := range [...]*batch{l.pending, l.flushing} {
 		if unflushed != nil && position >= unflushed.start {
 			copy(data, unflushed.data[position-unflushed.start:])
 			l.mutex.Unlock()
