@@ -36,7 +36,7 @@ test-cluster:
 
 # A longer run: make fault-check FAULT_FLAGS='-duration 1h -databases 32'
 fault-check:
-	go test -count=1 -timeout 0 -v ./test/fault -run TestPromisesUnderFaults $(FAULT_FLAGS)
+	go test -count=1 -timeout 0 -v ./test/fault -run 'Test(Promises|Streams)UnderFaults' $(FAULT_FLAGS)
 
 # For machines without Go; see docs/guarantees.md.
 fault-check-programs: build
