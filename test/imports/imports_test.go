@@ -15,9 +15,9 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "client/spillfile", "client/timing"},
+	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "platform/sysmemory", "client/spillfile", "client/timing"},
 	{"protocol/servertiming", "platform/disk", "protocol/placement", "admin/sqlitefile"},
-	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "protocol/wire", "node/wal"},
+	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/catchup", "node/walwire", "transport"},
 	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/repair", "node/shardstore/shardtest", "client/cluster"},

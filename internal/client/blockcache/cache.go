@@ -3,7 +3,7 @@
 //
 // Replacement is S3-FIFO without the ghost queue: a block enters a probation
 // queue, and moves to the protected queue only if it is used again before it
-// reaches the head. Block contents live outside the Go heap, where the garbage
+// reaches the head. Blocks and their index live outside the Go heap, where the garbage
 // collector's growth factor would double their cost.
 package blockcache
 
@@ -49,8 +49,11 @@ const (
 type Cache struct {
 	memory     *mapping
 	partitions []partition
-	// blockCount is the current capacity.
-	blockCount atomic.Int64
+	// blockCount is the current capacity, and usedCount the number of slots that have ever held a block.
+	blockCount, usedCount atomic.Int64
+	// growthMutex orders Grow and Close.
+	growthMutex sync.Mutex
+	isClosed    bool
 
 	shareOnce   sync.Once
 	sharedIndex *SharedIndex
@@ -64,7 +67,8 @@ func New(size, maxSize int64) (*Cache, error) {
 	blockCount := int(max(size, maxSize) / blockSize)
 	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
 	partitionCount := 1 << partitionBits
-	memory, err := createMapping(blockCount * blockSize)
+	entryCount, bucketCount := 1+blockCount/partitionCount, 1<<bits.Len(uint(blockCount/partitionCount-1))
+	memory, err := createMapping(blockCount*blockSize, partitionCount*entryCount, partitionCount*bucketCount)
 	if err != nil && maxSize > size {
 		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.
 	} else if err != nil {
@@ -77,18 +81,20 @@ func New(size, maxSize int64) (*Cache, error) {
 			memory:    memory.bytes[index*blockSize:],
 			stride:    partitionCount * blockSize,
 			hashShift: partitionBits,
-			buckets:   make([]int32, 1<<bits.Len(uint(blockCount/partitionCount))),
-			entries:   make([]entry, 1, 1+blockCount/partitionCount),
+			buckets:   memory.buckets[index*bucketCount:][:bucketCount],
+			entries:   memory.entries[index*entryCount:][:1:entryCount],
 		}
 	}
 	cache.Grow(size)
 	return cache, nil
 }
 
-// Grow raises the capacity toward size bytes. Calls must not overlap with each other, or follow Close.
+// Grow raises the capacity toward size bytes.
 func (c *Cache) Grow(size int64) {
-	blockCount := min(size, int64(len(c.memory.bytes))) / blockSize
-	if blockCount <= c.blockCount.Load() {
+	c.growthMutex.Lock()
+	defer c.growthMutex.Unlock()
+	blockCount := min(size, c.GetMaxSize()) / blockSize
+	if c.isClosed || blockCount <= c.blockCount.Load() {
 		return
 	}
 	c.blockCount.Store(blockCount)
@@ -98,6 +104,18 @@ func (c *Cache) Grow(size int64) {
 		p.capacity = int(blockCount) / len(c.partitions)
 		p.mutex.Unlock()
 	}
+}
+
+// GetSize returns the capacity in bytes.
+func (c *Cache) GetSize() int64 { return c.blockCount.Load() * blockSize }
+
+// GetMaxSize returns the capacity in bytes that Grow can reach.
+func (c *Cache) GetMaxSize() int64 { return int64(len(c.memory.bytes)) }
+
+// CountFreeBlocks returns about the number of new blocks that the cache can keep without evicting any.
+func (c *Cache) CountFreeBlocks() int {
+	blockCount := int(c.blockCount.Load())
+	return blockCount - blockCount%len(c.partitions) - int(c.usedCount.Load())
 }
 
 // GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
@@ -119,6 +137,9 @@ func (c *Cache) CountUnprotectedBlocks() int {
 
 // Close frees the memory. From then on the cache is empty and stores nothing.
 func (c *Cache) Close() error {
+	c.growthMutex.Lock()
+	defer c.growthMutex.Unlock()
+	c.isClosed = true
 	for index := range c.partitions {
 		p := &c.partitions[index]
 		p.mutex.Lock()
@@ -204,6 +225,9 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	if slot != noSlot {
 		p.entries[slot].priority = max(p.entries[slot].priority, priority)
 	} else {
+		if p.hasFreeSlot() {
+			c.usedCount.Add(1)
+		}
 		slot = p.allocateSlot()
 		c.memory.prefaultAfter(int(slot) * p.stride)
 		*p.findLink(key) = slot

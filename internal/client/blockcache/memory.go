@@ -3,6 +3,7 @@ package blockcache
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,21 +20,31 @@ const (
 // each block, but faulting one in can take milliseconds, so a goroutine does that in advance.
 // The kernel may refuse either, which only costs time. See journal/client-commit-path.md.
 type mapping struct {
-	bytes []byte
+	// region consists of bytes, entries and buckets.
+	region, bytes []byte
+	entries       []entry
+	buckets       []int32
 	// prefaultedEnd is the offset up to which a prefault has been started.
 	prefaultedEnd atomic.Int64
 	prefaults     sync.WaitGroup
 }
 
-func createMapping(size int) (*mapping, error) {
-	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
+	bucketOffset := size + entryCount*int(unsafe.Sizeof(entry{}))
+	regionSize := bucketOffset + bucketCount*int(unsafe.Sizeof(int32(0)))
+	region, err := unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, err
 	}
 	if size > smallPagesSize {
-		_ = unix.Madvise(bytes[smallPagesSize:], unix.MADV_HUGEPAGE)
+		_ = unix.Madvise(region[smallPagesSize:size], unix.MADV_HUGEPAGE)
 	}
-	m := &mapping{bytes: bytes}
+	_ = unix.Madvise(region[size:], unix.MADV_NOHUGEPAGE) // A small cache uses the index sparsely.
+	m := &mapping{
+		region: region, bytes: region[:size],
+		entries: unsafe.Slice((*entry)(unsafe.Pointer(&region[size])), entryCount),
+		buckets: unsafe.Slice((*int32)(unsafe.Pointer(&region[bucketOffset])), bucketCount),
+	}
 	m.prefaultedEnd.Store(smallPagesSize)
 	return m, nil
 }
@@ -49,5 +60,5 @@ func (m *mapping) prefaultAfter(offset int) {
 
 func (m *mapping) unmapMemory() error {
 	m.prefaults.Wait()
-	return unix.Munmap(m.bytes)
+	return unix.Munmap(m.region)
 }

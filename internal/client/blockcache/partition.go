@@ -55,9 +55,11 @@ func (p *partition) unlinkSlot(slot int32) {
 	*p.findLink(p.entries[slot].key) = p.entries[slot].nextInBucket
 }
 
+func (p *partition) hasFreeSlot() bool { return len(p.entries) <= p.capacity }
+
 // allocateSlot returns a slot that is in neither queue, evicting a block if necessary.
 func (p *partition) allocateSlot() int32 {
-	if len(p.entries) <= p.capacity {
+	if p.hasFreeSlot() {
 		p.entries = append(p.entries, entry{})
 		return int32(len(p.entries) - 1)
 	}

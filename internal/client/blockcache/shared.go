@@ -31,8 +31,6 @@ func (c *Cache) GetSharedIndex() *SharedIndex {
 			p.mutex.Unlock()
 			partitions[partitionIndex] = shared
 			c.pinner.Pin(shared.version)
-			c.pinner.Pin(shared.buckets)
-			c.pinner.Pin(shared.entries)
 		}
 		index.partitions = &partitions[0]
 		c.pinner.Pin(index.partitions)

@@ -48,7 +48,7 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
 static void record_prefetched_read(picket_file *file, uint64_t block) {
     picket_read_history *history = &file->state->history;
     history->prefetched_blocks[history->prefetched_count++] = block;
-    if (history->prefetched_count == PREFETCHED_READ_CAPACITY) {
+    if (history->prefetched_count >= MAX(history->deferred_count, MIN_REPORTED_READ_COUNT)) {
         CALL_FILE(file, OP_REPORT_READS);
         history->prefetched_count = 0;
     }
@@ -56,10 +56,17 @@ static void record_prefetched_read(picket_file *file, uint64_t block) {
 
 static void record_page_read(picket_read_history *history, const char *page, int size,
                              int64_t offset) {
-    if (size >= MIN_PAGE_SIZE && (*page == INTERIOR_INDEX_PAGE || *page == INTERIOR_TABLE_PAGE)) {
-        history->page_size = size;
-        history->interior_offsets[history->interior_count++ % INTERIOR_READ_CAPACITY] = offset;
+    if (size < MIN_PAGE_SIZE) {
+        return;
     }
+    if (*page == INTERIOR_INDEX_PAGE || *page == INTERIOR_TABLE_PAGE) {
+        history->interior_offsets[history->interior_count++ % INTERIOR_READ_CAPACITY] = offset;
+    } else if (*page == LEAF_INDEX_PAGE) {
+        history->index_leaf_offset = offset;
+    } else if (*page != LEAF_TABLE_PAGE) {
+        return;
+    }
+    history->page_size = size;
 }
 
 // Reads the latest committed bytes.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/btree"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -41,6 +42,7 @@ type file struct {
 	transaction *volume.Transaction // Nil unless there are uncommitted writes.
 	wal         *walHandle          // Nil in the rollback modes.
 	queueError  error               // See applyQueue.
+	prefetcher  btree.Prefetcher
 
 	lastError     error
 	lastErrorTime time.Time
@@ -85,6 +87,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 		}
 	}
 	f.reportReads()
+	f.prefetcher.PrepareRead(f.database.volume, offset)
 	switch {
 	case f.transaction != nil:
 		err = readPadded(f.transaction, data, offset)
@@ -94,7 +97,9 @@ func (f *file) read(data []byte, offset int64) (err error) {
 		f.state.has_unsynced_pages = false // In exclusive mode, this read is the only sign of a discarded cache.
 		err = readPadded(f.database.volume, data, offset)
 	}
-	f.announceChildren(data)
+	if err == nil {
+		f.recordPageRead(data, offset)
+	}
 	return err
 }
 

@@ -9,9 +9,14 @@
 
 enum {
     INITIAL_CAPACITY = 32 << 10,
-    MAX_MEMORY_SIZE = 2 << 20,   // The size of a connection's default page cache.
-    SPILL_WRITE_SIZE = 128 << 10 // Replaces MAX_MEMORY_SIZE once there is a spill file.
+    MAX_MEMORY_SIZE = 2 << 20,    // The size of a connection's default page cache.
+    SPILL_WRITE_SIZE = 128 << 10, // Replaces MAX_MEMORY_SIZE once there is a spill file.
+    MAX_SHARED_CAPACITY = 16 << 20
 };
+
+// The sum of the capacities above SPILL_WRITE_SIZE. From MAX_SHARED_CAPACITY on, files spill
+// instead of growing.
+static abi_int64 shared_capacity;
 
 static abi_int64 get_min(abi_int64 a, abi_int64 b) { return a < b ? a : b; }
 
@@ -19,6 +24,21 @@ static abi_int64 get_max(abi_int64 a, abi_int64 b) { return a > b ? a : b; }
 
 static abi_int64 get_memory_end(const picket_journal *journal) {
     return journal->memory_offset + journal->memory_size;
+}
+
+static void set_memory(picket_journal *journal, char *memory, abi_int64 capacity) {
+    abi_int64 difference =
+        get_max(capacity, SPILL_WRITE_SIZE) - get_max(journal->capacity, SPILL_WRITE_SIZE);
+    if (difference != 0) {
+        __atomic_fetch_add(&shared_capacity, difference, __ATOMIC_RELAXED);
+    }
+    journal->memory = memory;
+    journal->capacity = capacity;
+}
+
+static void free_memory(picket_journal *journal) {
+    free(journal->memory);
+    set_memory(journal, NULL, 0);
 }
 
 // The default VFS applies PRAGMA temp_store_directory and SQLITE_TMPDIR, but answers only through
@@ -72,9 +92,7 @@ static int spill_memory(picket_journal *journal) {
     }
     journal->memory_size = 0;
     if (journal->capacity > SPILL_WRITE_SIZE) {
-        free(journal->memory);
-        journal->memory = NULL;
-        journal->capacity = 0;
+        free_memory(journal);
     }
     return ABI_OK;
 }
@@ -88,8 +106,7 @@ static int grow_memory(picket_journal *journal, abi_int64 size) {
     if (memory == NULL) {
         return ABI_IOERR_NOMEM;
     }
-    journal->memory = memory;
-    journal->capacity = capacity;
+    set_memory(journal, memory, capacity);
     return ABI_OK;
 }
 
@@ -98,7 +115,7 @@ static int grow_memory(picket_journal *journal, abi_int64 size) {
 static int close_journal(abi_file *base) {
     picket_journal *journal = (picket_journal *)base;
     int discard_code = picket_discard_writes(journal->database);
-    free(journal->memory);
+    free_memory(journal);
     int close_code = close_spill(journal);
     return discard_code != ABI_OK ? discard_code : close_code;
 }
@@ -127,6 +144,9 @@ static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) 
 static bool can_extend_memory(const picket_journal *journal, int size, abi_int64 offset) {
     abi_int64 memory_end = get_memory_end(journal);
     abi_int64 max_size = journal->has_spill ? SPILL_WRITE_SIZE : MAX_MEMORY_SIZE;
+    if (LOAD(shared_capacity) >= MAX_SHARED_CAPACITY) {
+        max_size = get_min(max_size, get_max(journal->capacity, SPILL_WRITE_SIZE));
+    }
     return offset >= journal->memory_offset && offset + size <= journal->memory_offset + max_size &&
            (offset <= memory_end || memory_end == journal->size);
 }

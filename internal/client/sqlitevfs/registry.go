@@ -7,7 +7,6 @@
 package sqlitevfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,7 +142,7 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 }
 
 func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {
-	budget, err := fitBudget(int64(clientConfig.MemoryBudgetMiB) << 20)
+	budget, maxCacheSize, err := fitBudget(int64(clientConfig.MemoryBudgetMiB) << 20)
 	if err != nil {
 		return nil, err
 	}
@@ -152,8 +151,8 @@ func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, 
 	if err != nil {
 		return nil, err
 	}
-	r.memoryBudget.Add(cmp.Or(budget, volume.DefaultMemoryBudget))
-	return volume.NewManager(client, volume.Options{MemoryBudget: budget, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
+	r.memoryBudget.Add(budget)
+	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
 }
 
 // createLogger logs to stderr only if $PICKET_LOG names a level, because the streams belong to the host.

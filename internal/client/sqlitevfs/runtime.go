@@ -1,12 +1,12 @@
 package sqlitevfs
 
 import (
-	"cmp"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 )
 
 // With less garbage than minGarbageSize bytes, collections are frequent enough to set the p99.
@@ -17,20 +17,22 @@ func GetHeapGoal(liveSize int64) int64 {
 	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
 }
 
-// fitBudget returns the volume.Options.MemoryBudget for a configured one, or an error if RLIMIT_AS
-// leaves too little for it. The runtime would abort the process when its heap cannot grow.
-func fitBudget(configuredBudget int64) (int64, error) {
-	const overheadSize, growingCacheSize = 192 << 20, 4 << 30
-	budget := cmp.Or(configuredBudget, volume.DefaultMemoryBudget)
-	switch {
-	case hasAddressSpace(budget + growingCacheSize):
-		return configuredBudget, nil
-	case hasAddressSpace(budget + overheadSize):
-		return budget, nil
-	default:
-		return 0, fmt.Errorf("less than %d MiB of address space is free: raise RLIMIT_AS (ulimit -v), or lower memory_budget_mib from %d",
+// fitBudget returns the MemoryBudget and MaxCacheSize of volume.Options for a configured budget, which may be 0, or
+// an error if RLIMIT_AS leaves too little for it. The runtime would abort the process when its heap cannot grow.
+func fitBudget(configuredBudget int64) (budget, maxCacheSize int64, err error) {
+	// A cache that can grow leaves hostSize bytes of address space to the host, and three times its own.
+	const overheadSize, hostSize = 192 << 20, 3 << 30
+	if budget = configuredBudget; budget == 0 {
+		budget, maxCacheSize = volume.ComputeDefaults(sysmemory.ReadStatus().TotalSize)
+	}
+	if !hasAddressSpace(budget + overheadSize) {
+		return 0, 0, fmt.Errorf("less than %d MiB of address space is free: raise RLIMIT_AS (ulimit -v), or lower memory_budget_mib from %d",
 			(budget+overheadSize)>>20, budget>>20)
 	}
+	for maxCacheSize > 0 && !hasAddressSpace(budget+maxCacheSize+max(hostSize, 3*maxCacheSize)) {
+		maxCacheSize /= 2
+	}
+	return budget, maxCacheSize, nil
 }
 
 func hasAddressSpace(size int64) bool {

@@ -28,6 +28,9 @@ const (
 	opensWaiting = C.OPENS_WAITING
 )
 
+// reportsPerWindow is the number of times that the glue reports its reads while a scan passes one read-ahead window.
+const reportsPerWindow = 8
+
 func getAtomic(word *C.uint32_t) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(word)) }
 
 func (d *Database) publishVolume() {
@@ -105,16 +108,39 @@ func (w *sharedWAL) unlockSlot(slot int) { C.picket_unlock_slot(&w.shared.holder
 func (f *file) reportReads() {
 	history := &f.state.history
 	for index := history.interior_count - min(history.interior_count, C.INTERIOR_READ_CAPACITY); index < history.interior_count; index++ {
-		buffer := chunkPool.Get().(*chunk)
-		if page := buffer[:min(history.page_size, chunkSize)]; f.database.volume.PeekAt(page, int64(history.interior_offsets[index%C.INTERIOR_READ_CAPACITY])) {
-			f.announceChildren(page)
-		}
-		chunkPool.Put(buffer)
+		f.visitCachedPage(int64(history.interior_offsets[index%C.INTERIOR_READ_CAPACITY]), f.announceChildren)
 	}
+	if history.index_leaf_offset != 0 {
+		f.prefetcher.RecordIndexLeaf(int64(history.index_leaf_offset))
+	}
+	windowBlockCount := 0
 	for _, block := range history.prefetched_blocks[:history.prefetched_count] {
-		f.database.volume.ReportPrefetchedRead(uint64(block))
+		windowBlockCount = f.database.volume.ReportPrefetchedRead(uint64(block))
+		if f.prefetcher.IsScanning() {
+			windowBlockCount = 0
+			f.recordCachedBlock(int64(block) * C.BLOCK_SIZE)
+		}
 	}
-	history.interior_count, history.prefetched_count = 0, 0
+	// Each report is a hand-off, which a scan with a large window needs less often.
+	history.deferred_count = C.uint64_t(min(windowBlockCount/reportsPerWindow, C.PREFETCHED_READ_CAPACITY))
+	history.interior_count, history.prefetched_count, history.index_leaf_offset = 0, 0, 0
+}
+
+// recordCachedBlock passes the pages that start in the block at blockOffset to the prefetcher.
+func (f *file) recordCachedBlock(blockOffset int64) {
+	pageSize := int64(f.state.history.page_size)
+	for offset := blockOffset; pageSize > 0 && offset%pageSize == 0 && offset < blockOffset+C.BLOCK_SIZE; offset += pageSize {
+		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume, page, offset) })
+	}
+}
+
+// visitCachedPage requires that the glue has recorded a page size.
+func (f *file) visitCachedPage(offset int64, visit func(page []byte)) {
+	buffer := chunkPool.Get().(*chunk)
+	defer chunkPool.Put(buffer)
+	if page := buffer[:min(f.state.history.page_size, chunkSize)]; f.database.volume.PeekAt(page, offset) {
+		visit(page)
+	}
 }
 
 // readBlockInC is the glue's lookup in the block cache. A test file cannot call C itself.

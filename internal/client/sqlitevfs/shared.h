@@ -15,6 +15,8 @@ enum {
     // https://www.sqlite.org/fileformat2.html
     INTERIOR_INDEX_PAGE = 2,
     INTERIOR_TABLE_PAGE = 5,
+    LEAF_INDEX_PAGE = 10,
+    LEAF_TABLE_PAGE = 13,
     MIN_PAGE_SIZE = 512,
     WAL_HEADER_SIZE = 32,
     WAL_FRAME_HEADER_SIZE = 24,
@@ -98,12 +100,14 @@ typedef struct {
 } picket_queued_write;
 
 // The reads that the glue has served from the block cache, and that steer read-ahead.
-enum { INTERIOR_READ_CAPACITY = 4, PREFETCHED_READ_CAPACITY = 8 };
+enum { INTERIOR_READ_CAPACITY = 4, MIN_REPORTED_READ_COUNT = 8, PREFETCHED_READ_CAPACITY = 256 };
 typedef struct {
     uint64_t interior_count, prefetched_count;
+    uint64_t deferred_count; // Go needs no report of fewer prefetched blocks.
     int64_t page_size;
+    int64_t index_leaf_offset;                        // Of the latest one, or 0.
     int64_t interior_offsets[INTERIOR_READ_CAPACITY]; // A ring of the latest B-tree pages.
-    uint64_t prefetched_blocks[PREFETCHED_READ_CAPACITY];
+    uint32_t prefetched_blocks[PREFETCHED_READ_CAPACITY];
 } picket_read_history;
 
 // Of a file.

@@ -23,13 +23,13 @@ const (
 )
 
 // fetchBlocks reads and verifies blocks of one stripe, caches them as mode says, and passes
-// them to receive. It skips the blocks from the end of the volume on.
-func (r *reader) fetchBlocks(blocks blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
+// them to receive. It skips the blocks from the end of the volume on. The blocks outside missed count as prefetched.
+func (r *reader) fetchBlocks(blocks, missed blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
 	scratch := r.manager.blockPool.Get().(*[blockSize]byte)
 	defer r.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
-		attempt := fetch{reader: r, snapshot: r.state.memtable.takeSnapshot(blocks), mode: mode, receive: receive, scratch: scratch[:]}
+		attempt := fetch{reader: r, snapshot: r.state.memtable.takeSnapshot(blocks), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
 		r.state.mutex.Unlock()
 		err := attempt.readBlocks(blocks.first)
 		r.state.mutex.Lock()
@@ -45,6 +45,7 @@ func (r *reader) fetchBlocks(blocks blockRange, mode fetchMode, receive func(blo
 type fetch struct {
 	reader *reader
 	snapshot
+	missed  blockRange
 	mode    fetchMode
 	receive func(block uint64, content []byte)
 	scratch []byte
@@ -98,6 +99,7 @@ func (f *fetch) readReplicas() error {
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
 	}
+	r.counters.fetches.Add(1)
 	r.counters.fetchedBlocks.Add(uint64(read.BlockCount))
 	err := r.session.ReadBlocks(r.ctx, read, func(reply *wire.BlockRange) error {
 		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
@@ -137,7 +139,7 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	defer r.state.mutex.Unlock()
 	if !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block.index, f.head.LSN) {
 		priority := blockcache.UsedOnce
-		if f.mode == fetchAhead {
+		if block.index < f.missed.first || block.index >= f.missed.end {
 			priority = blockcache.Prefetched
 		}
 		r.state.cache.Put(r.state.getKey(block.index), content, priority)

@@ -3,7 +3,7 @@ package volume
 import "github.com/pumice-fleetworks/picket/internal/protocol/placement"
 
 const (
-	// DefaultMemoryBudget is the memory budget in bytes if Options sets none.
+	// DefaultMemoryBudget is the memory budget in bytes if Options sets none, and the machine has four times as much.
 	DefaultMemoryBudget = 256 << 20
 	// MaxSize is the limit in bytes of a volume.
 	MaxSize = 1 << 40
@@ -15,15 +15,19 @@ const (
 	minMemoryBudget = 256 << 10
 	// Without a configured budget the cache grows to cacheSizePerVolume for each open volume, twice SQLite's default
 	// page cache. A page that only SQLite has cached is logged whole; see journal/client-cache.md.
-	cacheSizePerVolume  = 4 << 20
-	maxDefaultCacheSize = 1 << 30
+	cacheSizePerVolume = 4 << 20
+	// The open volumes grow it to at most maxVolumeCacheSize, and misses to maxDefaultCacheSize; see cacheSizer.
+	maxVolumeCacheSize  = 1 << 30
+	maxDefaultCacheSize = 8 << 30
+	// memoryDivisor is the least ratio of the memory of the machine or the cgroup to a default budget, and to a default cache.
+	memoryDivisor = 4
 )
 
 // Limits divides a memory budget. Sizes are in bytes, and every field but
 // MaxCacheSize is positive. The measurements behind the defaults are in journal/client-cache.md
 // and journal/checkpoint-interval.md.
 type Limits struct {
-	// The cache starts at CacheSize. If MaxCacheSize is larger, it grows to that with the number of open volumes.
+	// The cache starts at CacheSize. If MaxCacheSize is larger, it grows toward that with the open volumes and the misses.
 	CacheSize, MaxCacheSize int64
 
 	// TotalMemtableSize caps the inline deltas of all volumes, large records in flight included, and MemtableSize those of one.
@@ -50,6 +54,11 @@ type Limits struct {
 	TransferBlockCount int
 	// TransferCount caps the chunk uploads, and the large batches. Read-ahead gets twice as many requests.
 	TransferCount int64
+}
+
+// ComputeDefaults returns the memory budget and the maximum cache size for a machine or cgroup with memorySize bytes.
+func ComputeDefaults(memorySize int64) (budget, maxCacheSize int64) {
+	return min(DefaultMemoryBudget, memorySize/memoryDivisor), min(maxDefaultCacheSize, memorySize/memoryDivisor)
 }
 
 // ComputeLimits returns the limits for a memory budget in bytes.

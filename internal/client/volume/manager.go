@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -26,8 +28,10 @@ const maxClosedVolumeCount = 4096
 // Options configures a Manager.
 type Options struct {
 	// MemoryBudget is the number of bytes for the block cache, memtables and
-	// transaction buffers of all volumes. 0 means DefaultMemoryBudget, with a cache that grows for many volumes.
+	// transaction buffers of all volumes. 0 means both results of ComputeDefaults.
 	MemoryBudget int64
+	// MaxCacheSize is the number of bytes to which the cache may grow beyond its part of MemoryBudget.
+	MaxCacheSize int64
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
 	Limits Limits
 	// TemporaryDirectory receives the unlinked spill files of large transactions.
@@ -44,6 +48,7 @@ type Manager struct {
 	limits             Limits
 
 	getCache        func() (*blockcache.Cache, error)
+	cacheSizer      cacheSizer
 	recentChunks    chunkCache
 	blockPool       sync.Pool
 	runPool         sync.Pool
@@ -52,9 +57,10 @@ type Manager struct {
 	partBuffers channels.FreeList
 	slabPools   slabPools
 
-	bufferedBlocks                          *semaphore.Weighted
-	uploadSlots, batchSlots, readAheadSlots *semaphore.Weighted
-	pageReadSlots                           *semaphore.Weighted
+	bufferedBlocks                            *semaphore.Weighted
+	uploadSlots, batchSlots, readAheadSlots   *semaphore.Weighted
+	pageReadSlots, neighborSlots, warmupSlots *semaphore.Weighted
+	neighborLimiter                           *rate.Limiter
 	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
 	batchQueue *semaphore.Weighted
 	// memtableSize is the memory of all memtables and large records in flight, and memtableCount the number that are not empty.
@@ -81,11 +87,14 @@ type closedVolume struct {
 
 // NewManager returns a manager that opens volumes through client.
 func NewManager(client *quorum.Client, options Options) *Manager {
-	limits := ComputeLimits(cmp.Or(options.MemoryBudget, DefaultMemoryBudget))
-	if options.MemoryBudget == 0 {
-		limits.MaxCacheSize = maxDefaultCacheSize
+	limits := options.Limits
+	if limits == (Limits{}) {
+		if options.MemoryBudget == 0 {
+			options.MemoryBudget, options.MaxCacheSize = ComputeDefaults(sysmemory.ReadStatus().TotalSize)
+		}
+		limits = ComputeLimits(options.MemoryBudget)
+		limits.MaxCacheSize = options.MaxCacheSize
 	}
-	limits = cmp.Or(options.Limits, limits)
 	return &Manager{
 		client:              client,
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
@@ -102,6 +111,10 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		batchQueue:          semaphore.NewWeighted(1),
 		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
 		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
+		neighborSlots:       semaphore.NewWeighted(maxNeighborRequestCount),
+		warmupSlots:         semaphore.NewWeighted(maxWarmupRequestCount),
+		neighborLimiter:     rate.NewLimiter(neighborBlockRate, neighborBlockBurst),
+		cacheSizer:          cacheSizer{readMemory: sysmemory.ReadStatus},
 		closedVolumesByName: map[string]*list.Element{},
 	}
 }
@@ -138,7 +151,7 @@ func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if openCount := m.openCount.Add(difference); !m.isClosed {
-		cache.Grow(openCount * cacheSizePerVolume)
+		cache.Grow(min(openCount*cacheSizePerVolume, maxVolumeCacheSize))
 	}
 }
 

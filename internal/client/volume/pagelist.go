@@ -102,14 +102,14 @@ func (r *readAhead) fillListWindowLocked(list *pageList) {
 		return
 	}
 	// The windows of all volumes must fit in the cache together.
-	cacheShare := r.state.cache.GetProbationBlockCount() / int(max(r.manager.openCount.Load(), 1)) / list.getBlocks(list.listIndex).getCount()
+	cacheShare := r.getCacheShare() / list.getBlocks(list.listIndex).getCount()
 	for window := min(windowGrowth*list.readCount, maxListWindow, cacheShare); list.requestedCount < window; list.requestedCount++ {
 		listIndex := list.listIndex + list.direction*(list.requestedCount+1)
 		if !list.hasListIndex(listIndex) {
 			return
 		}
 		blocks := list.getBlocks(listIndex)
-		if r.state.cache.Contains(r.state.getKey(blocks.first)) || r.findRequestLocked(blocks.first) != nil {
+		if r.isCachedOrRequestedLocked(blocks.first) {
 			continue
 		}
 		blocks.end = min(blocks.end, r.findTransfer(blocks.first).end)

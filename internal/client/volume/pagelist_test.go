@@ -72,6 +72,7 @@ func TestScanOfPageListRequestsEvictedWindowAgain(t *testing.T) {
 func TestPointReadsInPageListDoNotReadAhead(t *testing.T) {
 	runWithScatteredPages(t, blockSize, func(t *testing.T, v *Volume, pages []uint32, readPage func(uint32)) {
 		const readCount = 50
+		disableNeighbors(v)
 		for _, position := range rand.New(rand.NewPCG(2, 2)).Perm(len(pages))[:readCount] {
 			readPage(pages[position])
 		}

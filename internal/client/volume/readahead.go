@@ -34,7 +34,13 @@ type readAhead struct {
 	ascendingScans, descendingScans scanList
 	// pageLists is ordered by last use, newest first.
 	pageLists [pageListCount]pageList
-	requests  []*readAheadRequest
+	span      missSpan
+	misses    missHistory
+	// warmupBlocks are those that startWarmupLocked has yet to request.
+	warmupBlocks []uint64
+	// expectedBlocks were requested for one row, so their reads are no sign of a sequential scan.
+	expectedBlocks blockRange
+	requests       []*readAheadRequest
 }
 
 // scanList is ordered by last use, newest first.
@@ -90,13 +96,47 @@ func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
 	return &l[0]
 }
 
-// advanceScans records a read and, if it is part of a scan, requests the blocks that follow.
-func (r *readAhead) advanceScans(blocks blockRange, isMiss bool) {
+// recordPrefetchedRead takes the first read of a prefetched block, and returns the result of advanceScansLocked.
+func (r *readAhead) recordPrefetchedRead(block uint64) (windowBlockCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.fillWindowLocked(r.ascendingScans.recordRead(blocks, isMiss), keepBlocks)
-	r.fillWindowLocked(r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss), mirrorBlocks)
+	r.misses.addCredit()
+	if r.span.recordRead(block, false); r.expectedBlocks.first <= block && block < r.expectedBlocks.end {
+		r.advanceListScanLocked(block, false)
+		return 0
+	}
+	return r.advanceScansLocked(blockRange{block, block + 1}, false)
+}
+
+// recordMiss starts the read-ahead that a miss calls for, and returns the blocks that the caller should request.
+func (r *readAhead) recordMiss(blocks blockRange) blockRange {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.span.recordRead(blocks.first, true)
+	if r.advanceScansLocked(blocks, true) > 0 {
+		return blocks
+	}
+	r.fetchNeighborsLocked(blocks.first)
+	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.first))
+	r.manager.cacheSizer.reserveBlocks(r.state.cache, r.expectedBlocks.getCount())
+	return r.expectedBlocks
+}
+
+// forgetMisses follows the loss of the cached blocks.
+func (r *readAhead) forgetMisses() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.span, r.misses, r.expectedBlocks = missSpan{}, missHistory{}, blockRange{}
+}
+
+// advanceScansLocked records a read and, if it is part of a scan, requests the blocks that follow.
+// It returns the window of a sequential scan, or 0.
+func (r *readAhead) advanceScansLocked(blocks blockRange, isMiss bool) (windowBlockCount int) {
+	ascending, descending := r.ascendingScans.recordRead(blocks, isMiss), r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss)
+	r.fillWindowLocked(ascending, keepBlocks)
+	r.fillWindowLocked(descending, mirrorBlocks)
 	r.advanceListScanLocked(blocks.first, isMiss)
+	return int(max(ascending.window, descending.window))
 }
 
 // fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
@@ -123,10 +163,18 @@ func (r *readAhead) startReadAheadLocked(blocks blockRange, slots *semaphore.Wei
 	if !slots.TryAcquire(1) {
 		return false
 	}
+	go r.runReadAhead(r.addRequestLocked(blocks), slots)
+	return true
+}
+
+func (r *readAhead) addRequestLocked(blocks blockRange) *readAheadRequest {
 	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
 	r.requests = append(r.requests, request)
-	go r.runReadAhead(request, slots)
-	return true
+	return request
+}
+
+func (r *readAhead) isCachedOrRequestedLocked(block uint64) bool {
+	return r.state.cache.Contains(r.state.getKey(block)) || r.findRequestLocked(block) != nil
 }
 
 func (r *readAhead) prefetchBlocks(blocks blockRange) (err error) {
@@ -137,15 +185,25 @@ func (r *readAhead) prefetchBlocks(blocks blockRange) (err error) {
 	for blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.end-1)) {
 		blocks.end--
 	}
-	return r.reader.fetchBlocks(blocks, fetchAhead, func(uint64, []byte) {})
+	return r.reader.fetchBlocks(blocks, blockRange{}, fetchAhead, func(uint64, []byte) {})
 }
 
 func (r *readAhead) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
+	r.fetchRequest(request)
+	slots.Release(1)
+	r.finishRequest(request)
+}
+
+func (r *readAhead) fetchRequest(request *readAheadRequest) (isFetched bool) {
 	// A read that needs one of these blocks fetches it again and reports the error.
-	if err := r.prefetchBlocks(request.blocks); err != nil {
+	err := r.prefetchBlocks(request.blocks)
+	if err != nil {
 		r.manager.logger.Debug("read-ahead failed", "database", r.name, "block", request.blocks.first, "error", err)
 	}
-	slots.Release(1)
+	return err == nil
+}
+
+func (r *readAhead) finishRequest(request *readAheadRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requests = slices.DeleteFunc(r.requests, func(other *readAheadRequest) bool { return other == request })

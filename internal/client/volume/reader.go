@@ -19,7 +19,7 @@ type reader struct {
 
 func newReader(d *database, state *committedState) *reader {
 	r := &reader{database: d, state: state}
-	r.readAhead = readAhead{database: d, state: state, reader: r}
+	r.readAhead = readAhead{database: d, state: state, reader: r, warmupBlocks: state.memtable.listChangedBlocks()}
 	return r
 }
 
@@ -72,25 +72,27 @@ func (r *reader) readCached(part segment) bool {
 	}
 	r.counters.cacheHits.Add(1)
 	if priority == blockcache.Prefetched {
-		r.readAhead.advanceScans(blockRange{part.block, part.block + 1}, false)
+		r.readAhead.recordPrefetchedRead(part.block)
 	}
 	return true
 }
 
 // readMissing fills the segments of consecutive blocks that one request can fetch.
 func (r *reader) readMissing(parts []segment, mode fetchMode) error {
-	blocks := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
+	missed := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
+	blocks := missed
 	if mode != fetchUncached {
-		r.readAhead.advanceScans(blocks, true)
+		blocks = r.readAhead.recordMiss(missed)
 	}
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.
 	}
-	if blocks.first == 0 {
+	if missed.first == 0 {
 		blocks.end = max(blocks.end, min(headBlockCount, r.findTransfer(0).end))
+		missed = blocks
 	}
-	err := r.fetchBlocks(blocks, mode, func(block uint64, content []byte) {
-		if index := int(block - blocks.first); index < len(parts) {
+	err := r.fetchBlocks(blocks, missed, mode, func(block uint64, content []byte) {
+		if index := int(block - missed.first); 0 <= index && index < len(parts) {
 			parts[index].copyFrom(content)
 			parts[index].data = nil
 		}

@@ -30,6 +30,7 @@ func (v *Volume) PeekAt(p []byte, offset int64) bool {
 }
 
 // ReportPrefetchedRead continues read-ahead after the first read of a prefetched block through SharedState.
-func (v *Volume) ReportPrefetchedRead(block uint64) {
-	v.reader.readAhead.advanceScans(blockRange{block, block + 1}, false)
+// It returns the window in blocks of the sequential scan that the read continues, or 0.
+func (v *Volume) ReportPrefetchedRead(block uint64) (windowBlockCount int) {
+	return v.reader.readAhead.recordPrefetchedRead(block)
 }

@@ -36,12 +36,14 @@ type Status struct {
 	CacheMissCount       uint64 `json:"cache_misses"`
 	// FetchedBlockCount counts the blocks requested from stripes, read-ahead included.
 	FetchedBlockCount uint64 `json:"fetched_blocks"`
+	// FetchCount counts the requests for those blocks.
+	FetchCount uint64 `json:"fetches"`
 }
 
 type counters struct {
 	commits, throttledCommits, recordBytes, chunkBytes atomic.Uint64
 	checkpoints, checkpointBytes                       atomic.Uint64
-	cacheHits, cacheMisses, fetchedBlocks              atomic.Uint64
+	cacheHits, cacheMisses, fetchedBlocks, fetches     atomic.Uint64
 }
 
 // GetStatus returns the volume's status without contacting the cluster.
@@ -66,6 +68,7 @@ func (v *Volume) GetStatus() Status {
 		CacheHitCount:        v.counters.cacheHits.Load(),
 		CacheMissCount:       v.counters.cacheMisses.Load(),
 		FetchedBlockCount:    v.counters.fetchedBlocks.Load(),
+		FetchCount:           v.counters.fetches.Load(),
 	}
 	v.state.mutex.Lock()
 	defer v.state.mutex.Unlock()

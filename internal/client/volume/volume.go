@@ -16,7 +16,7 @@
 //  3. logwriter.Writer.lock is held from the choice of a record's LSN to its quorum.
 //  4. A connection's read lock in package transport is held while a reply completes its request.
 //  5. logwriter's round.mutex counts the replies. committedState.mutex installs the record after 3 is released.
-//     readAhead.mutex belongs here too. No goroutine holds two of these.
+//     readAhead.mutex belongs here too. No goroutine holds two of these. cacheSizer.mutex follows readAhead.mutex.
 //  6. The leaves: a partition of the block cache, a spill file, layer.linkMutex, logwriter's stream, Streams and
 //     positions, lease.Lease and lease.Manager, and cluster's Client, AppendHealth and TransferLimiter.
 //
@@ -76,7 +76,10 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 func (v *Volume) GetSize() int64 { return v.state.getSize() }
 
 // DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
-func (v *Volume) DropCache() { v.state.dropCache() }
+func (v *Volume) DropCache() {
+	v.state.dropCache()
+	v.reader.readAhead.forgetMisses()
+}
 
 // CheckLease returns nil if this volume owns the database, so that its reads are current.
 func (v *Volume) CheckLease() error {

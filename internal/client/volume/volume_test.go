@@ -290,6 +290,7 @@ func TestScanReadsAheadAndPointReadsDoNot(t *testing.T) {
 		}
 
 		v = takeOverVolume(t, cluster)
+		disableNeighbors(v)
 		for _, block := range rand.New(rand.NewPCG(1, 1)).Perm(blockCount)[:50] {
 			readBlock(block)
 		}

@@ -1,0 +1,82 @@
+package btree
+
+// Source is the committed content of a database. volume.Volume documents the methods.
+type Source interface {
+	PeekAt(p []byte, offset int64) bool
+	PrefetchAt(p []byte, offset int64) bool
+	StartPrefetch(offset, size int64)
+	StartLookup(lookUp func()) bool
+	GetLookupWindow(pageSize int) int
+}
+
+// Prefetcher follows the reads of one connection, and prefetches overflow chains and the rows
+// of scans through an index. The zero value is ready. It is not safe for concurrent use.
+type Prefetcher struct {
+	// indexLeafOffset is that of the last index leaf, until the next table leaf that continues no scan. Else it is 0.
+	indexLeafOffset int64
+	// scans is ordered by last use, newest first. The second lets a scan outlast the lookups of a join.
+	scans       [2]indexScan
+	spareRowIDs []int64
+	// unmatchedCount is the number of table leaves since the last one of a scan.
+	unmatchedCount int
+	// chains are those of the last table leaf.
+	chains []overflowChain
+}
+
+// PrepareRead precedes the read of the page at offset. If that starts an overflow chain, it requests the chain.
+func (p *Prefetcher) PrepareRead(source Source, offset int64) {
+	for _, chain := range p.chains {
+		if chain.offset == offset {
+			source.StartPrefetch(offset, chain.size)
+		}
+	}
+}
+
+// RecordIndexLeaf is RecordPage for an index leaf whose content is in the cache.
+func (p *Prefetcher) RecordIndexLeaf(offset int64) { p.indexLeafOffset = offset }
+
+// IsScanning reports whether RecordPage needs the prefetched pages too, and not only the missed ones.
+func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.scans[1].rootIndex != 0 }
+
+// RecordPage follows the read of a page of at least 512 bytes.
+func (p *Prefetcher) RecordPage(source Source, content []byte, offset int64) {
+	switch current := (page{content: content}); {
+	case current.getType() == leafIndexType:
+		p.RecordIndexLeaf(offset)
+	case current.getType() == leafTableType && current.countCells() > 0:
+		p.chains = current.appendOverflowChains(p.chains[:0])
+		var rows rowIDRange
+		rows.first, _, _ = current.parseRow(0)
+		rows.last, _, _ = current.parseRow(current.countCells() - 1)
+		if p.advanceScans(treeReader{source.PeekAt, len(content)}, rows) {
+			p.unmatchedCount = 0
+			p.scans[0].startLookups(source, len(content), uint32(offset/int64(len(content))))
+		} else if p.unmatchedCount++; p.unmatchedCount == maxScanGap {
+			clear(p.scans[:])
+		}
+	}
+}
+
+// advanceScans reports whether rows continue or start a scan, which is then the first.
+func (p *Prefetcher) advanceScans(cached treeReader, rows rowIDRange) (isFound bool) {
+	for index := range p.scans {
+		if p.scans[index].continueScan(rows) {
+			p.scans[0], p.scans[index] = p.scans[index], p.scans[0]
+			return true
+		}
+	}
+	if p.indexLeafOffset == 0 {
+		return false
+	}
+	p.spareRowIDs = p.spareRowIDs[:0]
+	cached.visitPage(uint32(p.indexLeafOffset/int64(cached.pageSize)), func(leaf page) { p.spareRowIDs = leaf.appendRowIDs(p.spareRowIDs) })
+	started, isFound := startScan(p.spareRowIDs, rows, &p.scans[0])
+	if isFound {
+		p.spareRowIDs, p.scans = p.scans[1].rowIDs, [...]indexScan{started, p.scans[0]}
+	}
+	// Between two index leaves a scan reads the row of an interior entry, which may be reported after the second leaf.
+	if isFound || !p.IsScanning() {
+		p.indexLeafOffset = 0
+	}
+	return isFound
+}

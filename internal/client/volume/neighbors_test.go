@@ -1,0 +1,117 @@
+package volume
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+const coldBlockCount = 8192
+
+// disableNeighbors exhausts the rate limit of v's process.
+func disableNeighbors(v *Volume) { v.manager.neighborLimiter = rate.NewLimiter(0, 0) }
+
+// runWithColdVolumes gives test a function that opens a volume of coldBlockCount blocks in a new process.
+func runWithColdVolumes(t *testing.T, test func(t *testing.T, openVolume func(Limits) *Volume)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newModelCluster(t, 0, placement.Layout{GroupCount: 1, StripeBlockCount: 1024, ShardCount: 4})
+		openVolume := func(limits Limits) *Volume { return openTestVolume(t, cluster, startManager(t, limits)) }
+		v := openVolume(Limits{})
+		commitBytes(t, v, generateBytes(1, coldBlockCount*blockSize), 0)
+		closeVolume(t, v)
+		test(t, openVolume)
+	})
+}
+
+func listRandomBlocks(count, blockCount int) []int {
+	return rand.New(rand.NewPCG(1, 1)).Perm(blockCount)[:count]
+}
+
+func readRandomBlocks(t *testing.T, v *Volume, readCount, blockCount int) Status {
+	for _, block := range listRandomBlocks(readCount, blockCount) {
+		_, err := v.ReadAt(make([]byte, blockSize), int64(block)*blockSize)
+		require.NoError(t, err)
+		synctest.Wait()
+	}
+	return v.GetStatus()
+}
+
+func TestNeighborsAreFetchedWithinLimits(t *testing.T) {
+	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
+		status := readRandomBlocks(t, openVolume(Limits{}), 300, 3000)
+		require.Less(t, status.FetchCount, uint64(70), "300 of 3,000 adjacent blocks")
+
+		status = readRandomBlocks(t, openVolume(Limits{}), minNeighborMissCount-1, 3000)
+		require.EqualValues(t, minNeighborMissCount-1, status.FetchedBlockCount, "one query")
+
+		status = readRandomBlocks(t, openVolume(Limits{}), 60, coldBlockCount)
+		require.LessOrEqual(t, status.FetchedBlockCount, uint64(60*(1+neighborBlocksPerRead)), "the limit for each read")
+
+		v := openVolume(Limits{})
+		v.manager.neighborLimiter = rate.NewLimiter(1, 512)
+		status = readRandomBlocks(t, v, 300, coldBlockCount)
+		require.Equal(t, status.CacheMissCount+2, status.FetchCount, "the limit of the process")
+
+		v = openVolume(ComputeLimits(4 << 20))
+		initial := readRandomBlocks(t, v, coldBlockCount, coldBlockCount)
+		status = readRandomBlocks(t, v, 1000, coldBlockCount)
+		require.Equal(t, status.CacheMissCount-initial.CacheMissCount, status.FetchCount-initial.FetchCount, "a full cache")
+	})
+}
+
+func TestTakeoverFetchesRecentlyChangedBlocks(t *testing.T) {
+	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
+		const hotBlockCount = 300
+		limits := ComputeLimits(DefaultMemoryBudget)
+		limits.TransferBlockCount = 1 // No miss has neighbors.
+		previous := openVolume(limits)
+		for _, block := range listRandomBlocks(hotBlockCount, coldBlockCount) {
+			commitBytes(t, previous, []byte("changed"), int64(block)*blockSize)
+		}
+		status := readRandomBlocks(t, openVolume(limits), 3, coldBlockCount)
+		require.EqualValues(t, 3, status.FetchCount, "one query")
+
+		status = readRandomBlocks(t, openVolume(limits), hotBlockCount, coldBlockCount)
+		require.EqualValues(t, minNeighborMissCount, status.CacheMissCount)
+
+		v := openVolume(limits)
+		v.manager.neighborLimiter = rate.NewLimiter(1, 50*warmupRequestCost)
+		status = readRandomBlocks(t, v, minNeighborMissCount, coldBlockCount)
+		require.EqualValues(t, minNeighborMissCount+50, status.FetchCount, "the limit of the process")
+	})
+}
+
+func TestCacheGrowsWithMissesWhileMemoryIsAvailable(t *testing.T) {
+	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
+		const memorySize, processCount = 128 << 20, 4
+		limits := ComputeLimits(4 << 20)
+		limits.CacheSize, limits.MaxCacheSize = cacheSizePerVolume, memorySize
+		v := openVolume(limits)
+		checkContent(t, v, generateBytes(1, coldBlockCount*blockSize))
+		require.Equal(t, limits.CacheSize, v.state.cache.GetSize(), "a scan")
+
+		var otherSize int64
+		for processIndex := range processCount {
+			v = openVolume(limits)
+			v.manager.cacheSizer.readMemory = func() sysmemory.Status {
+				return sysmemory.Status{TotalSize: memorySize, AvailableSize: memorySize - otherSize - v.state.cache.GetSize()}
+			}
+			readRandomBlocks(t, v, coldBlockCount, coldBlockCount)
+			if otherSize += v.state.cache.GetSize(); processIndex == 0 {
+				require.InEpsilon(t, coldBlockCount*blockSize, otherSize, 0.5)
+			}
+		}
+		require.LessOrEqual(t, otherSize, memorySize/2+processCount*limits.CacheSize)
+	})
+}
+
+func TestDefaultsFitSmallMemory(t *testing.T) {
+	budget, maxCacheSize := ComputeDefaults(256 << 20)
+	require.Equal(t, []int64{64 << 20, 64 << 20}, []int64{budget, maxCacheSize})
+}

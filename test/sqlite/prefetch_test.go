@@ -1,0 +1,82 @@
+package sqlite_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// smallBudgetMiB leaves the cache almost no room for the neighbors of misses.
+const smallBudgetMiB = 4
+
+type readCounts struct {
+	MissCount         int `json:"cache_misses"`
+	FetchedBlockCount int `json:"fetched_blocks"`
+}
+
+// countColdReads runs statement in a new process. Each miss is a round trip that it waits for.
+func countColdReads(t *testing.T, cluster *harness.Cluster, budgetMiB int, database, statement, expected string) (counts readCounts) {
+	t.Helper()
+	clientConfig := cluster.LoadClientConfig()
+	clientConfig.MemoryBudgetMiB = budgetMiB
+	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Extension, Database: database, ConfigPath: cluster.SaveClientConfig(clientConfig)})
+	client.ExpectOutput(statement, expected)
+	require.NoError(t, json.Unmarshal([]byte(client.MustExecute("PRAGMA picket_status")), &counts))
+	client.MustClose()
+	t.Logf("%s: %+v", statement, counts)
+	return counts
+}
+
+func formatSeries(count int) string {
+	return fmt.Sprintf("WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM series WHERE i < %d) ", count)
+}
+
+func fillDatabase(cluster *harness.Cluster, database string, statements ...string) {
+	client := cluster.StartClient(harness.Extension, database)
+	client.MustExecute(statements...)
+	client.MustClose()
+}
+
+func TestScanThroughIndexPrefetchesRows(t *testing.T) {
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		fillDatabase(cluster, journalMode, "PRAGMA journal_mode="+journalMode, createItems, insertItems("item", 1000, 100),
+			"CREATE TABLE event(id INTEGER PRIMARY KEY, key, value)",
+			formatSeries(40000)+"INSERT INTO event SELECT i, i*7919 % 40009, zeroblob(900) FROM series", "CREATE INDEX by_key ON event(key)")
+		for _, order := range []string{"ASC", "DESC"} {
+			const rowCount = 2000
+			scan := fmt.Sprintf("SELECT sum(length(value)) FROM (SELECT value FROM event WHERE key BETWEEN 9000 AND 30000 ORDER BY key %s LIMIT %d)", order, rowCount)
+			counts := countColdReads(t, cluster, smallBudgetMiB, journalMode, scan, fmt.Sprint(rowCount*900))
+			require.Less(t, counts.MissCount, rowCount/10)
+			require.Less(t, counts.FetchedBlockCount, rowCount*3/2)
+		}
+		counts := countColdReads(t, cluster, smallBudgetMiB, journalMode, "SELECT length(value) FROM event WHERE key = 7919", "900")
+		require.Less(t, counts.FetchedBlockCount, 12)
+	})
+}
+
+func TestOverflowChainIsFetchedAtOnce(t *testing.T) {
+	cluster := startCluster(t)
+	for valueSize, rowCount := range map[int]int{10_000: 4001, 100_000: 401} {
+		const readCount = 200
+		database := fmt.Sprint("blobs", valueSize)
+		fillDatabase(cluster, database, createItems, formatSeries(rowCount)+fmt.Sprintf("INSERT INTO item SELECT i, randomblob(%d) FROM series", valueSize))
+		query := formatSeries(readCount) + fmt.Sprintf("SELECT sum(length(hex(value))) FROM series CROSS JOIN item ON id = 1 + i*i*7919 %% %d", rowCount)
+		counts := countColdReads(t, cluster, smallBudgetMiB, database, query, fmt.Sprint(2*readCount*valueSize))
+		require.Less(t, counts.MissCount, readCount*12/10)
+		require.Less(t, counts.FetchedBlockCount, readCount*(2*valueSize/4096+8))
+	}
+}
+
+func TestFirstWideTransactionFetchesNeighbors(t *testing.T) {
+	cluster := startCluster(t)
+	fillDatabase(cluster, "wide", createItems, insertItems("item", 12007, 900))
+	update := formatSeries(300) + "UPDATE item SET value = upper(value) WHERE id IN (SELECT i*i*7919 % 12007 FROM series)"
+	require.Less(t, countColdReads(t, cluster, 0, "wide", update, "").MissCount, 60)
+	query := formatSeries(300) + "SELECT count(value) FROM series CROSS JOIN item ON id = i*i*7919 % 12007"
+	require.Less(t, countColdReads(t, cluster, 0, "wide", query, "300").MissCount, 75)
+}
