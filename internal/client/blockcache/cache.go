@@ -21,6 +21,8 @@ const (
 	blockSize         = placement.BlockSize
 	maxPartitionCount = 64
 	minPartitionSize  = 64
+	// maxGrowthBucketCount caps the buckets that only growth would need. A small cache touches all their pages too.
+	maxGrowthBucketCount = 1 << 19
 	// probationDivisor is the ratio of the capacity to the probation queue's guaranteed share.
 	probationDivisor = 4
 )
@@ -67,7 +69,7 @@ func New(size, maxSize int64) (*Cache, error) {
 	blockCount := int(max(size, maxSize) / blockSize)
 	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
 	partitionCount := 1 << partitionBits
-	entryCount, bucketCount := 1+blockCount/partitionCount, 1<<bits.Len(uint(blockCount/partitionCount-1))
+	entryCount, bucketCount := 1+blockCount/partitionCount, 1<<bits.Len(uint(min(blockCount, max(int(size/blockSize), maxGrowthBucketCount))/partitionCount-1))
 	memory, err := createMapping(blockCount*blockSize, partitionCount*entryCount, partitionCount*bucketCount)
 	if err != nil && maxSize > size {
 		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.

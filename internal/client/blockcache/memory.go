@@ -9,18 +9,19 @@ import (
 )
 
 const (
+	bucketSize   = int(unsafe.Sizeof(int32(0)))
 	hugePageSize = 2 << 20
 	// smallPagesSize is the start of the mapping that has no huge pages, so that a small database stays cheap.
 	smallPagesSize = 4 * hugePageSize
-	// prefaultDistance is how far the committed memory runs ahead of the used memory.
-	prefaultDistance = 2 * hugePageSize
+	// The committed memory runs ahead of the used memory by a quarter of that, within these limits.
+	minPrefaultDistance, maxPrefaultDistance = 2 * hugePageSize, 6 * hugePageSize
 )
 
 // mapping is anonymous memory that is used from its start. Huge pages save a commit a TLB miss for
 // each block, but faulting one in can take milliseconds, so a goroutine does that in advance.
 // The kernel may refuse either, which only costs time. See journal/client-commit-path.md.
 type mapping struct {
-	// region consists of bytes, entries and buckets.
+	// region consists of bytes, buckets and entries.
 	region, bytes []byte
 	entries       []entry
 	buckets       []int32
@@ -30,8 +31,8 @@ type mapping struct {
 }
 
 func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
-	bucketOffset := size + entryCount*int(unsafe.Sizeof(entry{}))
-	regionSize := bucketOffset + bucketCount*int(unsafe.Sizeof(int32(0)))
+	entryOffset := size + (bucketCount+bucketCount%2)*bucketSize // An entry is aligned to two buckets.
+	regionSize := entryOffset + entryCount*int(unsafe.Sizeof(entry{}))
 	region, err := unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, err
@@ -42,8 +43,8 @@ func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
 	_ = unix.Madvise(region[size:], unix.MADV_NOHUGEPAGE) // A small cache uses the index sparsely.
 	m := &mapping{
 		region: region, bytes: region[:size],
-		entries: unsafe.Slice((*entry)(unsafe.Pointer(&region[size])), entryCount),
-		buckets: unsafe.Slice((*int32)(unsafe.Pointer(&region[bucketOffset])), bucketCount),
+		entries: unsafe.Slice((*entry)(unsafe.Pointer(&region[entryOffset])), entryCount),
+		buckets: unsafe.Slice((*int32)(unsafe.Pointer(&region[size])), bucketCount),
 	}
 	m.prefaultedEnd.Store(smallPagesSize)
 	return m, nil
@@ -53,9 +54,18 @@ func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
 func (m *mapping) prefaultAfter(offset int) {
 	start := m.prefaultedEnd.Load()
 	end := min(start+hugePageSize, int64(len(m.bytes)))
-	if int64(offset)+prefaultDistance > start && start < end && m.prefaultedEnd.CompareAndSwap(start, end) {
-		m.prefaults.Go(func() { _ = unix.Madvise(m.bytes[start:end], unix.MADV_POPULATE_WRITE) })
+	distance := min(max(offset/4, minPrefaultDistance), maxPrefaultDistance)
+	if int64(offset+distance) > start && start < end && m.prefaultedEnd.CompareAndSwap(start, end) {
+		m.startPrefault(m.bytes[start:end])
+		if start == smallPagesSize {
+			// A bucket is read before it is written, so each of their pages would take two faults and a TLB shootdown.
+			m.startPrefault(m.region[len(m.bytes):][:len(m.buckets)*bucketSize])
+		}
 	}
+}
+
+func (m *mapping) startPrefault(part []byte) {
+	m.prefaults.Go(func() { _ = unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
 }
 
 func (m *mapping) unmapMemory() error {

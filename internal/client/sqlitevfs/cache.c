@@ -1,4 +1,5 @@
 // Reads that the block cache serves without a call into Go.
+#include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 
@@ -45,13 +46,42 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
     return BLOCK_MISSING;
 }
 
+struct picket_scan_report {
+    picket_request request;
+    uint64_t deferred_count; // The result.
+    uint32_t blocks[PREFETCHED_READ_CAPACITY];
+};
+
+void picket_finish_scan_report(picket_file *file) {
+    if (file->scan_report != NULL) {
+        picket_finish_call(&file->scan_report->request);
+        file->state->history.deferred_count = file->scan_report->deferred_count;
+        free(file->scan_report);
+        file->scan_report = NULL;
+    }
+}
+
+// A sequential scan does not wait for its reports, since each would cost it two wake-ups.
 static void record_prefetched_read(picket_file *file, uint64_t block) {
     picket_read_history *history = &file->state->history;
     history->prefetched_blocks[history->prefetched_count++] = block;
-    if (history->prefetched_count >= MAX(history->deferred_count, MIN_REPORTED_READ_COUNT)) {
-        CALL_FILE(file, OP_REPORT_READS);
-        history->prefetched_count = 0;
+    if (history->prefetched_count < MAX(history->deferred_count, MIN_REPORTED_READ_COUNT)) {
+        return;
     }
+    picket_finish_scan_report(file);
+    struct picket_scan_report *report =
+        history->deferred_count >= MIN_REPORTED_READ_COUNT ? calloc(1, sizeof *report) : NULL;
+    if (report == NULL) {
+        CALL_FILE(file, OP_REPORT_READS);
+    } else {
+        memcpy(report->blocks, history->prefetched_blocks, sizeof report->blocks);
+        report->request.call =
+            (picket_call){OP_REPORT_SCAN, .handle = file->state->handle, .data = report->blocks,
+                          .size = history->prefetched_count, .output = &report->deferred_count};
+        file->scan_report = report;
+        picket_start_call(&report->request);
+    }
+    history->prefetched_count = 0;
 }
 
 static void record_page_read(picket_read_history *history, const char *page, int size,
@@ -83,6 +113,7 @@ static bool read_volume(picket_file *file, char *data, int size, int64_t offset)
             volume->cache, LOAD(*volume->cache_namespace), data + start, part_size, offset + start);
         if (status == BLOCK_MISSING) {
             __atomic_fetch_sub(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
+            picket_finish_scan_report(file); // Go must see the reads in order.
             return false;
         }
         if (status == BLOCK_PREFETCHED) {

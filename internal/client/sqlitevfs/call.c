@@ -97,6 +97,19 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     return request.code;
 }
 
+// Starts a call that runs beside its thread until picket_finish_call. request is zero except for
+// call.
+void picket_start_call(picket_request *request) {
+    if (picket_requests.descriptor < 0) {
+        picketServeRequest(request);
+        request->state = REQUEST_COMPLETE;
+    } else {
+        submit_request(request);
+    }
+}
+
+void picket_finish_call(picket_request *request) { wait_for_completion(request, 0); }
+
 // Reports whether the glue may answer a call from the state in shared.h.
 bool picket_may_bypass_go(const picket_file *file) {
     return !picket_is_forked(NULL) && !file->state->needs_go &&

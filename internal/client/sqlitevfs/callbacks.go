@@ -135,6 +135,12 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.reportReads()
 		return nil
 	}),
+	// This runs beside the connection's other calls, so it may not use the file's state.
+	C.OP_REPORT_SCAN: {errorCode: C.ABI_IOERR, serve: func(r *request) error {
+		blocks := unsafe.Slice((*C.uint32_t)(r.call.data), r.call.size)
+		setOutput(r, openFiles.getValue(uintptr(r.call.handle)).database.reportPrefetchedReads(blocks))
+		return nil
+	}},
 	C.OP_RUN_PRAGMA: handleFile(C.ABI_ERROR, func(f *file, r *request) error {
 		text, err := f.runPragma(r.getText())
 		if err != nil {

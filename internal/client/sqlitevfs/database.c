@@ -60,6 +60,7 @@ static int close_database(abi_file *base) {
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
     picket_unlock_database(base, ABI_LOCK_NONE);
+    picket_finish_scan_report(file);
     void *queue = file->state->queue;
     int code = CALL_FILE(file, OP_CLOSE);
     free(queue);

@@ -45,6 +45,7 @@ typedef struct picket_file {
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     int queue_capacity;
     picket_write_filter written;
+    struct picket_scan_report *scan_report; // NULL unless Go may be serving one.
 } picket_file;
 
 // Returns a file's picket_file, also through a VFS that wraps this one.
@@ -109,6 +110,8 @@ typedef struct {
 
 // call.c
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
+void picket_start_call(picket_request *request);
+void picket_finish_call(picket_request *request);
 bool picket_are_calls_cheap(void);
 bool picket_may_bypass_go(const picket_file *file);
 bool picket_has_lease(const picket_file *file);
@@ -116,6 +119,7 @@ bool picket_has_lease(const picket_file *file);
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset);
+void picket_finish_scan_report(picket_file *file);
 bool picket_try_read_database(picket_file *file, void *data, int size, int64_t offset);
 bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offset);
 

@@ -29,7 +29,7 @@ const (
 )
 
 // reportsPerWindow is the number of times that the glue reports its reads while a scan passes one read-ahead window.
-const reportsPerWindow = 8
+const reportsPerWindow = 16
 
 func getAtomic(word *C.uint32_t) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(word)) }
 
@@ -113,17 +113,23 @@ func (f *file) reportReads() {
 	if history.index_leaf_offset != 0 {
 		f.prefetcher.RecordIndexLeaf(int64(history.index_leaf_offset))
 	}
-	windowBlockCount := 0
-	for _, block := range history.prefetched_blocks[:history.prefetched_count] {
-		windowBlockCount = f.database.volume.ReportPrefetchedRead(uint64(block))
-		if f.prefetcher.IsScanning() {
-			windowBlockCount = 0
+	blocks := history.prefetched_blocks[:history.prefetched_count]
+	if history.deferred_count = f.database.reportPrefetchedReads(blocks); f.prefetcher.IsScanning() {
+		history.deferred_count = 0
+		for _, block := range blocks {
 			f.recordCachedBlock(int64(block) * C.BLOCK_SIZE)
 		}
 	}
-	// Each report is a hand-off, which a scan with a large window needs less often.
-	history.deferred_count = C.uint64_t(min(windowBlockCount/reportsPerWindow, C.PREFETCHED_READ_CAPACITY))
 	history.interior_count, history.prefetched_count, history.index_leaf_offset = 0, 0, 0
+}
+
+// reportPrefetchedReads returns the number of reads that the glue may collect for the next report.
+func (d *Database) reportPrefetchedReads(blocks []C.uint32_t) (deferredCount C.uint64_t) {
+	windowBlockCount := 0
+	for _, block := range blocks {
+		windowBlockCount = d.volume.ReportPrefetchedRead(uint64(block))
+	}
+	return C.uint64_t(min(windowBlockCount/reportsPerWindow, C.PREFETCHED_READ_CAPACITY))
 }
 
 // recordCachedBlock passes the pages that start in the block at blockOffset to the prefetcher.
