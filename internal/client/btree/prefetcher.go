@@ -1,5 +1,8 @@
 package btree
 
+// maxCachedChainSize is the number of bytes at the start of an overflow chain that may have been fetched with its leaf.
+const maxCachedChainSize = 64 << 10
+
 // Source is the committed content of a database. volume.Volume documents the methods.
 type Source interface {
 	PeekAt(p []byte, offset int64) bool
@@ -23,17 +26,22 @@ type Prefetcher struct {
 	chains []overflowChain
 }
 
-// PrepareRead precedes the read of the page at offset. If that starts an overflow chain, it requests the chain.
+// PrepareRead precedes the read of the page at offset. If that is near the start of an overflow chain, it requests the rest.
 func (p *Prefetcher) PrepareRead(source Source, offset int64) {
 	for _, chain := range p.chains {
-		if chain.offset == offset {
-			source.StartPrefetch(offset, chain.size)
+		if distance := offset - chain.offset; 0 <= distance && distance < min(chain.size, maxCachedChainSize) {
+			source.StartPrefetch(offset, chain.size-distance)
 		}
 	}
 }
 
 // RecordIndexLeaf is RecordPage for an index leaf whose content is in the cache.
 func (p *Prefetcher) RecordIndexLeaf(offset int64) { p.indexLeafOffset = offset }
+
+// RecordChains is RecordPage for a table leaf that was cached, and so needs only its overflow chains.
+func (p *Prefetcher) RecordChains(content []byte) {
+	p.chains = page{content: content}.appendOverflowChains(p.chains[:0])
+}
 
 // IsScanning reports whether RecordPage needs the prefetched pages too, and not only the missed ones.
 func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.scans[1].rootIndex != 0 }
@@ -44,7 +52,7 @@ func (p *Prefetcher) RecordPage(source Source, content []byte, offset int64) {
 	case current.getType() == leafIndexType:
 		p.RecordIndexLeaf(offset)
 	case current.getType() == leafTableType && current.countCells() > 0:
-		p.chains = current.appendOverflowChains(p.chains[:0])
+		p.RecordChains(content)
 		var rows rowIDRange
 		rows.first, _, _ = current.parseRow(0)
 		rows.last, _, _ = current.parseRow(current.countCells() - 1)

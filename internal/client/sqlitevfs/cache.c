@@ -93,7 +93,9 @@ static void record_page_read(picket_read_history *history, const char *page, int
         history->interior_offsets[history->interior_count++ % INTERIOR_READ_CAPACITY] = offset;
     } else if (*page == LEAF_INDEX_PAGE) {
         history->index_leaf_offset = offset;
-    } else if (*page != LEAF_TABLE_PAGE) {
+    } else if (*page == LEAF_TABLE_PAGE) {
+        history->table_leaf_offset = offset;
+    } else {
         return;
     }
     history->page_size = size;

@@ -113,6 +113,9 @@ func (f *file) reportReads() {
 	if history.index_leaf_offset != 0 {
 		f.prefetcher.RecordIndexLeaf(int64(history.index_leaf_offset))
 	}
+	if history.table_leaf_offset != 0 {
+		f.visitCachedPage(int64(history.table_leaf_offset), f.prefetcher.RecordChains)
+	}
 	blocks := history.prefetched_blocks[:history.prefetched_count]
 	if history.deferred_count = f.database.reportPrefetchedReads(blocks); f.prefetcher.IsScanning() {
 		history.deferred_count = 0
@@ -120,7 +123,7 @@ func (f *file) reportReads() {
 			f.recordCachedBlock(int64(block) * C.BLOCK_SIZE)
 		}
 	}
-	history.interior_count, history.prefetched_count, history.index_leaf_offset = 0, 0, 0
+	history.interior_count, history.prefetched_count, history.index_leaf_offset, history.table_leaf_offset = 0, 0, 0, 0
 }
 
 // reportPrefetchedReads returns the number of reads that the glue may collect for the next report.

@@ -105,7 +105,7 @@ typedef struct {
     uint64_t interior_count, prefetched_count;
     uint64_t deferred_count; // Go needs no report of fewer prefetched blocks.
     int64_t page_size;
-    int64_t index_leaf_offset;                        // Of the latest one, or 0.
+    int64_t index_leaf_offset, table_leaf_offset;     // Of the latest ones, or 0.
     int64_t interior_offsets[INTERIOR_READ_CAPACITY]; // A ring of the latest B-tree pages.
     uint32_t prefetched_blocks[PREFETCHED_READ_CAPACITY];
 } picket_read_history;

@@ -2,8 +2,12 @@ package volume
 
 import "github.com/pumice-fleetworks/picket/internal/platform/panics"
 
-// maxLookupWindow caps the lookups that one scan keeps ahead of its reads.
-const maxLookupWindow = 128
+const (
+	// maxLookupWindow caps the lookups that one scan keeps ahead of its reads.
+	maxLookupWindow = 128
+	// maxPrefetchBlockCount caps StartPrefetch. Longer reads continue as sequential scans.
+	maxPrefetchBlockCount = 64
+)
 
 // StartLookup runs lookUp in the background, unless the process has too many prefetches in flight. It is
 // for reads that depend on each other, such as the descent of a B-tree, and that use PrefetchAt.
@@ -42,8 +46,10 @@ func (v *Volume) StartPrefetch(offset, size int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	first := uint64(offset / blockSize)
-	end := min(uint64(offset+size+blockSize-1)/blockSize, first+uint64(min(r.getCacheShare(), v.manager.limits.TransferBlockCount)))
-	r.expectedBlocks = blockRange{first, end}
+	end := first + uint64(min(r.getCacheShare(), maxPrefetchBlockCount))
+	if expectedEnd := uint64(offset+size+blockSize-1) / blockSize; expectedEnd <= end {
+		r.expectedBlocks, end = blockRange{first, expectedEnd}, expectedEnd
+	}
 	for block := first; block < end && !v.isClosed.Load(); block = v.findTransfer(block).end {
 		if !r.isCachedOrRequestedLocked(block) {
 			r.startReadAheadLocked(blockRange{block, min(end, v.findTransfer(block).end)}, v.manager.readAheadSlots)

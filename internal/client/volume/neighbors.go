@@ -11,7 +11,7 @@ const (
 	minNeighborMissCount = 16
 	// recentMissCount is the number of misses among which two in one extent show locality.
 	recentMissCount = 64
-	// Each miss, and each read that a prefetch has served, lets a volume request neighborBlocksPerRead blocks,
+	// Each miss, and each read that a prefetch has served outside a sequential scan, lets a volume request neighborBlocksPerRead blocks,
 	// which take about as long as one round trip. It can save up to maxNeighborCredit blocks.
 	neighborBlocksPerRead = 32
 	maxNeighborCredit     = 2048

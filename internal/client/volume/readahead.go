@@ -100,12 +100,15 @@ func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
 func (r *readAhead) recordPrefetchedRead(block uint64) (windowBlockCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.misses.addCredit()
 	if r.span.recordRead(block, false); r.expectedBlocks.first <= block && block < r.expectedBlocks.end {
 		r.advanceListScanLocked(block, false)
-		return 0
+	} else {
+		windowBlockCount = r.advanceScansLocked(blockRange{block, block + 1}, false)
 	}
-	return r.advanceScansLocked(blockRange{block, block + 1}, false)
+	if windowBlockCount == 0 {
+		r.misses.addCredit()
+	}
+	return windowBlockCount
 }
 
 // recordMiss starts the read-ahead that a miss calls for, and returns the blocks that the caller should request.
