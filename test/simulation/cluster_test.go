@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -39,8 +40,9 @@ type settings struct {
 	Lease                time.Duration
 	Timeouts             monitor.Timeouts
 	SegmentSize          int64
-	// ShardMemoryBudget is shardstore.Options.MemoryBudget.
+	// ShardMemoryBudget and FoldMode are those of shardstore.Options.
 	ShardMemoryBudget   int64
+	FoldMode            shardstore.FoldMode
 	SectorSize          int
 	DiskLatency         time.Duration
 	NetworkDelay        time.Duration

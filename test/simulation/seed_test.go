@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
@@ -50,10 +51,21 @@ func drawSettings(random generator) settings {
 	}
 }
 
+// drawRunFileSettings makes the nodes use run files, for which the simulated databases are otherwise too small.
+func drawRunFileSettings(random generator) settings {
+	drawn := drawSettings(random)
+	drawn.FoldMode, drawn.ShardMemoryBudget = shardstore.FoldToRunFiles, drawElement[int64](random, 0, 16<<10)
+	return drawn
+}
+
 // runSeed checks safety under random faults, and then progress and redundancy without them.
 func runSeed(t *testing.T, seed uint64) seedResult {
 	var finished *cluster
-	runCluster(t, seed, drawSettings, func(c *cluster, random generator) {
+	createSettings := drawSettings
+	if seed%4 == 3 {
+		createSettings = drawRunFileSettings
+	}
+	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
 		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0)

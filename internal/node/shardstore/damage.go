@@ -170,6 +170,9 @@ func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, bloc
 		return 0, 0, err
 	}
 	first := shard.countSlots(firstBlock)
+	if first == 0 {
+		shard.evictRunIndexes()
+	}
 	_, blockCount, err = s.verifyWindow(shard, first)
 	return shard.getBlockIndex(first + slot(blockCount)), blockCount, err
 }

@@ -11,7 +11,7 @@ import (
 // maxOpenFileCount is twice the number of shards of a node of 25 TB.
 const maxOpenFileCount = 16384
 
-// descriptorCache limits the files that stay open for point reads, and closes the oldest first.
+// descriptorCache limits the shards whose files stay open for point reads, and closes the oldest first.
 // A file can be closed during a read, which is then repeated on a file of its own.
 type descriptorCache struct {
 	mutex sync.Mutex
@@ -24,7 +24,7 @@ type descriptorCache struct {
 func getDefaultOpenFileCount() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // A failure leaves the limit at 0.
-	return int(min(max(limit.Cur/4, 1), maxOpenFileCount))
+	return int(min(max(limit.Cur/4/(1+levelCount), 1), maxOpenFileCount))
 }
 
 // getPointReadFile returns the shard's open file if that is still the one which its
@@ -50,7 +50,7 @@ func (s *Store) getPointReadFile(shard *shard, mode readMode) *shardFile {
 }
 
 func (s *Store) openPointReadFile(shard *shard) *shardFile {
-	file, err := s.openFile(&shard.header, disk.OpenRandom)
+	file, err := s.openFile(shard, &shard.header, disk.OpenRandom)
 	if err != nil {
 		return nil
 	}

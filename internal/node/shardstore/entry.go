@@ -10,7 +10,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const entryFormatVersion = 1
+// An entry has a manifest, and the later version, only if its shard has run files.
+const (
+	entryFormatVersion         = 1
+	manifestEntryFormatVersion = 2
+)
 
 // header is the durable state of a replica.
 type header struct {
@@ -19,7 +23,7 @@ type header struct {
 	// end of the log, so the runs of a dropped replica cannot fill a gap in those of its successor.
 	Serial       uint64
 	FoldedSerial uint64
-	// FoldedVersion is the version that the file holds without those runs.
+	// FoldedVersion is the version that the files hold without those runs.
 	FoldedVersion uint64
 	// FileGeneration is the minimum generation of the file; a lower one reveals a stale copy.
 	// It starts like Serial, above that of a dropped replica's file.
@@ -27,6 +31,7 @@ type header struct {
 	// FileExtent is the end of the slots in the file. If it is 0, there is no file.
 	FileExtent slot
 	IsDropped  bool
+	RunFiles   manifest
 }
 
 // entry is the only type of log entry. Each one repeats the whole header, so
@@ -43,8 +48,11 @@ type entry struct {
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
-	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion {
-		c.Reject("shard log entry has format version %d, expected %d", formatVersion, entryFormatVersion)
+	if !e.RunFiles.isEmpty() {
+		formatVersion = manifestEntryFormatVersion
+	}
+	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion && formatVersion != manifestEntryFormatVersion {
+		c.Reject("shard log entry has format version %d, expected %d or %d", formatVersion, entryFormatVersion, manifestEntryFormatVersion)
 	}
 	codec.CodeString(c, &e.Name)
 	codec.CodeInteger(c, &e.Shard)
@@ -58,6 +66,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &e.FileGeneration)
 	codec.CodeInteger(c, &e.FileExtent)
 	codec.CodeBool(c, &e.IsDropped)
+	if formatVersion == manifestEntryFormatVersion {
+		e.RunFiles.CodeFields(c)
+	}
 	codec.CodeInteger(c, &e.Stamp)
 	codec.CodeBytes(c, &e.Deltas)
 }
@@ -73,7 +84,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	if record.FoldedSerial == record.Serial {
 		record.FoldedVersion = record.AppliedLSN
 	}
-	const maxFieldsSize = 128
+	const maxFieldsSize = 192
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
 	location, sequence, err := appendEntry(encoding)
 	for errors.Is(err, wal.ErrOverloaded) {
@@ -91,9 +102,11 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		// Deltas is the last field. Unlike the request's buffer, encoding has no other user.
 		added.deltas = encoding[len(encoding)-len(added.deltas):]
 	}
+	previousFiles := shard.header.RunFiles
 	for _, obsolete := range s.publishHeader(shard, record.header, added, location) {
 		s.log.Free(obsolete)
 	}
+	s.removeRunFiles(shard.key, previousFiles, next.RunFiles)
 	return nil
 }
 
@@ -109,7 +122,12 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	if next.AppliedLSN != shard.header.AppliedLSN {
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
-	if next.FileExtent == 0 {
+	for level, reference := range next.RunFiles {
+		if reference.ID == 0 && shard.header.RunFiles[level].ID != 0 {
+			shard.runIndexes[level].Store(nil)
+		}
+	}
+	if next.FileExtent == 0 || next.RunFiles != shard.header.RunFiles {
 		shard.closePointReadFile() // An open file would keep its space after the removal.
 	}
 	next.Name = shard.key.Name

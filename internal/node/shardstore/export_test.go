@@ -22,3 +22,12 @@ func (s *Store) GetBlockLocation(key Key, block uint64) (path string, blockOffse
 	index := newShard(key, s.options.Layout).countSlots(block)
 	return s.getFilePath(key), getBlockOffset(index), getTableOffset(index)
 }
+
+// ListRunPaths returns the paths of a shard's run files, oldest first.
+func (s *Store) ListRunPaths(key Key) (paths []string) {
+	state := s.findShard(key).getHeader()
+	for _, name := range state.RunFiles.listFileNames(key, manifest{}) {
+		paths = append(paths, s.getPath(name))
+	}
+	return paths
+}

@@ -33,7 +33,7 @@ const (
 	maxStamp          = 1<<48 - 1
 )
 
-// errInvalidFile reports a shard file that is missing, stale or not identifiable.
+// errInvalidFile reports a shard file or run file that is missing, stale or not identifiable.
 var errInvalidFile = errors.New("shard file is invalid")
 
 func getTableOffset(index slot) int64 {
@@ -69,7 +69,9 @@ func getFileName(key Key) string {
 	return fmt.Sprintf("%x-%d", hash[:16], key.Shard)
 }
 
-func (s *Store) getFilePath(key Key) string { return s.fileDirectory + "/" + getFileName(key) }
+func (s *Store) getPath(fileName string) string { return s.fileDirectory + "/" + fileName }
+
+func (s *Store) getFilePath(key Key) string { return s.getPath(getFileName(key)) }
 
 func encodeFileHeader(path string, generation uint64) []byte {
 	data := binary.LittleEndian.AppendUint64(make([]byte, 0, fileHeaderSize), fileFormatVersion)
@@ -85,22 +87,37 @@ type shardFile struct {
 	generation uint64
 	// isCachedOnly makes reads fail instead of waiting for the disk.
 	isCachedOnly bool
+	// runFiles are opened and closed with the shard file.
+	runFiles [levelCount]runFile
 }
 
-// openFile opens the file that expected describes, and verifies its header.
-func (s *Store) openFile(expected *header, flags disk.OpenFlags) (*shardFile, error) {
-	path := s.getFilePath(GetKey(&expected.ShardState))
+// openFile opens and identifies the shard file and the run files that expected describes.
+func (s *Store) openFile(shard *shard, expected *header, flags disk.OpenFlags) (*shardFile, error) {
+	file, err := s.openExistingFile(s.getFilePath(shard.key), flags)
+	if err != nil {
+		return nil, err
+	}
+	err = file.verifyHeader(expected)
+	for level, reference := range expected.RunFiles {
+		if err == nil && reference.ID != 0 {
+			file.runFiles[level], err = s.openRunFile(shard, level, reference, flags)
+		}
+	}
+	if err != nil {
+		file.closeFile()
+		return nil, err
+	}
+	return file, nil
+}
+
+func (s *Store) openExistingFile(path string, flags disk.OpenFlags) (*shardFile, error) {
 	file, err := s.fileSystem.OpenFile(path, flags)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", errInvalidFile, err)
 	} else if err != nil {
 		return nil, err
 	}
-	result := &shardFile{File: file, path: path}
-	if err := result.verifyHeader(expected); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return result, nil
+	return &shardFile{File: file, path: path}, nil
 }
 
 // verifyHeader reads f.generation.
@@ -115,9 +132,8 @@ func (f *shardFile) verifyHeader(expected *header) error {
 	return nil
 }
 
-// createFile replaces whatever an interrupted write or removal has left at the shard's path.
-func (s *Store) createFile(expected *header) (*shardFile, error) {
-	path := s.getFilePath(GetKey(&expected.ShardState))
+// createFile replaces whatever an interrupted write or removal has left at path.
+func (s *Store) createFile(path string, generation uint64) (*shardFile, error) {
 	file, err := s.fileSystem.OpenFile(path, disk.OpenCreate)
 	if err != nil {
 		return nil, err
@@ -125,11 +141,11 @@ func (s *Store) createFile(expected *header) (*shardFile, error) {
 	if err := file.Truncate(0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &shardFile{File: file, path: path, generation: expected.FileGeneration}, nil
+	return &shardFile{File: file, path: path, generation: generation}, nil
 }
 
 func (s *Store) removeFile(name string) error {
-	if err := s.fileSystem.RemoveFile(s.fileDirectory + "/" + name); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.fileSystem.RemoveFile(s.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -174,5 +190,8 @@ func (f *shardFile) trimSlots(extent slot) error {
 func (f *shardFile) closeFile() {
 	if f != nil {
 		_ = f.Close()
+		for _, opened := range f.runFiles {
+			opened.file.closeFile()
+		}
 	}
 }

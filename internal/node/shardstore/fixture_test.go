@@ -123,7 +123,7 @@ func (r *replica) patchFrom(source *replica) error {
 }
 
 // useFile calls use with the open file at path.
-func useFile(t *testing.T, fileSystem disk.FileSystem, path string, use func(disk.File) error) {
+func useFile(t testing.TB, fileSystem disk.FileSystem, path string, use func(disk.File) error) {
 	t.Helper()
 	file, err := fileSystem.OpenFile(path, disk.OpenCreate)
 	require.NoError(t, err)

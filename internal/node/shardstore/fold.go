@@ -5,25 +5,31 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // errNotRetained reports a fold that must be repeated for the deltas that it meant to retain.
 var errNotRetained = errors.New("cannot retain deltas")
 
-// foldShard moves the shard's runs into its file, trims the file, and rewrites
+// foldShard moves the shard's runs into its files, trims the files, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
 func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
-	err := s.foldShardLocked(ctx, shard, retainsSmallDeltas)
-	if errors.Is(err, errNotRetained) {
-		return s.foldShardLocked(ctx, shard, false)
+	mode := s.options.FoldMode
+	if s.checkSpace() != nil {
+		mode = FoldInPlace
+	}
+	err := s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
+	if errors.Is(err, errNotRetained) || mode != FoldInPlace && errors.Is(err, wire.StatusDiskFull) {
+		return s.foldShardLocked(ctx, shard, FoldInPlace, false)
 	}
 	return err
 }
 
-func (s *Store) foldShardLocked(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
+func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode, retainsSmallDeltas bool) error {
 	shard.mutex.RLock()
 	folded, runs, extent := shard.header, shard.runs, shard.extent
 	shard.mutex.RUnlock()
@@ -31,30 +37,38 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, retainsSmallD
 		return nil
 	}
 	var retained slotSet
-	if retainsSmallDeltas {
+	plan := planFold(mode, &folded, runs, extent)
+	if retainsSmallDeltas && plan.firstLevel == levelCount {
 		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
 		runs = excludeSlots(runs, retained)
 	}
-	err := s.writeRuns(shard, &folded, runs, extent, &pacer{ctx: ctx, store: s, shard: shard})
+	err := s.writeRuns(shard, &folded, runs, extent, plan, &pacer{ctx: ctx, store: s, shard: shard})
 	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
 	if err == nil && extent < folded.FileExtent {
-		err = s.truncateFile(&folded, extent)
+		err = s.truncateFile(shard, &folded, extent)
 	}
 
 	shard.writeLock.acquire()
 	defer shard.writeLock.release()
-	if errors.Is(err, errInvalidFile) {
-		return s.resetShard(shard, err)
-	} else if err != nil {
+	if err != nil {
+		s.removeRunFiles(shard.key, folded.RunFiles, shard.header.RunFiles)
+		if errors.Is(err, errInvalidFile) {
+			return s.resetShard(shard, err)
+		}
 		return err
 	}
 	next := shard.header
+	next.RunFiles = folded.RunFiles
 	next.FoldedSerial, next.FileGeneration, next.FileExtent = folded.Serial, folded.FileGeneration, min(folded.FileExtent, extent)
 	if len(retained) > 0 {
 		err = s.commitRetainedSlots(shard, next, retained)
 	} else {
 		next.FoldedVersion = folded.AppliedLSN
 		err = s.commitHeader(shard, next, nil, s.log.AppendCopy)
+	}
+	// After any other error the entry may be durable.
+	if errors.Is(err, wal.ErrFull) {
+		s.removeRunFiles(shard.key, folded.RunFiles, shard.header.RunFiles)
 	}
 	if err != nil {
 		return err
@@ -79,21 +93,24 @@ func (s *Store) commitRetainedSlots(shard *shard, next header, retained slotSet)
 	return nil
 }
 
-// writeRuns durably writes the blocks of runs below end into the shard's file,
-// and records the file's new state in state. The caller holds fileLock. Repeating
-// an interrupted call is safe, because deltas hold final bytes. pace may be nil.
-func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pace *pacer) error {
+// writeRuns durably writes the blocks of runs below end into the shard's files,
+// and records their new state in state. The caller holds fileLock. Repeating
+// an interrupted call is safe, because deltas hold final bytes. pace may be nil unless plan writes a run file.
+func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, plan foldPlan, pace *pacer) error {
 	deltas := newOverlay(runs, span{0, end})
-	if len(deltas) == 0 {
+	if end == 0 {
+		state.RunFiles = manifest{}
+	}
+	if len(deltas) == 0 && (plan.firstLevel == levelCount || state.RunFiles.isEmpty()) {
 		return nil
 	}
 	isNew := state.FileExtent == 0
 	var file *shardFile
 	var err error
 	if isNew {
-		file, err = s.createFile(state)
+		file, err = s.createFile(s.getFilePath(shard.key), state.FileGeneration)
 	} else {
-		file, err = s.openFile(state, disk.OpenRandom)
+		file, err = s.openFile(shard, state, disk.OpenRandom)
 	}
 	if err != nil {
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
@@ -102,7 +119,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 	noteTruncation(shard, file, state)
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
-	if err := s.writeWindows(buffer, end, pace); err != nil {
+	if err := s.executePlan(buffer, state, end, plan, pace); err != nil {
 		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.
 		err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent))
 		return fmt.Errorf("write the file of %v: %w", shard.key, err)
@@ -116,8 +133,40 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pa
 	return nil
 }
 
-// writeWindows writes every overlaid block below end, and then a new generation.
-func (s *Store) writeWindows(w *window, end slot, pace *pacer) error {
+// executePlan writes the deltas of w below end, and replaces the files of plan in state.RunFiles.
+func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, pace *pacer) error {
+	w.excludeLevels(plan.firstLevel)
+	for level := range w.runReaders {
+		w.runReaders[level].minReadSize = sequentialIOSize
+	}
+	if !plan.writesRunFile {
+		clear(state.RunFiles[plan.firstLevel:])
+		return s.writeWindows(w, end, nil, pace)
+	}
+	var unmerged *runIndex
+	if plan.firstLevel == newerLevel {
+		unmerged = w.file.runFiles[olderLevel].index
+	}
+	m := s.borrowMerger(state, unmerged, pace)
+	defer s.returnMerger(m)
+	// The incomplete reference lets the caller remove the file after a failure.
+	state.RunFiles[plan.firstLevel] = m.output.index.reference
+	if err := s.writeWindows(w, end, m, pace); err != nil {
+		return err
+	}
+	index, err := m.output.finishFile()
+	if err != nil {
+		return err
+	}
+	if clear(state.RunFiles[plan.firstLevel:]); index != nil {
+		state.RunFiles[plan.firstLevel] = index.reference
+		w.shard.runIndexes[plan.firstLevel].Store(index)
+	}
+	return nil
+}
+
+// writeWindows writes every block below end with a delta that m does not take, and then a new generation. m may be nil.
+func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error {
 	write := func(data []byte, offset int64) error {
 		if err := pace.admitWrite(w.file, len(data)); err != nil {
 			return err
@@ -125,13 +174,28 @@ func (s *Store) writeWindows(w *window, end slot, pace *pacer) error {
 		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
 		return w.file.writePieces(data, offset)
 	}
-	for next := w.overlay.getNextSlot(); next < end; next = w.overlay.getNextSlot() {
-		w.loadTable(getWindowSpan(next, end), func(block *windowBlock) bool { return block.isOverlaid })
+	isModified := false
+	for next := w.findNextSlot(0); next < end; next = w.findNextSlot(w.end) {
+		w.loadOverlay(getWindowSpan(next, end))
+		w.loadRunFiles()
+		if m != nil {
+			if err := m.divertDeltas(w); err != nil {
+				return err
+			}
+		}
+		if len(w.deltas) == 0 {
+			continue
+		}
+		isModified = true
+		w.selectBlocks(func(block *windowBlock) bool { return block.isOverlaid })
 		w.addPadding()
 		s.loadContent(w, w.getBuffer())
 		if err := w.storeContent(write); err != nil {
 			return err
 		}
+	}
+	if !isModified {
+		return nil
 	}
 	w.file.generation++
 	w.shard.mutex.Lock() // A reader must not see half of the header.
@@ -157,8 +221,8 @@ func (s *Store) checkFlush(err error) error {
 }
 
 // truncateFile is durable, because nothing trims the file again once the header has the new extent.
-func (s *Store) truncateFile(state *header, extent slot) error {
-	file, err := s.openFile(state, 0)
+func (s *Store) truncateFile(shard *shard, state *header, extent slot) error {
+	file, err := s.openFile(shard, state, 0)
 	if err != nil {
 		return err
 	}

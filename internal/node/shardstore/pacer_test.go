@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
@@ -32,6 +33,7 @@ func TestFoldPaceFollowsMemoryPressure(t *testing.T) {
 				history.Commit(2400, scatteredBlocks...)
 				parts := history.CreateBatch(1, len(scatteredBlocks))
 				r.options.MemoryBudget = int64(float64(len(parts[0].Deltas)) * 1.1 / test.budgetShare)
+				r.options.FoldMode = shardstore.FoldInPlace
 				r.restartOn(r.fileSystem.Kill())
 
 				path, _, _ := r.GetBlockLocation(testKey, 12)

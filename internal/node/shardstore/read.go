@@ -11,8 +11,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxScannedWindowCount bounds the time for which ReadChanges delays a writer.
-const maxScannedWindowCount = 256
+// These limits bound the time for which ReadChanges delays a writer.
+const (
+	maxScannedWindowCount = 256
+	maxScannedDeltaCount  = 16 * windowSize
+)
 
 // MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
 const MaxPointReadBlockCount = 4
@@ -63,7 +66,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 		if mode == readOnce {
 			flags = disk.OpenRandom | disk.OpenUncached
 		}
-		if file, err = s.openFile(&shard.header, flags); err != nil {
+		if file, err = s.openFile(shard, &shard.header, flags); err != nil {
 			return err
 		}
 		defer file.closeFile()
@@ -175,13 +178,14 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	if err != nil {
 		return nil, err
 	}
-	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > request.Since }
 	page := &wire.ChangePage{}
 	next := shard.countSlots(request.FirstBlock)
 	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
 	err = s.readSnapshot(shard, scanned, readByPath, func(w *window, blocks span) error {
-		for blockCount, limit := 0, s.options.PageBlockCount; next < blocks.end && blockCount < limit; next = w.end {
-			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), isChanged)
+		deltaCount, limit := 0, s.options.PageBlockCount
+		for blockCount := 0; next < blocks.end && blockCount < limit && deltaCount < maxScannedDeltaCount; next = w.end {
+			w.loadChanges(getWindowSpan(next, min(blocks.end, next+slot(limit))), request.Since)
+			deltaCount += len(w.deltas)
 			s.loadContent(w, w.getBuffer())
 			blockCount += appendSelectedBlocks(page, w)
 		}

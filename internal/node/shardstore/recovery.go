@@ -55,7 +55,7 @@ func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.
 	return s.publishHeader(shard, record.header, added, location), nil
 }
 
-// reconcileShards lowers the version of each shard that lacks a run or its file,
+// reconcileShards lowers the version of each shard that lacks a run or a file,
 // and removes the files of no shard.
 func (s *Store) reconcileShards() error {
 	fileNames, err := s.fileSystem.ListDirectory(s.fileDirectory)
@@ -66,15 +66,11 @@ func (s *Store) reconcileShards() error {
 	for _, shard := range s.collectShards(s.ListGroups()) {
 		state := shard.header
 		shard.extent = shard.countSlots(state.BlockCount)
-		if state.FileExtent > 0 {
-			fileIndex, isPresent := slices.BinarySearch(fileNames, getFileName(shard.key))
-			if !isPresent {
-				if err := s.resetShard(shard, fmt.Errorf("%w: it is missing", errInvalidFile)); err != nil {
-					return err
-				}
-				continue
+		if cause := markReferencedFiles(shard, fileNames, isReferenced); cause != nil {
+			if err := s.resetShard(shard, cause); err != nil {
+				return err
 			}
-			isReferenced[fileIndex] = true
+			continue
 		}
 		if expectedCount := state.Serial - state.FoldedSerial; uint64(len(shard.runs)) != expectedCount {
 			state.AppliedLSN = state.FoldedVersion
@@ -94,12 +90,27 @@ func (s *Store) reconcileShards() error {
 	return nil
 }
 
+// markReferencedFiles sets isReferenced for the shard's elements of the sorted fileNames. It fails if one is missing.
+func markReferencedFiles(shard *shard, fileNames []string, isReferenced []bool) error {
+	if shard.header.FileExtent == 0 {
+		return nil
+	}
+	for _, name := range append(shard.header.RunFiles.listFileNames(shard.key, manifest{}), getFileName(shard.key)) {
+		fileIndex, isPresent := slices.BinarySearch(fileNames, name)
+		if !isPresent {
+			return fmt.Errorf("%w: %s is missing", errInvalidFile, name)
+		}
+		isReferenced[fileIndex] = true
+	}
+	return nil
+}
+
 // resetIfInvalid resets the shard if its file is still invalid. The caller holds fileLock and writeLock.
 func (s *Store) resetIfInvalid(shard *shard) error {
 	if shard.header.FileExtent == 0 {
 		return nil
 	}
-	file, err := s.openFile(&shard.header, 0)
+	file, err := s.openFile(shard, &shard.header, 0)
 	file.closeFile()
 	if errors.Is(err, errInvalidFile) {
 		return s.resetShard(shard, err)
@@ -110,7 +121,7 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 // resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
 	next := shard.header
-	next.AppliedLSN, next.FileExtent = 0, 0
+	next.AppliedLSN, next.FileExtent, next.RunFiles = 0, 0, manifest{}
 	if err := s.lowerVersion(shard, next, cause); err != nil {
 		return err
 	}

@@ -45,10 +45,22 @@ func (s *Store) runFolds(ctx context.Context) {
 
 // runTrims returns the space of shards that have shrunk, without queueing behind slow folds.
 func (s *Store) runTrims(ctx context.Context) {
-	for s.waitAfterFailure(ctx, s.foldSelectedShards(ctx, func(c *foldCandidate) bool { return c.needsTrim }), s.trimSignal) {
+	s.repeatOnSignal(ctx, s.trimSignal, func() error {
+		return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool { return candidate.needsTrim })
+	})
+}
+
+// runUrgentFolds frees memory when writers are about to wait, without queueing behind many small shards or one long merge.
+func (s *Store) runUrgentFolds(ctx context.Context) {
+	s.repeatOnSignal(ctx, s.urgentSignal, func() error { return s.foldLargestShards(ctx) })
+}
+
+// repeatOnSignal calls fold at once, after each signal and after each failure, until ctx ends.
+func (s *Store) repeatOnSignal(ctx context.Context, signal chan struct{}, fold func() error) {
+	for s.waitAfterFailure(ctx, fold(), signal) {
 		select {
 		case <-ctx.Done():
-		case <-s.trimSignal:
+		case <-signal:
 		}
 	}
 }
@@ -94,6 +106,25 @@ func (s *Store) foldDueShards(ctx context.Context) error {
 	return err
 }
 
+// foldLargestShards frees getUrgentSize bytes with the fewest folds. It skips the shards that another fold holds.
+func (s *Store) foldLargestShards(ctx context.Context) error {
+	urgentSize := s.getUrgentSize()
+	if urgentSize <= 0 {
+		return nil
+	}
+	candidates := s.listFoldCandidates()
+	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.pendingSize, a.pendingSize) })
+	return s.foldCandidates(ctx, candidates, func(candidate *foldCandidate) bool {
+		if urgentSize <= 0 || candidate.runCount == 0 || candidate.shard.fileLock.isHeld() {
+			return false
+		}
+		urgentSize -= candidate.pendingSize
+		candidate.retainsSmallDeltas = !candidate.needsTrim
+		channels.Notify(s.urgentSignal) // The fold may retain a part.
+		return true
+	})
+}
+
 // evacuateSegment frees the log's entries up to segment.
 func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
 	return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment })
@@ -101,9 +132,13 @@ func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
 
 // foldSelectedShards offers every shard to predicate, oldest first.
 func (s *Store) foldSelectedShards(ctx context.Context, predicate func(*foldCandidate) bool) error {
+	return s.foldCandidates(ctx, s.listFoldCandidates(), predicate)
+}
+
+func (s *Store) foldCandidates(ctx context.Context, candidates []foldCandidate, predicate func(*foldCandidate) bool) error {
 	var workers errgroup.Group
 	workers.SetLimit(foldConcurrency)
-	for _, candidate := range s.listFoldCandidates() {
+	for _, candidate := range candidates {
 		if ctx.Err() == nil && predicate(&candidate) {
 			workers.Go(func() error { return s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas) })
 		}
@@ -127,6 +162,11 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 }
 
 func (s *Store) isOverBudget() bool { return s.pendingSize.Load() > s.options.MemoryBudget }
+
+// getUrgentSize returns the bytes of memory above the load at which folds no longer pause.
+func (s *Store) getUrgentSize() int64 {
+	return s.pendingSize.Load() - int64(unpacedLoad*float64(s.options.MemoryBudget))
+}
 
 // needsTrim reports whether a fold would return much space. The caller holds mutex or writeLock.
 func (h *shard) needsTrim() bool {

@@ -69,6 +69,9 @@ type shard struct {
 	pointReadFile       atomic.Pointer[shardFile]
 	isInDescriptorCache bool
 
+	// runIndexes caches the index of each file of header.RunFiles from its first use on.
+	runIndexes [levelCount]atomic.Pointer[runIndex]
+
 	refusedTarget atomic.Uint64
 	// wasTruncated is set by noteTruncation.
 	wasTruncated atomic.Bool
@@ -133,5 +136,7 @@ type ioLock chan struct{}
 
 func (l ioLock) acquire() { l <- struct{}{} }
 func (l ioLock) release() { <-l }
+
+func (l ioLock) isHeld() bool { return len(l) > 0 }
 
 func (l ioLock) tryAcquire() bool { return channels.TrySend(l, struct{}{}) }

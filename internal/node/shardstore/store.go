@@ -1,8 +1,9 @@
 // Package shardstore stores a node's replicas of shards.
 //
 // A part of a checkpoint is durable once it is in the store's log. Its deltas
-// stay in memory, where reads overlay them, until a fold writes them into the
-// shard's file. Folds are late, so that many deltas share one block write.
+// stay in memory, where reads overlay them, until a fold merges them into one of the
+// shard's two sorted run files. They reach the blocks in the shard file once they are
+// dense enough for a sequential write, or at once if that is cheaper; see plan.go.
 // Whole blocks that extend a shard skip the log.
 //
 // Every block of a replica below ShardState.BlockCount either has the content of
@@ -53,8 +54,10 @@ type Options struct {
 	BulkBlockCount int
 	// PageBlockCount is the number of blocks at which a ChangePage ends. The default and maximum is 256.
 	PageBlockCount int
-	// OpenFileCount limits the files that stay open for point reads. The default is a quarter of the process's limit, up to 16,384.
+	// OpenFileCount limits the shard files that stay open for point reads, each with its run files.
+	// The default uses at most a quarter of the process's descriptors, and is at most 16,384.
 	OpenFileCount int
+	FoldMode      FoldMode
 }
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
@@ -64,6 +67,7 @@ type Store struct {
 	fileDirectory    string
 	log              *wal.Log
 	windows          sync.Pool
+	mergers          sync.Pool
 	pointReadBuffers sync.Pool
 	descriptors      descriptorCache
 	counters         counters
@@ -73,6 +77,7 @@ type Store struct {
 	runCount     atomic.Uint64
 	pauseLock    ioLock
 	foldSignal   chan struct{}
+	urgentSignal chan struct{}
 	trimSignal   chan struct{}
 	repairSignal chan struct{}
 	stopTasks    context.CancelFunc
@@ -89,6 +94,7 @@ type counters struct {
 	folds                      atomic.Uint64
 	cachedReads, blockingReads atomic.Uint64
 	fileWrittenBytes           atomic.Uint64
+	runWrittenBytes            atomic.Uint64
 	lostBlocks                 atomic.Uint64
 	loweredVersions            atomic.Uint64
 }
@@ -106,6 +112,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		fileDirectory: directory + "/files",
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
+		urgentSignal:  make(chan struct{}, 1),
 		trimSignal:    make(chan struct{}, 1),
 		descriptors:   descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		pauseLock:     make(ioLock, 1),
@@ -113,6 +120,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		memoryFreed:   make(chan struct{}),
 	}
 	s.windows.New = func() any { return new(window) }
+	s.mergers.New = func() any { return newMerger() }
 	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
 	if err := s.recoverShards(directory + "/log"); err != nil {
 		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
@@ -121,6 +129,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	ctx, s.stopTasks = context.WithCancel(context.Background())
 	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
 	s.tasks.Go(func() { s.runFolds(ctx) })
+	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
 	return s, nil
 }
@@ -157,6 +166,7 @@ func (s *Store) GetCounters() []wire.Counter {
 		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
 		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},
 		wire.Counter{Name: "shard_file_written_bytes", Value: s.counters.fileWrittenBytes.Load()},
+		wire.Counter{Name: "shard_run_written_bytes", Value: s.counters.runWrittenBytes.Load()},
 		wire.Counter{Name: "shard_unfolded_bytes", Value: uint64(s.pendingSize.Load())},
 		wire.Counter{Name: "shard_lost_blocks", Value: s.counters.lostBlocks.Load()},
 		wire.Counter{Name: "shard_lowered_versions", Value: s.counters.loweredVersions.Load()},

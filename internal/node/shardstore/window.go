@@ -22,17 +22,19 @@ func getWindowSpan(first, limit slot) span {
 	return span{first, min(first-first%windowSize+windowSize, limit)}
 }
 
-// window combines the file and the overlay for a span of slots that share a
+// window combines the shard file, the run files and the overlay for a span of slots that share a
 // table page. It is the unit of all file I/O.
 //
 // A fold can write the file while a window reads it. That is harmless: the fold
-// only changes bytes and table entries that the reader's overlay replaces.
+// only changes bytes and table entries that the reader's deltas replace.
 type window struct {
 	shard *shard
 	file  *shardFile
 	// begun is the highest valid stamp. A higher one means that the log has lost entries.
 	begun   uint64
 	overlay overlay
+	// runReaders supply the deltas that precede those of overlay.
+	runReaders [levelCount]runReader
 	// reportsDamage is false if a block that fails its checksum may be intact on disk.
 	reportsDamage bool
 
@@ -41,6 +43,8 @@ type window struct {
 	blocks [windowSize]windowBlock
 	deltas []overlayDelta
 	buffer []byte
+	// storedDeltas is reusable memory of loadRunFiles.
+	storedDeltas []overlayDelta
 }
 
 type windowBlock struct {
@@ -59,13 +63,36 @@ type windowBlock struct {
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
 	w := s.windows.Get().(*window)
 	w.shard, w.file, w.begun, w.overlay, w.reportsDamage = shard, file, begun, deltas, true
+	if file != nil {
+		for level, opened := range file.runFiles {
+			w.runReaders[level].setFile(opened, file.isCachedOnly)
+		}
+	}
 	return w
 }
 
 func (s *Store) returnWindow(w *window) {
 	w.shard, w.file, w.overlay = nil, nil, nil
+	w.excludeLevels(levelCount)
 	clear(w.deltas)
 	s.windows.Put(w)
+}
+
+// excludeLevels makes the window ignore the run files below endLevel.
+func (w *window) excludeLevels(endLevel int) {
+	for level := range endLevel {
+		w.runReaders[level].setFile(runFile{}, false)
+	}
+}
+
+// findNextSlot returns a slot at or before the next delta and in its window, or the maximum slot.
+// It ignores the windows of run files that start before first.
+func (w *window) findNextSlot(first slot) slot {
+	next := w.overlay.getNextSlot()
+	for level := range w.runReaders {
+		next = min(next, w.runReaders[level].index.findNextWindow(first).first)
+	}
+	return next
 }
 
 // getBuffer returns reusable room for the window's content.
@@ -77,10 +104,46 @@ func (w *window) getBuffer() []byte {
 
 // loadTable moves the window forward to blocks, and selects those that satisfy predicate.
 func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
-	w.span = blocks
-	clear(w.blocks[:w.getSize()])
+	w.loadOverlay(blocks)
+	w.loadRunFiles()
+	w.selectBlocks(predicate)
+}
+
+// loadChanges is loadTable for the blocks that may have changed after version since. It reads no run file if there are none.
+func (w *window) loadChanges(blocks span, since uint64) {
+	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > since }
+	var maxStamp uint64
+	for level := range w.runReaders {
+		maxStamp = max(maxStamp, w.runReaders[level].index.getWindow(blocks.first).maxStamp)
+	}
+	w.loadOverlay(blocks)
+	w.selectBlocks(isChanged)
+	if maxStamp > since || slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return block.isSelected }) {
+		overlayCount := len(w.deltas)
+		if w.loadRunFiles(); len(w.deltas) > overlayCount {
+			w.selectBlocks(isChanged)
+		}
+	}
+}
+
+// loadOverlay moves the window forward to blocks, and sets w.deltas to their deltas in memory.
+func (w *window) loadOverlay(blocks span) {
 	clear(w.deltas)
-	w.deltas = w.overlay.consumeDeltas(w.deltas[:0], w.end)
+	w.span, w.deltas = blocks, w.overlay.consumeDeltas(w.deltas[:0], blocks.end)
+}
+
+// loadRunFiles inserts the deltas of the run files before w.deltas.
+func (w *window) loadRunFiles() {
+	w.storedDeltas = w.storedDeltas[:0]
+	for level := range w.runReaders {
+		w.storedDeltas = w.runReaders[level].appendDeltas(w.storedDeltas, w.span)
+	}
+	w.deltas = slices.Insert(w.deltas, 0, w.storedDeltas...)
+}
+
+// selectBlocks describes each block by w.deltas or else the table, and selects those that satisfy predicate.
+func (w *window) selectBlocks(predicate func(*windowBlock) bool) {
+	clear(w.blocks[:w.getSize()])
 	for _, change := range w.deltas {
 		block := &w.blocks[change.slot-w.first]
 		block.tableEntry = tableEntry{change.Checksum, change.stamp}

@@ -120,7 +120,7 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
 	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
 		defer shard.fileLock.release()
-		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), nil)
+		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), foldPlan{firstLevel: levelCount}, nil)
 		if errors.Is(err, errInvalidFile) {
 			return errors.Join(fmt.Errorf("%w: %w", wire.StatusShardBehind, err), s.resetShard(shard, err))
 		} else if err != nil {
@@ -133,12 +133,12 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 
 // splitBulk separates the blocks that can be written in place at once: those
 // beyond the current version, which a torn write cannot damage, and beyond all
-// unfolded deltas, which would hide them. bulk is nil if there are too few.
+// deltas in memory or in run files, which would hide them. bulk is nil if there are too few.
 func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
 	if added == nil || len(added.index) < s.options.BulkBlockCount {
 		return added, nil
 	}
-	tail := added.findElements(max(shard.countSlots(shard.header.BlockCount), getRunsEnd(shard.runs)))
+	tail := added.findElements(max(shard.countSlots(shard.header.BlockCount), getRunsEnd(shard.runs), shard.header.RunFiles.getEnd()))
 	if len(tail) < s.options.BulkBlockCount {
 		return added, nil
 	}
@@ -161,6 +161,9 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 	// The first run starts the idle timer of runFolds.
 	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
 		channels.Notify(s.foldSignal)
+	}
+	if s.getUrgentSize() > 0 {
+		channels.Notify(s.urgentSignal)
 	}
 	if shard.needsTrim() {
 		channels.Notify(s.trimSignal)

@@ -1,0 +1,94 @@
+package shardstore
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+)
+
+// merger combines the deltas of a fold per block, and moves those to a new run file that do not justify a block write yet.
+type merger struct {
+	output runWriter
+	// fileExtent is that of the header. Blocks from there on extend the shard file.
+	fileExtent slot
+	// unmerged is the index of the older run file if the fold keeps that file.
+	unmerged *runIndex
+
+	union    delta.Union
+	unions   []byte
+	sortKeys []uint64
+	merged   []overlayDelta
+}
+
+func newMerger() *merger {
+	return &merger{output: runWriter{buffer: make([]byte, 0, sequentialIOSize+2*minChunkSize)}}
+}
+
+func (s *Store) borrowMerger(state *header, unmerged *runIndex, pace *pacer) *merger {
+	m := s.mergers.Get().(*merger)
+	id := max(uint64(s.log.GetEnd()), state.RunFiles[olderLevel].ID, state.RunFiles[newerLevel].ID) + 1
+	m.output = runWriter{
+		store: s, path: s.getPath(getRunFileName(pace.shard.key, id)), pace: *pace,
+		index: runIndex{reference: runReference{ID: id}}, buffer: m.output.buffer[:0],
+	}
+	m.fileExtent, m.unmerged = state.FileExtent, unmerged
+	return m
+}
+
+func (s *Store) returnMerger(m *merger) {
+	m.output.file.closeFile()
+	m.output, m.unmerged = runWriter{buffer: m.output.buffer}, nil
+	clear(m.merged[:cap(m.merged)])
+	s.mergers.Put(m)
+}
+
+// divertDeltas leaves in w.deltas only what the fold must write to the shard file.
+func (m *merger) divertDeltas(w *window) error {
+	isDense := m.mergeDeltas(w) >= getWriteBackSize(w.span)
+	// A delta in the file that stays would apply on top of the newer block.
+	shadowed := m.unmerged.getWindow(w.first)
+	clear(w.deltas)
+	w.deltas = w.deltas[:0]
+	for index := range m.merged {
+		change := &m.merged[index]
+		if (isDense || change.slot >= m.fileExtent) && !shadowed.hasSlot(change.slot) {
+			w.deltas = append(w.deltas, *change)
+		} else if err := m.output.appendDelta(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeDeltas sets m.merged to one delta for each slot of w.deltas, in ascending order. It returns the size of their ranges.
+func (m *merger) mergeDeltas(w *window) (size int) {
+	m.sortKeys, m.merged, m.unions = m.sortKeys[:0], m.merged[:0], m.unions[:0]
+	for index := range w.deltas {
+		m.sortKeys = append(m.sortKeys, uint64(w.deltas[index].slot)<<32|uint64(index))
+	}
+	slices.Sort(m.sortKeys)
+	for keys := m.sortKeys; len(keys) > 0; {
+		count := 1
+		for count < len(keys) && keys[count]>>32 == keys[0]>>32 {
+			count++
+		}
+		newest := w.deltas[uint32(keys[count-1])]
+		isDamaged := newest.Checksum == 0
+		if count > 1 {
+			for _, key := range keys[:count] {
+				block := w.deltas[uint32(key)].Block
+				isDamaged = isDamaged || block.Checksum == 0
+				m.union.AddBlock(block)
+			}
+			start := len(m.unions)
+			m.unions = m.union.Flush(m.unions)
+			newest.Block, _, _ = delta.ParseBlock(m.unions[start:]) // Flush appends a valid block.
+		}
+		if isDamaged && !newest.IsWhole() {
+			m.output.store.markDamage(w.shard, newest.slot)
+		}
+		m.merged, keys = append(m.merged, newest), keys[count:]
+		size += len(newest.Ranges)
+	}
+	return size
+}

@@ -1,0 +1,90 @@
+package shardstore
+
+import "math"
+
+// FoldMode selects where folds put small deltas. journal/run-files.md compares the modes.
+type FoldMode int
+
+const (
+	// FoldByCost starts to use run files for a shard when that costs less than block writes.
+	FoldByCost FoldMode = iota
+	// FoldInPlace writes every delta to the shard file, as every mode does on a full disk.
+	// It needs no space, and several times the I/O. Tests and benchmarks set it.
+	FoldInPlace
+	// FoldToRunFiles uses run files even for shards that are too small to gain from them. Tests set it.
+	FoldToRunFiles
+)
+
+const (
+	// blockWriteCost and runFileCost are the bytes that a merge copies in about the time of
+	// one scattered block's read and write, and of the creation and removal of a file.
+	blockWriteCost = 16 << 10
+	runFileCost    = 256 << 10
+	// olderRunShare is the mean size of an older run file in the steady state, relative to its shard.
+	olderRunShare = 0.1
+	// maxLevelRatio keeps one unusually small fold from rewriting a large older run file.
+	maxLevelRatio = 64
+)
+
+// foldPlan says what a fold does with a shard's run files.
+type foldPlan struct {
+	// firstLevel is the oldest level whose file the fold replaces, or levelCount for none.
+	firstLevel int
+	// writesRunFile permits a new file at firstLevel. Otherwise all deltas go to the shard file.
+	writesRunFile bool
+}
+
+// planFold chooses the plan for a fold of runs into a shard that has state and extent.
+func planFold(mode FoldMode, state *header, runs []*run, extent slot) foldPlan {
+	var addedSize float64
+	for _, r := range runs {
+		addedSize += float64(len(r.deltas))
+	}
+	files := &state.RunFiles
+	olderSize, newerSize := float64(files[olderLevel].Size), float64(files[newerLevel].Size)
+	switch {
+	case files.isEmpty() && (mode == FoldInPlace || mode == FoldByCost && !isRunFileCheaper(runs, addedSize, min(extent, state.FileExtent))):
+		return foldPlan{firstLevel: levelCount}
+	case mode == FoldInPlace:
+		return foldPlan{firstLevel: olderLevel}
+	case files.getEnd() > extent:
+		return foldPlan{firstLevel: olderLevel, writesRunFile: true}
+	case len(runs) == 0:
+		return foldPlan{firstLevel: levelCount}
+	case newerSize+addedSize >= max(getMergeCost(addedSize, olderSize), olderSize/maxLevelRatio):
+		return foldPlan{firstLevel: olderLevel, writesRunFile: true}
+	}
+	return foldPlan{firstLevel: newerLevel, writesRunFile: true}
+}
+
+// getMergeCost returns the least mean number of bytes that folds of addedSize bytes copy. If the newer file is merged
+// into the older one at size n, a fold copies n/2 + olderSize*addedSize/n. The minimum equals the n that attains it.
+func getMergeCost(addedSize, olderSize float64) float64 { return math.Sqrt(2 * addedSize * olderSize) }
+
+// isRunFileCheaper compares the steady states of folds like that of runs, for a shard file of extent blocks.
+func isRunFileCheaper(runs []*run, addedSize float64, extent slot) bool {
+	if extent < windowSize {
+		return false
+	}
+	minBlockCount := int((runFileCost + getMergeCost(addedSize, olderRunShare*float64(extent)*blockSize)) / blockWriteCost)
+	changed := make(slotSet)
+	for _, r := range runs {
+		for _, element := range r.index {
+			if element.slot < extent {
+				changed[element.slot] = true
+			}
+			if len(changed) > minBlockCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getWriteBackSize returns the size of deltas at which the window that ends with blocks is written to the shard file: from an
+// eighth to a quarter of the window. It varies, so that uniform updates do not make all windows due in the same fold.
+func getWriteBackSize(blocks span) int {
+	const stepCount = 16
+	size := (int(blocks.first%windowSize) + blocks.getSize()) * blockSize
+	return size/4 - size/8*int(blocks.first/windowSize%stepCount)/stepCount
+}
