@@ -4,6 +4,8 @@
 // checksummed spill file.
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include "glue.h"
 
@@ -79,6 +81,12 @@ static int close_spill(picket_journal *journal) {
     return CALL_GO(journal->vfs, OP_CLOSE_SPILL, .handle = journal->spill);
 }
 
+// After free alone, the pages would stay resident in the malloc arena of each thread.
+static void release_pages(char *memory, size_t size) {
+    size_t page_size = getpagesize(), start = -(uintptr_t)memory % page_size;
+    madvise(memory + start, (size - start) / page_size * page_size, MADV_DONTNEED);
+}
+
 // After an error, such as a full disk, memory keeps its bytes for the rollback.
 static int spill_memory(picket_journal *journal) {
     int code = journal->has_spill ? ABI_OK : open_spill(journal);
@@ -92,6 +100,7 @@ static int spill_memory(picket_journal *journal) {
     }
     journal->memory_size = 0;
     if (journal->capacity > SPILL_WRITE_SIZE) {
+        release_pages(journal->memory, journal->capacity);
         free_memory(journal);
     }
     return ABI_OK;
@@ -102,7 +111,11 @@ static int grow_memory(picket_journal *journal, abi_int64 size) {
     while (capacity < size) {
         capacity *= 2;
     }
-    char *memory = realloc(journal->memory, capacity);
+    // A large buffer gets its final size at once, so that no copies remain. Its pages are used on
+    // demand.
+    char *memory =
+        realloc(journal->memory,
+                capacity > SPILL_WRITE_SIZE ? get_max(capacity, MAX_MEMORY_SIZE) : capacity);
     if (memory == NULL) {
         return ABI_IOERR_NOMEM;
     }

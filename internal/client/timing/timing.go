@@ -99,6 +99,8 @@ const (
 	ReadHedgeDelay         = 3 * time.Millisecond
 	ReadHedgeDelayPerBlock = 100 * time.Microsecond
 	ChunkHedgeDelay        = 50 * time.Millisecond
+	// ChunkReadSlotTimeout is how long a read waits for those of other databases before it downloads a chunk.
+	ChunkReadSlotTimeout = 2 * time.Second
 	// MaxMedianReadLatency bounds the estimate that lengthens those delays while all reads are slow.
 	MaxMedianReadLatency = 30 * time.Millisecond
 	// ReadAvoidanceDuration is how long reads prefer other replicas to one whose read a hedge has superseded.

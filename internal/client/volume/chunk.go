@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -66,6 +67,24 @@ type chunkFinder struct {
 	chunkStore
 	// loaded keeps each chunk that was used, whatever the shared cache evicts.
 	loaded []*loadedChunk
+	// hasWaited is set from the first download on, and hasSlot if the finder has one of manager.chunkReadSlots.
+	hasWaited, hasSlot bool
+}
+
+// waitForSlot limits the chunks that the reads of a process hold in memory. Its timeout
+// keeps the reads of an unreachable group from blocking those of other databases.
+func (f *chunkFinder) waitForSlot() {
+	if !f.hasWaited {
+		ctx, cancel := context.WithTimeout(f.ctx, timing.ChunkReadSlotTimeout)
+		defer cancel()
+		f.hasWaited, f.hasSlot = true, f.manager.chunkReadSlots.Acquire(ctx, 1) == nil
+	}
+}
+
+func (f *chunkFinder) releaseSlot() {
+	if f.hasSlot {
+		f.manager.chunkReadSlots.Release(1)
+	}
 }
 
 // findChange returns the latest change to block in source, or nil.
@@ -98,6 +117,7 @@ func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) 
 	slot := &f.manager.recentChunks[reference.id.Checksum%uint64(len(f.manager.recentChunks))]
 	chunk := slot.Load()
 	if chunk == nil || chunk.id != reference.id || chunk.name != f.name {
+		f.waitForSlot()
 		changes, err := f.downloadChunk(f.ctx, reference)
 		if err != nil {
 			return nil, err

@@ -61,8 +61,17 @@ type pendingBlock struct {
 }
 
 func (f *fetch) readBlocks(firstBlock uint64) error {
+	if err := f.readMemtable(firstBlock); err != nil || len(f.pending) == 0 {
+		return err
+	}
+	return f.readReplicas()
+}
+
+// readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
+func (f *fetch) readMemtable(firstBlock uint64) error {
 	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
 	chunks := chunkFinder{chunkStore: f.reader.getChunkStore()}
+	defer chunks.releaseSlot()
 	for offset, latest := range f.activeChanges {
 		block := pendingBlock{index: firstBlock + uint64(offset), history: history(nil).addOlderChanges(latest)}
 		for _, older := range slices.Backward(f.sealedLayers) {
@@ -82,10 +91,7 @@ func (f *fetch) readBlocks(firstBlock uint64) error {
 			return fmt.Errorf("%w: the commit log's copy of block %d has a wrong checksum", ErrCorrupt, block.index)
 		}
 	}
-	if len(f.pending) == 0 {
-		return nil
-	}
-	return f.readReplicas()
+	return nil
 }
 
 // readReplicas completes the pending blocks, each from any replica that has a valid copy.

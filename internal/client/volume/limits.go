@@ -52,7 +52,7 @@ type Limits struct {
 	InlinePayloadSize int
 	// TransferBlockCount is the usual size of a chunk, a shard part and a read-ahead request.
 	TransferBlockCount int
-	// TransferCount caps the chunk uploads, and the large batches. Read-ahead gets twice as many requests.
+	// TransferCount caps the chunk uploads, the reads that download chunks, and the large batches. Read-ahead gets twice as many requests.
 	TransferCount int64
 }
 

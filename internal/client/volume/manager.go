@@ -57,10 +57,10 @@ type Manager struct {
 	partBuffers channels.FreeList
 	slabPools   slabPools
 
-	bufferedBlocks                            *semaphore.Weighted
-	uploadSlots, batchSlots, readAheadSlots   *semaphore.Weighted
-	pageReadSlots, neighborSlots, warmupSlots *semaphore.Weighted
-	neighborLimiter                           *rate.Limiter
+	bufferedBlocks                                            *semaphore.Weighted
+	uploadSlots, batchSlots, readAheadSlots                   *semaphore.Weighted
+	pageReadSlots, neighborSlots, warmupSlots, chunkReadSlots *semaphore.Weighted
+	neighborLimiter                                           *rate.Limiter
 	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
 	batchQueue *semaphore.Weighted
 	// memtableSize is the memory of all memtables and large records in flight, and memtableCount the number that are not empty.
@@ -110,6 +110,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
 		batchQueue:          semaphore.NewWeighted(1),
 		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
+		chunkReadSlots:      semaphore.NewWeighted(limits.TransferCount),
 		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
 		neighborSlots:       semaphore.NewWeighted(maxNeighborRequestCount),
 		warmupSlots:         semaphore.NewWeighted(maxWarmupRequestCount),
