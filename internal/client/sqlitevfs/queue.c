@@ -5,7 +5,7 @@
 
 #include "glue.h"
 
-enum { RETAINED_CAPACITY = 64 << 10, MAX_CAPACITY = 512 << 10 };
+enum { RETAINED_CAPACITY = 64 << 10, MAX_CAPACITY = 256 << 10 };
 
 static bool reserve_capacity(picket_file *file, int size) {
     if (size <= file->queue_capacity) {
