@@ -1,5 +1,7 @@
 # The client's cache, read-ahead and memory budget
 
+[client-reads.md](client-reads.md) has the later changes: more prefetching, and a cache that grows with its misses.
+
 ## Problem
 
 One process holds 133 or more databases, each far larger than memory. The cache serves reads, and it supplies the
