@@ -21,6 +21,8 @@ const (
 // saves the pollers' wake-ups. While the last reply is imminent it spins, which saves
 // its own; see journal/client-cache.md and journal/commit-latency.md.
 type replyReader struct {
+	// isEnabled is false with one processor. The caller would keep it while it waits, so no second writer could arrive and share a frame.
+	isEnabled   bool
 	waiterCount atomic.Int32
 
 	// The other fields belong to the caller that raised waiterCount to 1.
@@ -49,7 +51,7 @@ func (b *spinBackoff) allowSpin() bool {
 // goroutine, except on ClassBulk, whose pollers decrypt large replies in parallel. If a request
 // went on the control connection and its own traffic class has connected since, the wait can last until timeout.
 func AwaitReplies(endpoints []Endpoint, class TrafficClass, signal Signal, timeout time.Duration) (isNotified bool) {
-	if owned, hasClient := signal.(*clientSignal); hasClient && class != ClassBulk {
+	if owned, hasClient := signal.(*clientSignal); hasClient && class != ClassBulk && owned.client.replyReader.isEnabled {
 		client := owned.client
 		defer client.replyReader.waiterCount.Add(-1)
 		if client.replyReader.waiterCount.Add(1) == 1 {

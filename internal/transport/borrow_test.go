@@ -2,6 +2,8 @@ package transport_test
 
 import (
 	"bytes"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,5 +97,24 @@ func TestAwaitRepliesReadsSeveralConnections(t *testing.T) {
 		require.False(t, transport.AwaitReplies(endpoints, transport.ClassCommit, signal, time.Millisecond))
 		go receiveValue(t, requests).sendEcho()
 		require.True(t, transport.AwaitReplies(endpoints, transport.ClassCommit, signal, testTimeout))
+	}
+}
+
+func TestCallerReadsRepliesOnlyWithSeveralProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	f := newFixture(t)
+	_, endpoint := f.startServer(echoHandler)
+	for _, processorCount := range []int{1, 4} {
+		runtime.GOMAXPROCS(processorCount)
+		client, hasCallerRead := f.createClient(), false
+		for range 200 {
+			signal := transport.NewSignal(client)
+			client.Send(endpoint, transport.ClassCommit, createChunk(1, 0), transport.CompletionFunc(func(*wire.Reply, error) {
+				hasCallerRead = hasCallerRead || bytes.Contains(debug.Stack(), []byte("transport.AwaitReplies"))
+				signal.Notify()
+			}))
+			require.True(t, transport.AwaitReplies([]transport.Endpoint{endpoint}, transport.ClassCommit, signal, testTimeout))
+		}
+		require.Equal(t, processorCount > 1, hasCallerRead)
 	}
 }

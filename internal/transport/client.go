@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -76,6 +77,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		classDials:  rate.NewLimiter(classDialRate, classDialBurst),
 		connections: map[connectionKey]*clientConnection{},
 	}
+	c.replyReader.isEnabled = runtime.GOMAXPROCS(0) > 1
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for class := range ClassCount {
 		c.classes[class] = newClassGroup(class)
