@@ -19,10 +19,9 @@ const (
 	recordOverhead = 96
 	// Up to defaultBusyRecordCount writers never wait for each other's round trips.
 	defaultBusyRecordCount = 2
-	// A busy stream sends one frame in the typical latency of one, and up to maxFramesInFlight
-	// as the waiting records approach efficientRecordCount, at which a frame's own cost is small.
-	maxFramesInFlight    = 4
-	efficientRecordCount = 32
+	// In the typical latency of one frame, a busy stream sends as many as it has waiting
+	// records, up to maxFramesInFlight. The alternatives are in journal/commit-stream.md.
+	maxFramesInFlight = 4
 )
 
 // stream carries the records of all of a process's databases whose logs are in one group.
@@ -112,7 +111,7 @@ func (s *stream) enqueueEntry(e *streamEntry, now time.Time) (isLeader bool) {
 
 // isFrameDueLocked spaces the frames of a busy stream evenly, so that a record waits at most one round trip.
 func (s *stream) isFrameDueLocked(now time.Time) bool {
-	frameCount := 1 + (maxFramesInFlight-1)*min(len(s.queue), efficientRecordCount)/efficientRecordCount
+	frameCount := min(max(len(s.queue), 1), maxFramesInFlight)
 	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.ClassCommit)/time.Duration(frameCount)
 }
 
