@@ -35,9 +35,13 @@ One run on 30 nodes and 75 processes. Each range is that of the nodes' records o
 | Load | Shares |
 |---|---|
 | 25 commits/s for each database | 0.90 to 1.11 |
-| Closed loop | 0.73 to 1.14 |
+| 50 commits/s | 0.72 to 1.14 |
+| Closed loop, in rollback and in WAL mode | 0.73 to 1.14, and 0.64 to 1.19 |
 | Process rates with a Zipf exponent of 0.5, two phases | 0.57 to 1.34, and 0.65 to 1.17 |
 | The same skew on 6 nodes and 15 processes | 0.94 to 1.07 |
 
-**The skewed case on 30 nodes misses the aim.** Its busiest process offers 6.3% of all commits, and its three nodes are 10% of the cluster, so an even placement exists.
-My explanation, which I have not tested, is that the phases are too short for the damped search.
+**Most phases on 30 nodes miss the aim.** In the skewed case the busiest process offers 6.3% of all commits, and its three nodes are 10% of the cluster, so an even placement exists.
+A later run with that skew, at a rate that every process could hold, had three consecutive phases. Its busiest node went from 1.24 to 1.19 and 1.17, so the damped search needs more than one phase.
+
+In that run two nodes got almost no records. I suspected that processes never forgave a node that had once been late, but 0.1.0 avoided the same two machines, so they were slow.
+The lower bound therefore mixes imbalance with intended avoidance.
