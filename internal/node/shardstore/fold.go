@@ -117,6 +117,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	}
 	defer file.closeFile()
 	noteTruncation(shard, file, state)
+	openedGeneration := file.generation
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
 	if err := s.executePlan(buffer, state, end, plan, pace); err != nil {
@@ -129,7 +130,11 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 			return err
 		}
 	}
-	state.FileGeneration, state.FileExtent = file.generation, max(state.FileExtent, min(getRunsEnd(runs), end))
+	// Only a generation that this call wrote is known to be flushed. A killed process may have written openedGeneration.
+	if file.generation != openedGeneration {
+		state.FileGeneration = file.generation
+	}
+	state.FileExtent = max(state.FileExtent, min(getRunsEnd(runs), end))
 	return nil
 }
 

@@ -43,7 +43,13 @@ func (r *runReader) appendDeltas(deltas []overlayDelta, blocks span) []overlayDe
 	endChunk, _ := slices.BinarySearch(slots, blocks.end)
 	r.fillBuffer(offsets[secondChunk-1], offsets[endChunk])
 	for chunk := secondChunk - 1; chunk < endChunk; chunk++ {
-		if extended, isIntact := r.decodeChunk(deltas, offsets[chunk], offsets[chunk+1], blocks); isIntact {
+		extended, isIntact := r.decodeChunk(deltas, offsets[chunk], offsets[chunk+1], blocks)
+		if !isIntact && !r.file.isCachedOnly {
+			// The read of the buffer may have stopped at a bad sector in an earlier chunk.
+			r.file.readOrClear(r.getBufferedBytes(offsets[chunk], offsets[chunk+1]), offsets[chunk])
+			extended, isIntact = r.decodeChunk(deltas, offsets[chunk], offsets[chunk+1], blocks)
+		}
+		if isIntact {
 			deltas = extended
 			continue
 		}
@@ -69,9 +75,13 @@ func (r *runReader) fillBuffer(offset, end int64) {
 	r.file.readOrClear(r.buffer, offset)
 }
 
+func (r *runReader) getBufferedBytes(offset, end int64) []byte {
+	return r.buffer[offset-r.bufferOffset : end-r.bufferOffset]
+}
+
 // decodeChunk appends the deltas within blocks of the buffered chunk at [offset, end).
 func (r *runReader) decodeChunk(deltas []overlayDelta, offset, end int64, blocks span) (extended []overlayDelta, isIntact bool) {
-	chunk := r.buffer[offset-r.bufferOffset : end-r.bufferOffset]
+	chunk := r.getBufferedBytes(offset, end)
 	records := chunk[:len(chunk)-chunkChecksumSize]
 	if binary.LittleEndian.Uint64(chunk[len(records):]) != computeChunkChecksum(records, r.file.path, offset) {
 		return nil, false

@@ -70,6 +70,10 @@ func (w *runWriter) writeBuffer() (err error) {
 	if err := w.pace.admitWrite(w.file, len(w.buffer)); err != nil {
 		return err
 	}
+	// The inputs of a merge keep their space until it ends, and the output can be larger than the whole reserve.
+	if err := w.store.checkSpaceForWrite(uint64(len(w.buffer))); err != nil {
+		return err
+	}
 	w.store.counters.runWrittenBytes.Add(uint64(len(w.buffer)))
 	_, err = w.file.WriteAt(w.buffer, w.bufferOffset)
 	w.buffer, w.bufferOffset = w.buffer[:0], w.getSize()

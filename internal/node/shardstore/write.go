@@ -195,9 +195,12 @@ func (s *Store) waitForMemory(deltaSize int) error {
 }
 
 // checkSpace returns an error if the disk is too full for a shard to grow.
-func (s *Store) checkSpace() error {
+func (s *Store) checkSpace() error { return s.checkSpaceForWrite(0) }
+
+// checkSpaceForWrite returns an error if size more bytes would use the space that is reserved for logs.
+func (s *Store) checkSpaceForWrite(size uint64) error {
 	capacity, available, err := s.fileSystem.GetSpace()
-	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved {
+	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved+size {
 		return fmt.Errorf("%w: %d bytes are available and %d are reserved for logs", wire.StatusDiskFull, available, reserved)
 	}
 	return err
