@@ -64,6 +64,22 @@ Power loss, a kill and an I/O error are injected before each operation of four k
 and 5,000 seeds from 100,000 on passed. The databases of `test/fault` seldom fill the default buffer, so I also ran `TestPromisesUnderFaults` for 90 s with run files forced
 and a buffer of 64 KiB: 28 faults, 43,857 commits, 6,217 run files and no violation. Real power loss was not tested.
 
+## Review
+
+By a model that did not write the change. It found no way to get a stale or wrong block, and three other faults. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A killed fold can leave an unflushed generation in the shard file. A later fold that wrote only a run file logged that generation, so after a power loss the file looked stale and the replica was emptied | A fold logs only a generation that it has flushed | `TestPowerLossAfterKilledFoldKeepsReplica` |
+| A merge checked the free space only at its start, so its output could use the space that is reserved for logs | Each write checks it, and the fold otherwise starts again in place | `TestMergeLeavesReservedSpaceToLogs` |
+| One failed read lost every chunk in the rest of a merge's read-ahead of 1 MiB: all 300 blocks in the test | A chunk that fails its checksum is read again by itself | `TestFailedReadAheadOfMergeKeepsIntactChunks` |
+
+The sweeps missed the first because they repeat the same fold after the fault, which flushes the shard file. With the fixes, 300 seeds of a variant of `TestRandomMerges`
+that mixes kills with power losses passed.
+
+Two costs follow from the code, and were not measured. A merge frees its shard's memory only at its end, so writers can time out behind the merge of a very large shard.
+And a shrink that cuts off one delta of a run file rewrites the whole older file.
+
 ## Not built
 
 - **Immutable images and pins.** A pin must keep its run files, and a write-back must either wait for it or first save the old blocks.
