@@ -43,10 +43,13 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 	var audits []*groupAudit
 	nodes := listUpNodes(getMap())
 	for delay := servertiming.FirstRecheckDelay; ; delay *= servertiming.RecheckDelayFactor {
+		silentCount := len(reader.silentNodes)
 		reader.readNodes(ctx, nodes, true)
+		// A home group answers again for the moved records that only the newly silent nodes have listed.
+		hasNewSilentNode := len(reader.silentNodes) > silentCount
 		current, moved := getMap(), reader.inventories.listMovedLogs()
 		audits = slices.DeleteFunc(slices.Clone(allAudits), func(a *groupAudit) bool {
-			if a.followMovedTrims(current, moved) || !a.isComplete {
+			if a.followMovedTrims(current, moved) || !a.isComplete || hasNewSilentNode {
 				a.isComplete = a.countCopies(current, reader.inventories, moved)
 			}
 			return a.isComplete

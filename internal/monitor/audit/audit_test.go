@@ -3,10 +3,12 @@ package audit_test
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
@@ -30,7 +32,8 @@ type testCluster struct {
 	// groupsByAddress holds each node's groups in ascending order.
 	groupsByAddress map[string][]*storedGroup
 	// members is indexed by group, and then like placement.Group.Members.
-	members [][]*storedGroup
+	members         [][]*storedGroup
+	hasListedCopies atomic.Bool
 }
 
 func newCluster(t testing.TB, nodeCount int, layout placement.Layout) *testCluster {
@@ -87,6 +90,7 @@ func (c *testCluster) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 		return
 	}
 	request, page := message.(*wire.GetInventory), &wire.Inventory{IsLastPage: true}
+	c.hasListedCopies.Store(request.ListsCopies)
 	for _, stored := range groups {
 		switch {
 		case stored.copies.Group < request.FirstGroup:
@@ -196,6 +200,65 @@ func TestMovedLogIsTrimmedDuringAudit(t *testing.T) {
 			result := audit.Run(t.Context(), c, c.getMap)
 			finding, _ := result.Report.GetFinding(0)
 			require.Equal(t, wire.Finding{LogCount: expected}, finding, "with %d copies of the checkpoint", checkpointCopyCount)
+		})
+	}
+}
+
+// Only its holders show that a record is outside the home group, so their silence must not end the finding.
+func TestHoldersOfMovedRecordBecomeSilentDuringAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, placement.ReplicaCount, placement.Layout{GroupCount: 2, StripeBlockCount: 1, ShardCount: 1})
+		home := wire.LogSummary{Database: wire.HashName("orders"), IsHome: true, TrimLSN: checkpointLSN, LastLSN: checkpointLSN}
+		for _, member := range c.members[1] {
+			member.setLog(home)
+		}
+		for _, holder := range c.members[0][:2] {
+			holder.setLog(wire.LogSummary{Database: home.Database})
+			holder.addRecords(checkpointLSN+1, 2, 1)
+		}
+		// The audit gets the map only between its passes over the nodes.
+		result := audit.Run(t.Context(), c, func() *placement.Map {
+			if c.hasListedCopies.Load() {
+				c.disconnectMembers(0, 1)
+			}
+			return c.clusterMap
+		})
+		require.Len(t, result.Report.SilentNodes, 2)
+		require.NotEmpty(t, result.Report.Findings)
+	})
+}
+
+func (s *storedGroup) setLog(log wire.LogSummary) {
+	s.requirements.Logs, s.copies.Logs = []wire.LogSummary{log}, []wire.LogSummary{log}
+}
+
+// A member that has trimmed a record no longer lists its chunks.
+func TestTrimOnSomeMembersHidesNoMissingChunk(t *testing.T) {
+	chunks := []wire.ChunkID{{LSN: checkpointLSN + 1}}
+	for name, test := range map[string]struct {
+		nodeCount, trimmedCount int
+		// corruptChunks are those of the third member, which has no intact one.
+		corruptChunks    []wire.ChunkID
+		expectedLogCount uint32
+	}{
+		"one of three":         {3, 1, nil, 1},
+		"two of three":         {3, 2, nil, 1},
+		"three of three":       {3, 3, nil, 0},
+		"one of five, corrupt": {5, 1, chunks, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, test.nodeCount, placement.Layout{GroupCount: 1, StripeBlockCount: 1, ShardCount: 1})
+				c.addDatabase("orders")
+				members := c.members[0]
+				members[1].copies.Logs[0].IntactChunks, members[2].copies.Logs[0].CorruptChunks = chunks, test.corruptChunks
+				for _, member := range members[:test.trimmedCount] {
+					member.setLog(wire.LogSummary{Database: wire.HashName("orders"), IsHome: true, TrimLSN: checkpointLSN + 5, LastLSN: checkpointLSN + 5})
+				}
+				result := audit.Run(t.Context(), c, c.getMap)
+				finding, _ := result.Report.GetFinding(0)
+				assert.Equal(t, wire.Finding{LogCount: test.expectedLogCount}, finding)
+			})
 		})
 	}
 }

@@ -31,7 +31,12 @@ func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, co
 	count = placement.ReplicaCount
 	var holders []placement.NodeID
 	checkRecord := func(lsn uint64) {
-		if holders = l.appendRecordHolders(holders[:0], lsn); len(holders) < count && l.isRequired(lsn, required, moved) {
+		// A member of a group of three can have a record without its chunks, and after a trim on the others nothing lists those.
+		holders = l.appendTrimmedNodes(holders[:0], lsn)
+		if needsCheckpoint := len(holders) > 0 && required.isHome && commitCopyCount < placement.ReplicaCount; !needsCheckpoint {
+			holders = l.appendRecordHolders(holders[:0], lsn)
+		}
+		if len(holders) < count && l.isRequired(lsn, required, moved) {
 			count, nodes = len(holders), slices.Clone(holders)
 		}
 	}
@@ -47,7 +52,7 @@ func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, co
 	}
 	for _, chunk := range l.listChunks() {
 		holders = l.appendTrimmedNodes(chunk.intactNodes, chunk.lsn)
-		if chunk.storedCount >= commitCopyCount && len(holders) < count && l.isRequired(chunk.lsn, required, moved) {
+		if len(holders)+chunk.corruptCount >= commitCopyCount && len(holders) < count && l.isRequired(chunk.lsn, required, moved) {
 			count, nodes = len(holders), holders
 		}
 	}
@@ -100,10 +105,9 @@ func (l logCopies) appendRecordHolders(nodes []placement.NodeID, lsn uint64) []p
 }
 
 type chunkCopies struct {
-	lsn         uint64
-	intactNodes []placement.NodeID
-	// storedCount includes the corrupt copies.
-	storedCount int
+	lsn          uint64
+	intactNodes  []placement.NodeID
+	corruptCount int
 }
 
 func (l logCopies) listChunks() (chunks []*chunkCopies) {
@@ -115,8 +119,10 @@ func (l logCopies) listChunks() (chunks []*chunkCopies) {
 				chunk = &chunkCopies{lsn: id.LSN}
 				chunksByID[id], chunks = chunk, append(chunks, chunk)
 			}
-			if chunk.storedCount++; index < len(log.IntactChunks) {
+			if index < len(log.IntactChunks) {
 				chunk.intactNodes = append(chunk.intactNodes, log.node)
+			} else {
+				chunk.corruptCount++
 			}
 		}
 	}
