@@ -134,6 +134,7 @@ void picket_unlock_slot(int32_t *holder_count);
 // queue.c
 bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
                             int64_t offset);
+void picket_drop_replaced_frames(picket_file *file, int64_t offset);
 void picket_trim_queue(picket_file *file);
 void picket_mark_written(picket_file *file, int64_t start, int64_t end);
 bool picket_may_be_written(picket_file *file, int size, int64_t offset);

@@ -43,6 +43,15 @@ bool picket_try_queue_write(picket_file *file, const void *frame_header, const v
     return true;
 }
 
+// Precedes a WAL header or an appended frame at offset. If that replaces all queued frames, SQLite
+// has rolled them back, which no other call reveals in locking_mode=EXCLUSIVE.
+void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
+    const picket_queued_write *first = file->state->queue;
+    if (file->state->queue_size > 0 && offset <= first->offset) {
+        file->state->queue_size = 0;
+    }
+}
+
 // Frees the queue of a large transaction that has ended.
 void picket_trim_queue(picket_file *file) {
     if (file->queue_capacity > RETAINED_CAPACITY && file->state->queue_size == 0) {

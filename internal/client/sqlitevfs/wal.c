@@ -37,6 +37,7 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     abi_int64 offset = wal->held_offset;
     wal->held_offset = 0;
     wal->needs_second_half = false;
+    picket_drop_replaced_frames(file, offset);
     picket_commit_mode mode =
         is_commit_header(header) ? picket_choose_commit_mode(file) : COMMIT_NOW;
     bool is_queued =
@@ -114,6 +115,7 @@ static int write_wal(abi_file *base, const void *data, int size, abi_int64 offse
     int code;
     if (offset == 0) {
         wal->uncommitted_end = 0;
+        picket_drop_replaced_frames(wal->database, offset);
         code = overwrite_bytes(wal, data, size, offset);
     } else if (size == WAL_FRAME_HEADER_SIZE) {
         code = write_frame_header(wal, data, offset);
