@@ -33,6 +33,10 @@ func (r *reader) readCommitted(p []byte, offset int64) error {
 			missing = append(missing, part)
 		}
 	}
+	// After a concurrent Close, the next open may have changed the cached blocks.
+	if err := r.checkOpen(); err != nil {
+		return err
+	}
 	return r.fetchSegments(missing, fetchOnDemand)
 }
 
