@@ -1,11 +1,15 @@
 package btree
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	// minScanReadCount is the number of table leaves, read in the order of an index leaf, that starts lookups.
 	minScanReadCount = 3
-	// rootFetchReadCount is the length from which a scan is worth fetching pages to find its table.
+	// rootFetchReadCount is the length from which a scan is worth fetching pages to find its table. The scan
+	// waits for them, so a search fetches at most one page for each read, and is repeated when the length has doubled.
 	rootFetchReadCount = 32
 	// maxScanGap is the number of entries that a scan may skip, because their rows are cached or filtered out.
 	maxScanGap = 16
@@ -74,8 +78,8 @@ func (s *indexScan) startLookups(source Source, pageSize int, leafIndex uint32) 
 	fetching := treeReader{source.PrefetchAt, pageSize}
 	if s.readCount == minScanReadCount {
 		s.rootIndex = treeReader{source.PeekAt, pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
-	} else if s.readCount == rootFetchReadCount && s.rootIndex == 0 {
-		s.rootIndex = fetching.findRoot(leafIndex, s.rowIDs[s.entryIndex])
+	} else if s.rootIndex == 0 && s.readCount >= rootFetchReadCount && bits.OnesCount(uint(s.readCount)) == 1 {
+		s.rootIndex = treeReader{limitFetches(source, s.readCount), pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	}
 	for window := min(windowGrowth*s.readCount, source.GetLookupWindow(pageSize)); s.rootIndex != 0 && s.requestedCount < window; s.requestedCount++ {
 		entryIndex := s.entryIndex + s.direction*(s.requestedCount+1)

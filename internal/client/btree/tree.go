@@ -21,6 +21,20 @@ type treeReader struct {
 	pageSize int
 }
 
+// limitFetches returns source.PrefetchAt for up to maxFetchCount uncached pages.
+// It fetches none after a failure, because each could last for a whole timeout.
+func limitFetches(source Source, maxFetchCount int) func(p []byte, offset int64) bool {
+	fetchCount, hasFailed := 0, false
+	return func(p []byte, offset int64) bool {
+		if isCached := source.PeekAt(p, offset); isCached || hasFailed || fetchCount == maxFetchCount {
+			return isCached
+		}
+		fetchCount++
+		hasFailed = !source.PrefetchAt(p, offset)
+		return !hasFailed
+	}
+}
+
 // visitPage calls visit if the page is readable. visit must not retain the page.
 func (r treeReader) visitPage(pageIndex uint32, visit func(page)) {
 	buffer := bufferPool.Get().(*[]byte)
