@@ -98,13 +98,24 @@ func (s *server) startProcess(executable string, isDetached bool) error {
 	exited := make(chan struct{})
 	s.exited = exited
 	go func() {
-		_ = command.Wait() // The log says more than the exit status.
+		reapProcess(command.Process.Pid)
 		close(exited)
 	}()
 	if err := os.WriteFile(s.getPath(".pid"), fmt.Appendf(nil, "%d\n", command.Process.Pid), 0o644); err != nil {
 		return errors.Join(err, command.Process.Kill())
 	}
 	return nil
+}
+
+// reapProcess returns once the child pid has exited. It polls, because each blocking wait keeps one of the Go runtime's
+// processors until sysmon takes it, and sysmon can sleep for 60 s in a program without timers.
+func reapProcess(pid int) {
+	for {
+		if exitedPID, err := syscall.Wait4(pid, nil, syscall.WNOHANG, nil); exitedPID != 0 || err != nil {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 // isRunning also counts a process that has been started and has no command line yet.
