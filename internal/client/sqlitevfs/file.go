@@ -1,7 +1,6 @@
 package sqlitevfs
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
@@ -263,8 +262,7 @@ func (f *file) runPragma(name string) (string, error) {
 		f.database.volume.DropCache()
 		return "ok", nil
 	case "picket_status":
-		text, err := json.Marshal(f.database.volume.GetStatus())
-		return string(text), err
+		return encodeStatus(f.database.volume.GetStatus())
 	default:
 		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_drop_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
 	}
