@@ -497,3 +497,76 @@ The four power losses of all servers were declared as outages. No server logged 
 A model that wrote none of the product then repeated the check on `15ef9cf`, and no run failed. `-databases 8 -duration 180s` had 88,128 commits, 433 takeovers and at most 8.3 s from a kill to an open.
 The three scenarios that had failed passed unchanged: a default open took at most 12.4 s at a 2 s lease, and `db check` listed 12 of 12. The scenario of shrinking databases passed again.
 Two limits remain. A default open waits out the `lock_timeout` of an open that it joins, which took 29.8 s for 30 s. By reading, a node's restart during the wait of `db check` can make it skip a dead owner's log.
+
+## The check of moved logs and shared frames
+
+By a model that had written none of the product. It then wrote the fixes below, which nobody else has reviewed.
+
+| Promise | Recorded histories | Otherwise |
+|---|---|---|
+| P1 to P6 while logs move and share frames | **Added** | The simulation, with a mutation for each rule |
+| A refused record fails alone | **Added**, also as a directed test | The simulation |
+| A reported commit is stored on every SQLite | Debian's only | `test/sqlite/versions.sh` |
+| The loss of a host with several nodes loses nothing | No | `test/membership`, the simulation |
+| `healthy` and `drained` are proofs | Only in that `healthy` permits the next wipe | An invariant of every seed |
+| Spill files are verified, and old disks are recognized | One old disk at a time | `test/sqlite`, `old_disk_test.go` |
+| The host never crashes | Python without signal handlers | `test/sqlite` |
+| No success for data that went elsewhere; the reach of a certificate | No | `test/sqlite`, `test/adoption` |
+
+### The earlier test had almost no streams
+
+Its shared processes have two databases, and two writers never share a frame. A round had 19 sampled moves, and on five nodes all groups have the same members.
+A round of `TestStreamsUnderFaults` has 410 to 511 moves. Partially refused frames are rare even there, 0 to 25 in a round, so they got a directed test.
+
+| Mutation, one run each | `TestPromisesUnderFaults` | `TestStreamsUnderFaults` | The directed test |
+|---|---|---|---|
+| A node stores only two records of a frame | Passed | Failed | Not run |
+| A catch-up reads moved logs from the home group | Passed | Failed | Not run |
+| The client ignores the refusals in an acknowledgement | Not run | Passed | Failed |
+
+A fourth mutation acknowledged shared frames before their flush. It lost none of 91,471 commits in two power losses of seven VMs, so those runs say little about that order.
+The VMs do not stop at the same instant and keep direct writes, which is the likely cause.
+
+My first measure of sharing was records minus frames. It was negative on 2 cores with the race detector, because a refused frame has no stored record. The nodes now count `shared_frames`.
+Those two runs had 3,846 and 4,287 commits, so I set the minimum to 1,600 instead of 4,000, and that of takeovers to 16 instead of 48, before the test was first merged.
+
+### Results
+
+`docs/guarantees.md` has the totals and the faults. The runs on separate machines declared the power losses of all servers as outages, and no server logged an error.
+
+| Separate machines | Commit | Commits | Moves | Takeovers | Violations |
+|---|---|---|---|---|---|
+| Streams, default settings, 490 s | `7120f40` | 217,020 | 2,260 | 629 | 0 |
+| Streams, 4 s lease | `7120f40` | 249,656 | 3,036 | 1,114 | 0 |
+| The earlier workload, 4 s lease | `7120f40` | 196,831 | 154 | 343 | 0 |
+| Streams, default settings, 270 s | `8d7f97e` | 130,500 | 1,029 | 375 | 0 |
+| Streams, 4 s lease | `8d7f97e` | 182,605 | 1,818 | 662 | 0 |
+| The earlier workload, 4 s lease | `8d7f97e` | 112,895 | 101 | 161 | 0 |
+
+In the first three, the nodes received at least 257,049 shared frames, and refused 81 in part.
+Of seeds 1,000,000 to 1,099,999, three failed at `7120f40`. Seeds 1,100,000 to 1,199,999 all passed at `8d7f97e`.
+
+### What the check found
+
+None of these lost a commit or returned wrong rows.
+
+- **A trim hid a missing chunk from the audit** (seeds 1,047,798 and 1,053,201). On three nodes, a member had a record without all its chunks, and had missed the checkpoint. A member that has trimmed lists no chunks, so the status was `healthy`.
+  A home group of three now needs the checkpoint on all members. By reading, a trim also hid a corrupt chunk in a group of five. `TestTrimOnSomeMembersHidesNoMissingChunk` fails for both before `8d7f97e`.
+- **Silent nodes ended a finding** (seed 1,041,132). A moved record had two copies, and its holders did not answer the recheck. No group then answered for it, because the home group's count was already complete.
+  The audit now counts every group again when a node becomes silent. `TestHoldersOfMovedRecordBecomeSilentDuringAudit` fails before `8d7f97e`. All three seeds pass on `7120f40` with only these fixes.
+- **`picket cluster up` stalled for 60.0 s**, which ended a run of `TestStreamsUnderFaults` at its 84th fault, with an unchecked history. The ninth and tenth servers started late, on 8 cores. I first suspected their recent wipes.
+  Each goroutine in `Wait` keeps a processor until Go's `sysmon` takes it, and without timers `sysmon` sleeps for up to 60 s. A program with only the standard library of Go 1.26.8 stalled for 60.0 s in 5 of 103,610 runs, and in none of 135,516 when it polled.
+  `4b1a529` polls. I have no stack of the real stall, and did not find why `sysmon` misses its wake-up. Nodes and clients have timers that bound that sleep; I did not measure it there.
+- **`PRAGMA picket_status` returned truncated JSON**, once, in the run with the fourth mutation. After a power loss, `checkpoint_error` had a cause for each shard, and the result exceeded the glue's 4 KiB. The error is now shortened.
+
+### Changes to existing tests since 0.1.0
+
+No limit or timing was loosened up to `7120f40`, and the default number of seeds rose. These changes check less, or something else:
+
+| Change | Verdict |
+|---|---|
+| `TestRegressionNewcomerLearnsOfCorruptChunk`, the mutated cases of `TestTakeoverFindsCommitOnCaughtUpNode`, and `abandonNodes` no longer wait for `healthy` | Right: a copy is missing there. Their checks of the data are unchanged |
+| The mutation of the catch-up expects another message | As strict: it is P3's |
+| The quorum audit skips a moved record below a checkpoint that a home majority has reported | Necessary, because members forget such logs |
+| Some seeds have six databases and two clients, other fault types, or run files | More kinds of run, and fewer seeds of each |
+| Three message filters look only at a frame's first record | As strict while those tests have one database |
