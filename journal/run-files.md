@@ -62,7 +62,7 @@ up to 200 ms, is not cut short when memory runs out.
 
 Power loss, a kill and an I/O error are injected before each operation of four kinds of merge. A quarter of the simulation's seeds force run files,
 and 5,000 seeds from 100,000 on passed. The databases of `test/fault` seldom fill the default buffer, so I also ran `TestPromisesUnderFaults` for 90 s with run files forced
-and a buffer of 64 KiB: 28 faults, 43,857 commits, 6,217 run files and no violation. Real power loss was not tested.
+and a buffer of 64 KiB: 28 faults, 43,857 commits, 6,217 run files and no violation.
 
 ## Review
 
@@ -79,6 +79,16 @@ that mixes kills with power losses passed.
 
 Two costs follow from the code, and were not measured. A merge frees its shard's memory only at its end, so writers can time out behind the merge of a very large shard.
 And a shrink that cuts off one delta of a run file rewrites the whole older file.
+
+## Power loss on VMs
+
+`faultcheck` ran for 125 s with 12 databases on six 2-core servers, at `abd8ca6`. The build forced run files, with a buffer of 128 KiB. It also wrote a window back only
+at seven eighths of its size, because with the real threshold three quarters of this workload's folds left no run file. The faults were three power losses of all servers,
+one of them with disks capped at 300 operations a second, five of one server, and a kill 5 s before one of those.
+
+The run had 72,143 commits and 12,497 run files, 3,257 of them with a write-back in the same fold. No node logged a lost block or a lowered version, and the cluster ended healthy.
+The check **failed with one violation**, outside the store: a long checkpoint error made `PRAGMA picket_status` return truncated JSON. `bfe9f60` fixes that.
+On these VMs any flush also saves all new file names, so only the unit tests cover the flush of the directory.
 
 ## Not built
 
