@@ -88,6 +88,7 @@ one of them with disks capped at 300 operations a second, five of one server, an
 
 The run had 72,143 commits and 12,497 run files, 3,257 of them with a write-back in the same fold. No node logged a lost block or a lowered version, and the cluster ended healthy.
 The check **failed with one violation**, outside the store: a long checkpoint error made `PRAGMA picket_status` return truncated JSON. `bfe9f60` fixes that.
+With the extension of `7c060b8`, which has that fix, the same server build and faults gave 69,618 commits, 11,961 run files, no loss and no violation.
 As a control, a build that omits the last flush of a run file logged 315 replicas with lost data after one power loss of all servers.
 On these VMs any flush also saves all new file names, so only the unit tests cover the flush of the directory.
 
