@@ -38,7 +38,8 @@ fi
 for name in "${!module_versions[@]}"; do
     build_library "$name"
 done
-go test -c -tags libsqlite3 -o "$output_directory/sqlite.test" ./test/sqlite
+# The vet step of `go test -c` fails if standard output is a file in append mode. `make lint` runs vet.
+go test -c -vet=off -tags libsqlite3 -o "$output_directory/sqlite.test" ./test/sqlite
 [[ "$1" == test ]] || exit 0
 
 process_ids=()
