@@ -89,18 +89,23 @@ func (c *cluster) getNodePath(index int, extension string) string {
 	return c.directory.GetPath(deployment.GetServerName(transport.RoleNode, index) + extension)
 }
 
-// setMemoryBudget does nothing for 0. It adds no other field, which another release might reject.
+// setMemoryBudget does nothing for 0.
 func (c *cluster) setMemoryBudget(sizeMiB int) error {
 	if sizeMiB == 0 {
 		return nil
 	}
+	return setConfigField(c.getClientConfigPath(), "memory_budget_mib", sizeMiB)
+}
+
+// setConfigField adds no other field, which another release might reject.
+func setConfigField(path, name string, value any) error {
 	var fields map[string]any
-	content, err := os.ReadFile(c.getClientConfigPath())
+	content, err := os.ReadFile(path)
 	if err := cmp.Or(err, json.Unmarshal(content, &fields)); err != nil {
 		return err
 	}
-	fields["memory_budget_mib"] = sizeMiB
-	return config.Save(c.getClientConfigPath(), fields)
+	fields[name] = value
+	return config.Save(path, fields)
 }
 
 // newNodeSampler returns a function that reads the metrics of the nodes with indexes.

@@ -46,8 +46,10 @@ func newRunCommand() *cobra.Command {
 			phases[len(phases)-1].Fault = *fault
 		}
 		return flags.build.runWithLocalCluster(command.Context(), arguments[1:], func(c *cluster) error {
-			measurements, err := measureLocalCluster(command.Context(), c, flags, phases, *nodeCgroup)
-			return errors.Join(err, printReports(measurements))
+			return flags.nodeMemory.runWithLimits(command.Context(), flags.build, c, func() error {
+				measurements, err := measureLocalCluster(command.Context(), c, flags, phases, *nodeCgroup)
+				return errors.Join(err, printReports(measurements))
+			})
 		})
 	}
 	return command

@@ -19,7 +19,8 @@ import (
 )
 
 // largeFlags give 133 databases of 100 MB a block cache of 1%, which is five eighths of the budget.
-const largeFlags = "databases=133 processes=1 key-skew=0 memory-budget-mib=203 cache-kib=512 warmup=1m duration=1m"
+// Each of five nodes stores 8 GB, and has a write buffer of 0.13% of that.
+const largeFlags = "databases=133 processes=1 key-skew=0 memory-budget-mib=203 cache-kib=512 write-buffer-mib=9.9 page-cache-percent=5 warmup=1m duration=1m"
 
 // shapes maps the name of a load to the defaults of its flags.
 var shapes = map[string]string{
@@ -51,13 +52,14 @@ type shapeFlags struct {
 	*bench.Flags
 	command         *cobra.Command
 	build           *build
+	nodeMemory      *nodeMemory
 	usesDriver      bool
 	memoryBudgetMiB int
 }
 
 func addShapeFlags(command *cobra.Command) *shapeFlags {
 	flags := command.Flags()
-	f := &shapeFlags{Flags: bench.AddFlags(flags), command: command, build: addBuildFlag(flags)}
+	f := &shapeFlags{Flags: bench.AddFlags(flags), command: command, build: addBuildFlag(flags), nodeMemory: addNodeMemoryFlags(flags)}
 	flags.BoolVar(&f.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
 	flags.IntVar(&f.memoryBudgetMiB, "memory-budget-mib", 0, "memory_budget_mib of each client process (default Picket's)")
 	f.IsPoisson, flags.Lookup("poisson").DefValue = true, "true"

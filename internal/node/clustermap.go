@@ -42,6 +42,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		if err := n.openShards(clusterMap.Layout); err != nil {
 			return err
 		}
+		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 		n.clusterMap.Store(clusterMap)
 		n.startTask(func() { n.repairer.Run(n.ctx) })
 		n.startTask(n.runAntiEntropy)
@@ -98,6 +99,7 @@ func (n *Node) installMap(update *placement.Update) error {
 	channels.Notify(n.mapChanged)
 	channels.Notify(n.mapBackupRequest)
 	n.repairer.NotifyMapChanged()
+	n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 	return nil
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	SegmentSize int64
 	// AntiEntropyInterval is the time between two repairs of a group's ownerless logs. 0 selects the default.
 	AntiEntropyInterval time.Duration
+	// MemorySize is that of the machine or the cgroup in bytes, or 0 if it is unknown.
+	MemorySize int64
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
 	ShardOptions  shardstore.Options
 	RepairOptions repair.Options

@@ -16,9 +16,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
+
+// heapGoal is the heap size above which the collector allows the least garbage.
+const heapGoal = 256 << 20
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
 func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
@@ -43,13 +47,15 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	defer network.Close()
 
 	// The unfolded deltas are most of the heap, and by default the collector would double their cost.
-	heapgoal.Follow(func(int64) int64 { return shardstore.DefaultMemoryBudget })
+	heapgoal.Follow(func(int64) int64 { return heapGoal })
 	failures := make(chan error, 1)
 	var server atomic.Pointer[transport.Server]
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
+		MemorySize:         sysmemory.ReadStatus().TotalSize,
+		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20))},
 		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0)},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },

@@ -70,6 +70,6 @@ func (p *pacer) getDutyCycle() float64 {
 	if needsTrim || p.shard.fileWaiterCount.Load() > 0 || p.store.checkSpace() != nil {
 		return 1
 	}
-	load := float64(p.store.pendingSize.Load()) / float64(p.store.options.MemoryBudget)
+	load := float64(p.store.pendingSize.Load()) / float64(p.store.memoryBudget.Load())
 	return math.Pow(minDutyCycle, min((unpacedLoad-load)/(unpacedLoad-1), 1))
 }

@@ -23,6 +23,8 @@ const (
 	minTrimmedSlotCount = 256
 )
 
+func (s *Store) requestFolds() { channels.Notify(s.foldSignal) }
+
 // runFolds folds shards as they become due. It has no timer while nothing is unfolded.
 func (s *Store) runFolds(ctx context.Context) {
 	for err := s.foldDueShards(ctx); s.waitAfterFailure(ctx, err, s.foldSignal); {
@@ -90,7 +92,7 @@ type foldCandidate struct {
 func (s *Store) foldDueShards(ctx context.Context) error {
 	var excessSize int64
 	if s.isOverBudget() {
-		excessSize = s.pendingSize.Load() - s.options.MemoryBudget*31/32
+		excessSize = s.pendingSize.Load() - s.memoryBudget.Load()*31/32
 	}
 	err := s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
 		if candidate.runCount < maxRunCount && (excessSize <= 0 || candidate.runCount == 0) {
@@ -161,11 +163,11 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 	return candidates
 }
 
-func (s *Store) isOverBudget() bool { return s.pendingSize.Load() > s.options.MemoryBudget }
+func (s *Store) isOverBudget() bool { return s.pendingSize.Load() > s.memoryBudget.Load() }
 
 // getUrgentSize returns the bytes of memory above the load at which folds no longer pause.
 func (s *Store) getUrgentSize() int64 {
-	return s.pendingSize.Load() - int64(unpacedLoad*float64(s.options.MemoryBudget))
+	return s.pendingSize.Load() - int64(unpacedLoad*float64(s.memoryBudget.Load()))
 }
 
 // needsTrim reports whether a fold would return much space. The caller holds mutex or writeLock.

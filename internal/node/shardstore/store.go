@@ -28,9 +28,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// DefaultMemoryBudget is Options.MemoryBudget on a disk of at least 8 GiB.
-const DefaultMemoryBudget = 256 << 20
-
 const (
 	defaultSegmentSize    = 16 << 20
 	defaultBulkBlockCount = 64
@@ -46,8 +43,8 @@ type Options struct {
 	SegmentSize int64
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
 	// Writers wait at 1.5 times that size. A larger budget saves block writes and
-	// lengthens a restart; see journal/shard-storage.md. The default is 256 MiB, and
-	// at most four times an explicit SegmentSize and 1/32 of the disk.
+	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
+	// SetMemorySize, and is at most four times an explicit SegmentSize.
 	MemoryBudget int64
 	// BulkBlockCount is the number of blocks that a part must append to skip the
 	// log. The default is 64, whose second write costs about as much as a flush of the file.
@@ -72,7 +69,9 @@ type Store struct {
 	descriptors      descriptorCache
 	counters         counters
 
-	pendingSize atomic.Int64
+	diskCapacity int64
+	memoryBudget atomic.Int64
+	pendingSize  atomic.Int64
 	// runCount counts the runs that were ever added.
 	runCount     atomic.Uint64
 	pauseLock    ioLock
@@ -109,6 +108,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	s := &Store{
 		options:       options,
 		fileSystem:    fileSystem,
+		diskCapacity:  int64(capacity),
 		fileDirectory: directory + "/files",
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
@@ -119,6 +119,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		groups:        make(map[placement.GroupIndex]map[Key]*shard),
 		memoryFreed:   make(chan struct{}),
 	}
+	s.SetMemorySize(0)
 	s.windows.New = func() any { return new(window) }
 	s.mergers.New = func() any { return newMerger() }
 	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
@@ -135,11 +136,8 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 }
 
 func (o *Options) setDefaults(diskCapacity uint64) {
-	if o.MemoryBudget == 0 {
-		o.MemoryBudget = int64(min(DefaultMemoryBudget, diskCapacity/32))
-		if o.SegmentSize != 0 {
-			o.MemoryBudget = min(o.MemoryBudget, 4*o.SegmentSize)
-		}
+	if o.MemoryBudget == 0 && o.SegmentSize != 0 {
+		o.MemoryBudget = min(computeMemoryBudget(int64(diskCapacity), 0), 4*o.SegmentSize)
 	}
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)

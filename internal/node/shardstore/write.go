@@ -174,7 +174,7 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 // waitForMemory delays a part of deltaSize bytes while folds are too far behind.
 func (s *Store) waitForMemory(deltaSize int) error {
 	var timeout <-chan time.Time
-	for limit := s.options.MemoryBudget * 3 / 2; deltaSize > 0; {
+	for limit := s.memoryBudget.Load() * 3 / 2; deltaSize > 0; {
 		s.mutex.Lock()
 		memoryFreed := s.memoryFreed
 		s.mutex.Unlock()

@@ -8,6 +8,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
+const (
+	minWriteBufferMiB = 1
+	maxWriteBufferMiB = 1 << 20
+)
+
 // Node is the configuration of a storage node.
 type Node struct {
 	Credentials
@@ -24,6 +29,8 @@ type Node struct {
 	Monitors      []string `json:"monitors"`
 	// MetricsAddress is the HTTP address for metrics and health checks. Empty disables them.
 	MetricsAddress string `json:"metrics_address,omitempty"`
+	// WriteBufferMiB is the size of the buffered deltas at which compactions start. 0 selects the default.
+	WriteBufferMiB float64 `json:"write_buffer_mib,omitempty"`
 }
 
 // LoadNode reads the node configuration at path.
@@ -61,6 +68,8 @@ func (n *Node) Validate() error {
 		return errors.New("data_directory is empty")
 	case len(n.Monitors) == 0:
 		return errors.New("monitors is empty, expected at least one address")
+	case n.WriteBufferMiB != 0 && (n.WriteBufferMiB < minWriteBufferMiB || n.WriteBufferMiB > maxWriteBufferMiB):
+		return fmt.Errorf("write_buffer_mib is %g, expected 0 or %d to %d", n.WriteBufferMiB, minWriteBufferMiB, maxWriteBufferMiB)
 	}
 	return errors.Join(n.Credentials.Validate(), validateAddresses("address", n.Address), validateAddresses("monitors", n.Monitors...))
 }

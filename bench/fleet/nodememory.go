@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	evictionInterval = 250 * time.Millisecond
+	// evictionGoal is the part of the limit that an eviction leaves, so that the reads of one interval fit.
+	evictionGoal = 0.9
+)
+
+// nodeMemory limits the memory of the nodes of a local cluster. A field of 0 sets no limit.
+type nodeMemory struct {
+	writeBufferMiB, pageCachePercent float64
+}
+
+func addNodeMemoryFlags(flags *pflag.FlagSet) *nodeMemory {
+	m := &nodeMemory{}
+	flags.Float64Var(&m.writeBufferMiB, "write-buffer-mib", 0, "write_buffer_mib of each node of fleet run (default Picket's)")
+	flags.Float64Var(&m.pageCachePercent, "page-cache-percent", 0, "keep at most this `percentage` of each node's shard files in the page cache during fleet run (default all)")
+	return m
+}
+
+// runWithLimits calls action while the limits apply to the running cluster c of build b.
+func (m *nodeMemory) runWithLimits(ctx context.Context, b *build, c *cluster, action func() error) error {
+	indexes, err := c.directory.ListServers(transport.RoleNode)
+	if err == nil && m.writeBufferMiB != 0 {
+		err = m.restartWithWriteBuffer(ctx, b, c, indexes)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var evictions errgroup.Group
+	for _, index := range indexes {
+		if m.pageCachePercent > 0 {
+			evictions.Go(func() error { return m.limitPageCache(ctx, c.getNodePath(index, ".json")) })
+		}
+	}
+	err = action()
+	cancel()
+	return errors.Join(err, evictions.Wait())
+}
+
+func (m *nodeMemory) restartWithWriteBuffer(ctx context.Context, b *build, c *cluster, indexes []int) error {
+	if err := runQuietly(ctx, b.getPath("picket"), "cluster", "down", "--dir", string(c.directory)); err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if err := setConfigField(c.getNodePath(index, ".json"), "write_buffer_mib", m.writeBufferMiB); err != nil {
+			return err
+		}
+	}
+	return runQuietly(ctx, b.getPath("picket"), "cluster", "up", "--detach", "--dir", string(c.directory))
+}
+
+// limitPageCache evicts a node's shard files in turn until ctx ends. Unlike a cgroup, it needs
+// no privileges and does not count the heap. It also evicts hot pages, which the kernel would keep.
+func (m *nodeMemory) limitPageCache(ctx context.Context, configPath string) error {
+	node, err := config.Load[config.Node](configPath)
+	if err != nil {
+		return err
+	}
+	for lastEvicted := ""; err == nil && clock.Sleep(ctx, evictionInterval) == nil; {
+		lastEvicted, err = evictFiles(filepath.Join(node.DataDirectory, "shards", "files"), lastEvicted, evictionGoal*m.pageCachePercent/100)
+	}
+	return err
+}
+
+// evictFiles evicts the files that follow lastEvicted, until at most maxShare of the directory is cached. It returns the last one.
+func evictFiles(directory, lastEvicted string, maxShare float64) (string, error) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	nextIndex, _ := slices.BinarySearch(paths, lastEvicted+"\x00")
+	paths = slices.Concat(paths[nextIndex:], paths[:nextIndex])
+	cachedSizes, excessSize := make([]float64, len(paths)), 0.0
+	for index := 0; index < len(paths) && err == nil; index++ {
+		err = useDescriptor(paths[index], func(descriptor int) error {
+			var status unix.Stat_t
+			var cache unix.Cachestat_t
+			err := errors.Join(unix.Fstat(descriptor, &status), unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &cache, 0))
+			cachedSizes[index] = float64(cache.Cache) * float64(os.Getpagesize())
+			excessSize += cachedSizes[index] - maxShare*float64(status.Size)
+			return err
+		})
+	}
+	for index := 0; index < len(paths) && err == nil && excessSize > 0; index++ {
+		lastEvicted, excessSize = paths[index], excessSize-cachedSizes[index]
+		err = useDescriptor(lastEvicted, func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+	}
+	if err != nil {
+		return "", fmt.Errorf("limit the page cache of %s, which needs Linux 6.5: %w", directory, err)
+	}
+	return lastEvicted, nil
+}
+
+// useDescriptor calls use with the open file at path, unless that has been removed.
+func useDescriptor(path string, use func(descriptor int) error) error {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(use(descriptor), unix.Close(descriptor))
+}
