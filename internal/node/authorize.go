@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -26,7 +27,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 }
 
 func authorizeName(peer *transport.Peer, name string) error {
-	if !peer.CanAccess(name) {
+	if name = placement.GetDatabaseName(name); !peer.CanAccess(name) {
 		return fmt.Errorf("%w: the certificate allows %s, not %q", wire.StatusDenied, peer.DescribeAccess(), name)
 	}
 	return nil

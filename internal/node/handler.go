@@ -85,6 +85,10 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.fenceShard(request)
 	case *wire.WriteShard:
 		return nil, n.writeShard(request)
+	case *wire.PinShard:
+		return n.pinShard(request)
+	case *wire.ReadPinnedBlocks:
+		return n.shards.ReadPinnedBlocks(request)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
 	case *wire.GetInventory:

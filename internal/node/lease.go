@@ -54,7 +54,7 @@ func (v *voter) findOrCreateLease() (*lease, error) {
 	if l := v.findLease(); l != nil {
 		return l, nil
 	}
-	if err := wire.ValidateName(v.name); err != nil {
+	if err := wire.ValidateLockName(v.name); err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}
 	v.node.locks.CreateDatabase(v.name, v.groupIndex)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -96,7 +97,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	now := n.options.Clock()
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()
-		if name <= request.AfterName || !peer.CanAccess(name) {
+		if name <= request.AfterName || !peer.CanAccess(placement.GetDatabaseName(name)) {
 			continue
 		}
 		if len(list.Locks) == lockPageSize {

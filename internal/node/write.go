@@ -99,7 +99,7 @@ func (n *Node) writeChunk(request *wire.WriteChunk) error {
 // checkShardRoute checks that the sender knows the shard's current replicas.
 func (n *Node) checkShardRoute(route *wire.Route, shard placement.ShardIndex) error {
 	clusterMap := n.clusterMap.Load()
-	if err := wire.ValidateName(route.Name); err != nil {
+	if err := wire.ValidateShardName(route.Name); err != nil {
 		return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}
 	if uint8(shard) >= clusterMap.Layout.ShardCount {

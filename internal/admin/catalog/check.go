@@ -55,7 +55,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	}
 	findLostShards := func(state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int) {
 		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(checkpoint.Size, state.Last.Size))) {
-			if highestVersions[shardKey{state.Name, shard}] < checkpoint.GetShardVersion(shard) {
+			if highestVersions[shardKey{checkpoint.GetShardName(state.Name), shard}] < checkpoint.GetShardVersion(shard) {
 				shards = append(shards, int(shard))
 			}
 		}

@@ -91,7 +91,7 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 	details := &Details{Summary: summarizeState(state), Lock: getPlacement(clusterMap, layout.GetLockGroup(name)), Shards: []Placement{}}
 	details.Log = getPlacement(clusterMap, layout.ResolveLogGroup(name, state.Last.Next))
 	for shard := range layout.CountShards(state.Last.Size) {
-		shardPlacement := getPlacement(clusterMap, layout.GetShardGroup(name, placement.ShardIndex(shard)))
+		shardPlacement := getPlacement(clusterMap, layout.GetShardGroup(state.Checkpoint.GetShardName(name), placement.ShardIndex(shard)))
 		shardPlacement.Standbys = nil // They store no shards.
 		details.Shards = append(details.Shards, shardPlacement)
 	}

@@ -23,6 +23,9 @@ type Recovery struct {
 	NeedsCheckpoint bool
 }
 
+// GetOrigin returns the wire.Checkpoint.Origin after the last record.
+func (r *Recovery) GetOrigin() string { return r.Checkpoint.FindOrigin(r.Records) }
+
 // ListPositions returns the position of Checkpoint and of each record.
 func (r *Recovery) ListPositions() []wire.Position {
 	positions := []wire.Position{r.Checkpoint.Position}

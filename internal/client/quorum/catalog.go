@@ -23,7 +23,7 @@ const listConcurrency = 64
 // DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
 func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockState, error) {
 	var merged wire.LockState
-	if err := errors.Join(wire.ValidateName(name), c.cluster.EnsureMap(ctx)); err != nil {
+	if err := errors.Join(wire.ValidateLockName(name), c.cluster.EnsureMap(ctx)); err != nil {
 		return merged, err
 	}
 	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {

@@ -31,7 +31,7 @@ type OpenOptions struct {
 
 // Open takes the lease of a database, fences all earlier owners, and returns the commits that the stripes may lack.
 func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
-	if err := wire.ValidateName(name); err != nil {
+	if err := wire.ValidateLockName(name); err != nil {
 		return nil, nil, err
 	}
 	if err := c.cluster.EnsureMap(ctx); err != nil {

@@ -27,6 +27,7 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, prefet
 	} else if err != nil {
 		return nil, err
 	}
+	s.shards.SetOrigin(recovery.GetOrigin())
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {
 		fences.Go(func() (err error) {

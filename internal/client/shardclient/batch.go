@@ -41,9 +41,9 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 	var acknowledged []placement.NodeID
 	var generation uint64
 	correctionCount := 0
-	holders := b.client.cluster.GetView().GetShardGroup(b.client.lease.Name, b.shard).ListShardHolders()
+	holders := b.client.cluster.GetView().GetShardGroup(b.client.getShardName(), b.shard).ListShardHolders()
 	err := b.client.lease.RetryTransfer(ctx, holders, len(deltas), func(ctx context.Context, view *cluster.View) error {
-		group := view.GetShardGroup(b.client.lease.Name, b.shard)
+		group := view.GetShardGroup(b.client.getShardName(), b.shard)
 		if group.Generation != generation {
 			// A replica that acknowledged under an earlier generation may have restarted on an empty disk since.
 			acknowledged, generation = nil, group.Generation
@@ -81,7 +81,7 @@ func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error
 
 func (b *Batch) sendPart(view *cluster.View, group *placement.Group, receivers []placement.NodeID) *fanout.Collector {
 	c := b.client
-	route, epoch := wire.Route{Name: c.lease.Name, Generation: group.Generation}, c.lease.GetEpoch()
+	route, epoch := wire.Route{Name: c.getShardName(), Generation: group.Generation}, c.lease.GetEpoch()
 	collector := fanout.NewCollector(len(receivers))
 	isSpaced := b.part.Index == 0 && b.part.IsLast && len(b.part.Deltas) > cluster.MaxCommitClassPayloadSize
 	for index, node := range receivers {

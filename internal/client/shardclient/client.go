@@ -4,6 +4,7 @@ package shardclient
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -18,6 +19,8 @@ const shardMajority = placement.ReplicaCount/2 + 1
 type Client struct {
 	cluster *cluster.Client
 	lease   *lease.Lease
+	// shardName is nil while it is the name of the lease.
+	shardName atomic.Pointer[string]
 }
 
 // New returns a client that acts under ownerLease.
@@ -25,11 +28,29 @@ func New(ownerLease *lease.Lease) *Client {
 	return &Client{cluster: ownerLease.Client, lease: ownerLease}
 }
 
+// SetOrigin makes later requests address the shards that belong to origin; see wire.Checkpoint.
+func (c *Client) SetOrigin(origin string) {
+	c.shardName.Store(new(placement.GetShardName(c.lease.Name, origin)))
+}
+
+// GetOrigin returns the argument of the last SetOrigin.
+func (c *Client) GetOrigin() string {
+	_, origin, _ := placement.SplitShardName(c.getShardName())
+	return origin
+}
+
+func (c *Client) getShardName() string {
+	if name := c.shardName.Load(); name != nil {
+		return *name
+	}
+	return c.lease.Name
+}
+
 // FenceShard returns once a majority of the shard's replicas reject earlier epochs.
 func (c *Client) FenceShard(ctx context.Context, shard placement.ShardIndex) error {
 	err := c.lease.RetryWithLease(ctx, func(ctx context.Context, view *cluster.View) error {
-		group := view.GetShardGroup(c.lease.Name, shard)
-		route := wire.Route{Name: c.lease.Name, Generation: group.Generation}
+		group := view.GetShardGroup(c.getShardName(), shard)
+		route := wire.Route{Name: c.getShardName(), Generation: group.Generation}
 		request := &wire.FenceShard{Claim: c.lease.BuildClaim(route, c.lease.GetEpoch()), Shard: shard}
 		return c.cluster.SendToNodes(view, group.ListShardHolders(), request).AwaitSuccesses(ctx, shardMajority)
 	})

@@ -39,51 +39,65 @@ func (e *CorruptBlockError) Error() string {
 // Unwrap classifies the error as corruption.
 func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 
+func (r BlockRead) isBulk() bool { return r.BlockCount > maxReadClassBlockCount }
+
+func (r BlockRead) buildRequest(route wire.Route) wire.ReadBlocks {
+	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
+}
+
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
-	class, hedgeDelay := transport.ClassRead, timing.ReadHedgeDelay+time.Duration(read.BlockCount)*timing.ReadHedgeDelayPerBlock
-	var bulkNodes []placement.NodeID
-	if read.BlockCount > maxReadClassBlockCount {
-		bulkNodes = c.cluster.GetView().GetShardGroup(c.lease.Name, c.lease.Layout.GetShard(read.FirstBlock)).ListShardHolders()
-		class, hedgeDelay = transport.ClassBulk, max(hedgeDelay, c.cluster.StripeTransfers.GetHedgeDelay(bulkNodes))
-	}
+	name, shard := c.getShardName(), c.lease.Layout.GetShard(read.FirstBlock)
 	attempt := func(ctx context.Context, view *cluster.View) error {
-		group := view.GetShardGroup(c.lease.Name, c.lease.Layout.GetShard(read.FirstBlock))
+		group := view.GetShardGroup(name, shard)
 		holders := group.ListShardHolders()
 		if err := c.checkMajorityReachable(ctx, view, holders); err != nil {
 			return err
 		}
-		route := wire.Route{Name: c.lease.Name, Generation: group.Generation}
-		request := &wire.ReadBlocks{
-			Route: route, FirstBlock: read.FirstBlock, BlockCount: uint32(read.BlockCount),
-			MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
-		}
-		return c.cluster.ReadFromAny(ctx, view, cluster.HedgedRead{
-			Nodes: holders, TrafficClass: class, IsPrefetch: read.IsPrefetch, HedgeDelay: hedgeDelay,
-			BuildRequest: func(placement.NodeID) wire.Message { return request },
-			IsSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
-			Check: func(response *fanout.Response) error {
-				blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
-				if err != nil {
-					return err
-				}
-				if len(blocks.Checksums) != read.BlockCount || len(blocks.Data) != read.BlockCount*placement.BlockSize {
-					return fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), read.BlockCount)
-				}
-				err = verify(blocks)
-				if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
-					report := &wire.ReportCorruption{Route: route, Block: corrupt.Block}
-					c.cluster.PostRequest(view, response.Node, transport.ClassControl, report)
-					return fmt.Errorf("replica with applied LSN %d and maximum written LSN %d: %w", blocks.AppliedLSN, blocks.MaxWrittenLSN, err)
-				}
-				return err
-			},
-		})
+		request := read.buildRequest(wire.Route{Name: name, Generation: group.Generation})
+		return readFromReplicas(ctx, c.cluster, view, replicaRead{read, holders, &request, request.Route, verify})
 	}
-	if class == transport.ClassRead {
+	if !read.isBulk() {
 		return c.lease.RetryWithLease(ctx, attempt)
 	}
-	return c.lease.RetryTransfer(ctx, bulkNodes, read.BlockCount*placement.BlockSize, attempt)
+	return c.lease.RetryTransfer(ctx, c.cluster.GetView().GetShardGroup(name, shard).ListShardHolders(), read.BlockCount*placement.BlockSize, attempt)
+}
+
+// replicaRead is one attempt of a BlockRead.
+type replicaRead struct {
+	BlockRead
+	nodes   []placement.NodeID
+	request wire.Message
+	route   wire.Route
+	verify  func(*wire.BlockRange) error
+}
+
+func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster.View, read replicaRead) error {
+	class, hedgeDelay := transport.ClassRead, timing.ReadHedgeDelay+time.Duration(read.BlockCount)*timing.ReadHedgeDelayPerBlock
+	if read.isBulk() {
+		class, hedgeDelay = transport.ClassBulk, max(hedgeDelay, client.StripeTransfers.GetHedgeDelay(read.nodes))
+	}
+	return client.ReadFromAny(ctx, view, cluster.HedgedRead{
+		Nodes: read.nodes, TrafficClass: class, IsPrefetch: read.IsPrefetch, HedgeDelay: hedgeDelay,
+		BuildRequest: func(placement.NodeID) wire.Message { return read.request },
+		IsSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
+		Check: func(response *fanout.Response) error {
+			blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
+			if err != nil {
+				return err
+			}
+			if len(blocks.Checksums) != read.BlockCount || len(blocks.Data) != read.BlockCount*placement.BlockSize {
+				return fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), read.BlockCount)
+			}
+			err = read.verify(blocks)
+			if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
+				report := &wire.ReportCorruption{Route: read.route, Block: corrupt.Block}
+				client.PostRequest(view, response.Node, transport.ClassControl, report)
+				return fmt.Errorf("replica with applied LSN %d and maximum written LSN %d: %w", blocks.AppliedLSN, blocks.MaxWrittenLSN, err)
+			}
+			return err
+		},
+	})
 }
 
 // checkMajorityReachable fails if too many of nodes are known to be unreachable and still do not answer.

@@ -61,7 +61,7 @@ type commit struct {
 func decodePayload(payload []byte, layout placement.Layout, scratch []change) (content commit, err error) {
 	content.kind = wire.GetRecordKind(payload)
 	switch content.kind {
-	case wire.RecordEmpty, wire.RecordBulkLoadCommit:
+	case wire.RecordEmpty, wire.RecordBulkLoadCommit, wire.RecordOrigin:
 	case wire.RecordBulkLoadIntent:
 		content.bulkLoadSize = wire.DecodeBulkLoadIntent(payload)
 	case wire.RecordChunkIndex:

@@ -31,6 +31,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // Errors of this package. All others wrap those of package quorum or of the spill file.
@@ -60,7 +61,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	if err := v.state.recoverState(&v.database, recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
-	v.checksumSeed = delta.GetSeed(v.name)
+	v.checksumSeed = delta.GetSeed(placement.GetShardName(v.name, recovery.GetOrigin()))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)
 	v.committer = newCommitter(&v.database, &v.state, v.reader, v.checkpointer)

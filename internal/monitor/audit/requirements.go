@@ -51,6 +51,7 @@ func createGroupAudits(clusterMap *placement.Map, stored inventories) []*groupAu
 	combineLogRequirements(audits)
 	layout := clusterMap.Layout
 	for name, checkpoint := range selectLatestCheckpoints(slices.Concat(listsByGroup...)) {
+		name = checkpoint.GetShardName(name)
 		database := wire.HashName(name)
 		for shard := range placement.ShardIndex(layout.CountShards(checkpoint.Size)) {
 			a := audits[layout.GetShardGroup(name, shard)]

@@ -11,7 +11,7 @@ import (
 // An entry of either log is formatVersion, its kind and the fields of that kind,
 // in the encoding of package codec. Package wal adds the checksum.
 //
-// Version 1 is the subset without kindDropDatabase, in which each database is only in its home group.
+// Version 1 is the subset without kindDropDatabase and origins, in which each database is only in its home group.
 const formatVersion uint8 = 2
 
 type entryKind uint8
@@ -57,7 +57,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	if version == 0 || version > formatVersion {
 		c.Reject("entry has format version %d, expected 1 to %d", version, formatVersion)
 	}
-	codec.CodeInteger(c, &e.kind)
+	hasOrigin := e.codeKind(c)
 	codec.CodeInteger(c, &e.group)
 	codec.CodeString(c, &e.name)
 	switch e.kind {
@@ -65,6 +65,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &e.databaseID)
 		(*storedLock)(&e.lock).codeFields(c)
 		(*storedCheckpoint)(&e.checkpoint).codeFields(c)
+		if hasOrigin {
+			codec.CodeString(c, &e.checkpoint.Origin)
+		}
 	case kindRecord, kindLostRecord:
 		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindCatchUp:
@@ -77,6 +80,18 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	default:
 		c.Reject("unknown entry kind %d", e.kind)
 	}
+}
+
+// codeKind sets a flag in the kind of a state whose checkpoint is followed by an origin.
+func (e *entry) codeKind(c *codec.Codec) (hasOrigin bool) {
+	const originFlag = 0x40
+	kind := e.kind
+	if e.checkpoint.Origin != "" {
+		kind |= originFlag
+	}
+	codec.CodeInteger(c, &kind)
+	e.kind = kind &^ originFlag
+	return kind != e.kind
 }
 
 // decodeEntry returns an entry whose payloads alias data.

@@ -23,7 +23,7 @@ func (r *Repairer) discardUnneededVersion(ctx context.Context, key shardstore.Ke
 	if own.AppliedLSN <= peerVersion {
 		return nil
 	}
-	checkpoints, isOwned, err := r.readCheckpoints(ctx, key.Name)
+	checkpoints, isOwned, err := r.readCheckpoints(ctx, placement.GetLockName(key.Name))
 	if err != nil {
 		return fmt.Errorf("read the checkpoint of %q: %w", key.Name, err)
 	}

@@ -137,6 +137,7 @@ func (s *Store) lowerVersion(shard *shard, next header, cause error) error {
 		next.BlockCount = 0
 	}
 	shard.stream = stream{}
+	s.dropPins(shard.key)
 	defer channels.Notify(s.repairSignal)
 	return s.commitHeader(shard, next, nil, s.log.AppendCopy)
 }

@@ -55,6 +55,8 @@ type Options struct {
 	// The default uses at most a quarter of the process's descriptors, and is at most 16,384.
 	OpenFileCount int
 	FoldMode      FoldMode
+	// SavedBlockCount limits the old blocks that pins keep, counted once for each pinned version. The default is 1,048,576.
+	SavedBlockCount int
 }
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
@@ -68,6 +70,7 @@ type Store struct {
 	pointReadBuffers sync.Pool
 	descriptors      descriptorCache
 	counters         counters
+	pins             pinTable
 
 	diskCapacity int64
 	memoryBudget atomic.Int64
@@ -143,6 +146,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
+	o.SavedBlockCount = cmp.Or(o.SavedBlockCount, defaultSavedBlockCount)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(error) {}
@@ -154,12 +158,13 @@ func (s *Store) Close() error {
 	s.stopTasks()
 	s.tasks.Wait()
 	s.descriptors.closeFiles()
+	s.dropAllPins()
 	return s.log.Close()
 }
 
 // GetCounters returns the store's measurements.
 func (s *Store) GetCounters() []wire.Counter {
-	return append(walwire.GetCounters(s.log, "shard_log"),
+	return append(slices.Concat(walwire.GetCounters(s.log, "shard_log"), s.getPinCounters()),
 		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
 		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
 		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},
@@ -268,7 +273,7 @@ func (s *Store) modifyShard(key Key, modify func(*shard) error) error {
 }
 
 func (s *Store) validateKey(key Key) error {
-	if err := wire.ValidateName(key.Name); err != nil {
+	if err := wire.ValidateShardName(key.Name); err != nil {
 		return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}
 	if shardCount := s.options.Layout.ShardCount; uint8(key.Shard) >= shardCount {

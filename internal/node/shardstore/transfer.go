@@ -127,6 +127,7 @@ func (s *Store) DropShard(key Key, maxVersion uint64) error {
 		if version := shard.header.AppliedLSN; version > maxVersion {
 			return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
 		}
+		s.dropPins(key)
 		// The file goes first: once the drop is published, a new replica can create the same path.
 		if err := s.removeFile(getFileName(key)); err != nil {
 			return fmt.Errorf("remove the file of %v: %w", key, err)

@@ -117,6 +117,7 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 		shard.mutex.Unlock()
 	}
 	shard.stream = stream{}
+	s.preservePinnedBlocks(shard, &next, added)
 	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
 	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
 		defer shard.fileLock.release()

@@ -39,8 +39,8 @@ type Block struct {
 	Ranges []byte
 }
 
-// GetSeed returns the checksum seed of the database called name.
-func GetSeed(name string) uint64 { return xxh3.HashString(name) }
+// GetSeed returns the checksum seed of the shards called name.
+func GetSeed(name string) uint64 { return xxh3.HashString(placement.GetFamilyName(name)) }
 
 // ComputeChecksum returns the checksum of a block's content. It depends on seed
 // and index, so that it detects a misdirected block, and it is never 0.

@@ -32,14 +32,14 @@ func (l *Layout) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.ShardCount)
 }
 
-// GetLockGroup returns the home group of name, which stores its lock object.
+// GetLockGroup returns the home group of name, which stores its lock object. A snapshot has that of its database.
 func (l Layout) GetLockGroup(name string) GroupIndex {
-	return GroupIndex(xxh3.HashString(name) % uint64(l.GroupCount))
+	return GroupIndex(xxh3.HashString(GetDatabaseName(name)) % uint64(l.GroupCount))
 }
 
-// GetShardGroup returns the group that stores one shard of name.
+// GetShardGroup returns the group that stores one of the shards called name; see GetShardName.
 func (l Layout) GetShardGroup(name string, shard ShardIndex) GroupIndex {
-	return GroupIndex(xxh3.HashStringSeed(name, uint64(shard)+1) % uint64(l.GroupCount))
+	return GroupIndex(xxh3.HashStringSeed(GetFamilyName(name), uint64(shard)+1) % uint64(l.GroupCount))
 }
 
 // GetStripe returns the index of the stripe that contains block.

@@ -54,5 +54,5 @@ func (v *Checkpoint) ApplyBulkLoad(position Position, layout placement.Layout) C
 	for shard := range layout.CountShards(position.Size) {
 		versions[shard] = position.LSN - 1
 	}
-	return Checkpoint{Position: position, ShardVersions: versions}
+	return Checkpoint{Position: position, ShardVersions: versions, Origin: v.Origin}
 }

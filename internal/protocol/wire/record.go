@@ -89,12 +89,20 @@ type Checkpoint struct {
 	// ShardVersions holds, by shard index, the minimum version of a replica that
 	// has those commits. It is 0, or absent, for a shard that was never written.
 	ShardVersions []uint64
+	// Origin is empty unless the name has been the destination of a clone. It is that of the last RecordOrigin.
+	Origin string
 }
 
 // CodeFields implements codec.Value.
 func (v *Checkpoint) CodeFields(c *codec.Codec) {
 	v.Position.CodeFields(c)
 	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
+	codec.CodeString(c, &v.Origin)
+}
+
+// GetShardName returns the name of the shards of the lock object called lockName, whose checkpoint v is.
+func (v *Checkpoint) GetShardName(lockName string) string {
+	return placement.GetShardName(lockName, v.Origin)
 }
 
 // GetShardVersion returns the element of ShardVersions for shard, or 0 if it is absent.

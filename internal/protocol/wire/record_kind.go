@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // RecordKind classifies the payload of a record. Unless the payload is empty, its first byte is its kind.
 // The values are stored, and the record's checksum covers them.
 type RecordKind byte
@@ -16,6 +18,8 @@ const (
 	RecordBulkLoadIntent RecordKind = 3
 	// RecordBulkLoadCommit is the whole payload.
 	RecordBulkLoadCommit RecordKind = 4
+	// RecordOrigin is followed by the new Checkpoint.Origin. Its database is empty, and has no blocks in any shard.
+	RecordOrigin RecordKind = 5
 	// RecordUnknown stands for every other payload. It is never stored.
 	RecordUnknown RecordKind = 255
 )
@@ -26,9 +30,23 @@ func GetRecordKind(payload []byte) RecordKind {
 		return RecordEmpty
 	}
 	switch kind := RecordKind(payload[0]); {
-	case kind == RecordDeltas, kind == RecordChunkIndex, DecodeBulkLoadIntent(payload) > 0, kind == RecordBulkLoadCommit && len(payload) == 1:
+	case kind == RecordDeltas, kind == RecordChunkIndex, kind == RecordOrigin && len(payload) > 1,
+		DecodeBulkLoadIntent(payload) > 0, kind == RecordBulkLoadCommit && len(payload) == 1:
 		return kind
 	default:
 		return RecordUnknown
 	}
+}
+
+// EncodeOrigin returns the payload of a RecordOrigin.
+func EncodeOrigin(origin string) []byte { return append([]byte{byte(RecordOrigin)}, origin...) }
+
+// FindOrigin returns the origin after records, which follow v.
+func (v *Checkpoint) FindOrigin(records []Record) string {
+	for _, record := range slices.Backward(records) {
+		if GetRecordKind(record.Payload) == RecordOrigin {
+			return string(record.Payload[1:])
+		}
+	}
+	return v.Origin
 }

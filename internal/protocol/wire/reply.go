@@ -37,6 +37,7 @@ const (
 	StatusBlank
 	StatusConflict
 	StatusStaleReading
+	StatusPinLost
 )
 
 var statusDescriptions = [...]string{
@@ -61,6 +62,7 @@ var statusDescriptions = [...]string{
 	StatusBlank:           "member has no copy",
 	StatusConflict:        "another record has that LSN",
 	StatusStaleReading:    "clock reading of the request is too old",
+	StatusPinLost:         "pin has expired or was lost",
 }
 
 func (s Status) Error() string {

@@ -122,9 +122,21 @@ func (h *History) WriteBatch(store *shardstore.Store, base uint64) error {
 // of those versions lacks can have any content, since every reader overlays it whole.
 func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, err error) {
 	state, _ := store.GetState(h.Key)
+	return h.verifyBlocks(state.BlockCount, store.ReadBlocks)
+}
+
+// VerifyPin returns an error unless the pin has exactly version, with no lost block.
+func (h *History) VerifyPin(store *shardstore.Store, pinID, version uint64) error {
+	return h.requireNoLostBlocks(h.verifyBlocks(uint64(len(h.commits[version].blocks)), func(request *wire.ReadBlocks) (*wire.BlockRange, error) {
+		request.MinVersion, request.MaxVersion = version, version
+		return store.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: *request, PinID: pinID})
+	}))
+}
+
+func (h *History) verifyBlocks(blockCount uint64, readBlocks func(*wire.ReadBlocks) (*wire.BlockRange, error)) (lostBlocks []uint64, err error) {
 	stripeSize := uint64(h.layout.StripeBlockCount)
-	for first := uint64(h.Key.Shard) * stripeSize; first < state.BlockCount; first += stripeSize * uint64(h.layout.ShardCount) {
-		result, err := store.ReadBlocks(&wire.ReadBlocks{
+	for first := uint64(h.Key.Shard) * stripeSize; first < blockCount; first += stripeSize * uint64(h.layout.ShardCount) {
+		result, err := readBlocks(&wire.ReadBlocks{
 			Route: wire.Route{Name: h.Key.Name}, FirstBlock: first, BlockCount: uint32(stripeSize), MaxVersion: h.GetLSN(),
 		})
 		if err != nil {
@@ -152,7 +164,10 @@ func (h *History) VerifyCurrent(store *shardstore.Store) error {
 	if state, _ := store.GetState(h.Key); state.AppliedLSN != h.GetLSN() || state.BlockCount != uint64(h.GetBlockCount()) {
 		return fmt.Errorf("replica has state %+v, expected version %d with %d blocks", state, h.GetLSN(), h.GetBlockCount())
 	}
-	lostBlocks, err := h.VerifyReplica(store)
+	return h.requireNoLostBlocks(h.VerifyReplica(store))
+}
+
+func (h *History) requireNoLostBlocks(lostBlocks []uint64, err error) error {
 	if len(lostBlocks) > 0 {
 		return fmt.Errorf("%v has lost blocks %v", h.Key, lostBlocks)
 	}

@@ -1,0 +1,131 @@
+package shardclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// ErrPinLost reports that no replica has a pin at a usable version: it has expired, or the replicas have restarted.
+var ErrPinLost = errors.New("the pinned version is no longer available")
+
+// Pin keeps one version of a shard readable on each of its replicas, without a lease. The versions can
+// differ. A replica ends the pin one lease duration after its last renewal. It is safe for concurrent use.
+type Pin struct {
+	cluster *cluster.Client
+	name    string
+	shard   placement.ShardIndex
+	id      uint64
+
+	mutex sync.Mutex
+	// receivers have been asked to create the pin, and versions has those that are known to hold it.
+	receivers []placement.NodeID
+	versions  map[placement.NodeID]wire.PinnedVersion
+}
+
+// PinShard pins the current version on every replica, and returns once a majority has it. shardName
+// is the result of wire.Checkpoint.GetShardName. The client must have a map.
+func PinShard(ctx context.Context, client *cluster.Client, shardName string, shard placement.ShardIndex) (*Pin, error) {
+	p := &Pin{cluster: client, name: shardName, shard: shard, id: client.GenerateToken(), versions: make(map[placement.NodeID]wire.PinnedVersion)}
+	err := client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		holders := view.GetShardGroup(shardName, shard).ListShardHolders()
+		p.mutex.Lock()
+		for _, node := range holders {
+			if !slices.Contains(p.receivers, node) {
+				p.receivers = append(p.receivers, node)
+			}
+		}
+		p.mutex.Unlock()
+		return p.sendAction(view, holders, wire.PinCreate).AwaitSuccesses(ctx, shardMajority)
+	})
+	if err != nil {
+		p.Release()
+		return nil, fmt.Errorf("pin shard %d of %q: %w", shard, shardName, err)
+	}
+	return p, nil
+}
+
+func (p *Pin) sendAction(view *cluster.View, nodes []placement.NodeID, action wire.PinAction) *fanout.Collector {
+	request := &wire.PinShard{Route: wire.Route{Name: p.name}, Shard: p.shard, PinID: p.id, Action: action}
+	collector := fanout.NewCollector(len(nodes))
+	for _, node := range nodes {
+		completion := collector.AddRequest(node)
+		p.cluster.SendRequest(view, node, transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil {
+				p.observeReply(node, reply)
+			}
+			completion.Complete(reply, err)
+		}))
+	}
+	return collector
+}
+
+func (p *Pin) observeReply(node placement.NodeID, reply *wire.Reply) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if version, isCreated := reply.Body.(*wire.PinnedVersion); isCreated {
+		p.versions[node] = *version
+	} else if reply.Status == wire.StatusPinLost {
+		delete(p.versions, node)
+	}
+}
+
+func (p *Pin) listReceivers() []placement.NodeID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.receivers)
+}
+
+// CountReplicas returns the number of replicas that are known to serve a BlockRead with these bounds.
+func (p *Pin) CountReplicas(minVersion, maxVersion uint64) (count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, version := range p.versions {
+		if version.IsWithin(minVersion, maxVersion) {
+			count++
+		}
+	}
+	return count
+}
+
+// Renew restarts the timeout on every replica, and waits for no reply. Call it several times per lease duration.
+func (p *Pin) Renew() { p.sendAction(p.cluster.GetView(), p.listReceivers(), wire.PinRenew) }
+
+// Release ends the pin, and waits for no reply.
+func (p *Pin) Release() { p.sendAction(p.cluster.GetView(), p.listReceivers(), wire.PinRelease) }
+
+// ReadBlocks is Client.ReadBlocks at the pin, for blocks of its shard. It wraps ErrPinLost if no replica has the pin within the bounds of read.
+func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+	attempt := func(ctx context.Context, view *cluster.View) error {
+		request := &wire.ReadPinnedBlocks{ReadBlocks: read.buildRequest(wire.Route{Name: p.name}), PinID: p.id}
+		err := readFromReplicas(ctx, p.cluster, view, replicaRead{read, p.listReceivers(), request, request.Route, verify})
+		if shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err); isShortfall {
+			for _, failure := range shortfall.Failures {
+				p.observeReply(failure.Node, &wire.Reply{Status: wire.GetStatus(failure.Err)})
+			}
+			if p.CountReplicas(read.MinVersion, read.MaxVersion) == 0 {
+				return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrPinLost, err))
+			}
+		}
+		return err
+	}
+	if !read.isBulk() {
+		return p.cluster.RetryOperation(ctx, attempt)
+	}
+	return p.cluster.StripeTransfers.RunTransfer(ctx, p.listReceivers(), read.BlockCount*placement.BlockSize, func() error {
+		return p.cluster.RetryOperation(ctx, func(_ context.Context, view *cluster.View) error {
+			attemptCtx, cancel := cluster.WithLazyTimeout(ctx, timing.TransferResendTimeout)
+			defer cancel()
+			return attempt(attemptCtx, view)
+		})
+	})
+}

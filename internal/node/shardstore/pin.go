@@ -1,0 +1,218 @@
+package shardstore
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const (
+	// maxPinCount limits the pins of a store to about 64 MiB of memory.
+	maxPinCount = 1 << 17
+	// maxPinnedVersionCount bounds the work that the pins of one shard add to each changed block.
+	maxPinnedVersionCount = 256
+)
+
+// pinTable holds the temporary pins. A pin refers to no file: before a part changes
+// a block, the block's content goes to the undo file, where reads at the pin find it.
+type pinTable struct {
+	// mutex guards the table and its versions. It is not held during I/O, and follows every lock of a shard.
+	mutex sync.Mutex
+	pins  map[pinKey]*pin
+	// versions has those of each shard with a pin, oldest first.
+	versions map[Key][]*pinnedVersion
+	undo     undoFile
+}
+
+type pinKey struct {
+	Key
+	id uint64
+}
+
+type pin struct {
+	version *pinnedVersion
+	timer   *time.Timer
+}
+
+// pinnedVersion is shared by the pins between which the shard has not changed.
+type pinnedVersion struct {
+	state  wire.ShardState
+	pinIDs map[uint64]bool
+	// savedBlocks has the blocks below state.BlockCount that have changed since.
+	savedBlocks map[slot]*savedBlock
+}
+
+func (v *pinnedVersion) getBounds() wire.PinnedVersion {
+	return wire.PinnedVersion{AppliedLSN: v.state.AppliedLSN, MaxWrittenLSN: v.state.MaxWrittenLSN}
+}
+
+// CreatePin keeps the current version of a shard readable until timeout has passed, without any I/O. If the pin exists, it is renewed.
+func (s *Store) CreatePin(key Key, id uint64, timeout time.Duration) (wire.PinnedVersion, error) {
+	shard, err := s.getReadableShard(key)
+	if err != nil {
+		return wire.PinnedVersion{}, err
+	}
+	// A part that has already saved blocks for the other pins must be published first.
+	shard.writeLock.acquire()
+	defer shard.writeLock.release()
+	t := &s.pins
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if existing := t.pins[pinKey{key, id}]; existing != nil {
+		existing.timer.Reset(timeout)
+		return existing.version.getBounds(), nil
+	}
+	version, err := t.addVersionLocked(key, shard.header.ShardState)
+	if err != nil {
+		return wire.PinnedVersion{}, err
+	}
+	version.pinIDs[id] = true
+	t.pins[pinKey{key, id}] = &pin{version, time.AfterFunc(timeout, func() { s.ReleasePin(key, id) })}
+	return version.getBounds(), nil
+}
+
+// addVersionLocked returns the version for another pin of a shard that has state.
+func (t *pinTable) addVersionLocked(key Key, state wire.ShardState) (*pinnedVersion, error) {
+	if len(t.pins) >= maxPinCount {
+		return nil, fmt.Errorf("%w: the node has %d pins, which is the limit", wire.StatusOverloaded, len(t.pins))
+	}
+	versions := t.versions[key]
+	if count := len(versions); count > 0 && versions[count-1].state == state && len(versions[count-1].savedBlocks) == 0 {
+		return versions[count-1], nil
+	} else if count >= maxPinnedVersionCount {
+		return nil, fmt.Errorf("%w: %v has %d pinned versions, which is the limit", wire.StatusOverloaded, key, count)
+	}
+	if t.pins == nil {
+		t.pins, t.versions = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion)
+	}
+	version := &pinnedVersion{state: state, pinIDs: make(map[uint64]bool), savedBlocks: make(map[slot]*savedBlock)}
+	t.versions[key] = append(versions, version)
+	return version, nil
+}
+
+// RenewPin restarts the timeout of a pin. It wraps wire.StatusPinLost if there is no such pin.
+func (s *Store) RenewPin(key Key, id uint64, timeout time.Duration) error {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	renewed, err := s.pins.findPinLocked(key, id)
+	if err == nil {
+		renewed.timer.Reset(timeout)
+	}
+	return err
+}
+
+func (t *pinTable) findPinLocked(key Key, id uint64) (*pin, error) {
+	if found := t.pins[pinKey{key, id}]; found != nil {
+		return found, nil
+	}
+	return nil, fmt.Errorf("%w: %v has no pin %x", wire.StatusPinLost, key, id)
+}
+
+// ReleasePin ends a pin, if it exists.
+func (s *Store) ReleasePin(key Key, id uint64) {
+	s.pins.mutex.Lock()
+	s.pins.removePinLocked(key, id)
+	s.pins.mutex.Unlock()
+	s.closeUnusedUndoFile()
+}
+
+// dropPins ends all pins of a shard, whose blocks the store can no longer preserve.
+func (s *Store) dropPins(key Key) {
+	t := &s.pins
+	t.mutex.Lock()
+	for _, version := range slices.Clone(t.versions[key]) {
+		for id := range version.pinIDs {
+			t.removePinLocked(key, id)
+		}
+	}
+	t.mutex.Unlock()
+	s.closeUnusedUndoFile()
+}
+
+func (s *Store) dropAllPins() {
+	s.pins.mutex.Lock()
+	for key := range s.pins.pins {
+		s.pins.removePinLocked(key.Key, key.id)
+	}
+	s.pins.mutex.Unlock()
+	s.closeUnusedUndoFile()
+}
+
+func (t *pinTable) removePinLocked(key Key, id uint64) {
+	removed := t.pins[pinKey{key, id}]
+	if removed == nil {
+		return
+	}
+	removed.timer.Stop()
+	delete(t.pins, pinKey{key, id})
+	if delete(removed.version.pinIDs, id); len(removed.version.pinIDs) > 0 {
+		return
+	}
+	for _, saved := range removed.version.savedBlocks {
+		t.undo.releaseBlock(saved)
+	}
+	t.versions[key] = slices.DeleteFunc(t.versions[key], func(version *pinnedVersion) bool { return version == removed.version })
+	if len(t.versions[key]) == 0 {
+		delete(t.versions, key)
+	}
+}
+
+// ReadPinnedBlocks is ReadBlocks at a pin. It wraps wire.StatusPinLost if there is no such pin within the request's versions.
+func (s *Store) ReadPinnedBlocks(request *wire.ReadPinnedBlocks) (*wire.BlockRange, error) {
+	key := Key{request.Name, s.options.Layout.GetShard(request.FirstBlock)}
+	version, err := s.findPinnedVersion(key, request.PinID, request.MinVersion, request.MaxVersion)
+	if err != nil {
+		return nil, err
+	}
+	// The current blocks are read first: one that has changed by then is already saved.
+	result, err := s.readCurrentBlocks(key.Name, request.FirstBlock, request.BlockCount)
+	if err != nil {
+		return nil, err
+	}
+	result.AppliedLSN, result.MaxWrittenLSN = version.state.AppliedLSN, version.state.MaxWrittenLSN
+	geometry := shard{key: key, layout: s.options.Layout}
+	for offset := range result.Checksums {
+		block, content := request.FirstBlock+uint64(offset), getBlockContent(result.Data, offset)
+		if block >= version.state.BlockCount {
+			result.Checksums[offset] = 0
+		} else if checksum, isSaved := s.readSavedBlock(version, geometry.countSlots(block), block, content); isSaved {
+			result.Checksums[offset] = checksum
+		}
+	}
+	return result, s.checkStillPinned(version)
+}
+
+func (s *Store) findPinnedVersion(key Key, id, minVersion, maxVersion uint64) (*pinnedVersion, error) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	found, err := s.pins.findPinLocked(key, id)
+	if err != nil {
+		return nil, err
+	}
+	if bounds := found.version.getBounds(); !bounds.IsWithin(minVersion, maxVersion) {
+		return nil, fmt.Errorf("%w: pin %x of %v has versions %+v, expected %d to %d", wire.StatusPinLost, id, key, bounds, minVersion, maxVersion)
+	}
+	return found.version, nil
+}
+
+// checkStillPinned validates all that was read at version so far.
+func (s *Store) checkStillPinned(version *pinnedVersion) error {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	if len(version.pinIDs) == 0 {
+		return fmt.Errorf("%w: version %d of %v is no longer pinned", wire.StatusPinLost, version.state.AppliedLSN, GetKey(&version.state))
+	}
+	return nil
+}
+
+func (s *Store) getPinCounters() []wire.Counter {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return []wire.Counter{
+		{Name: "shard_pins", Value: uint64(len(s.pins.pins))},
+		{Name: "shard_pinned_bytes", Value: uint64(s.pins.undo.countUsedPages()) * blockSize},
+	}
+}

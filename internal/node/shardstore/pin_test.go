@@ -1,0 +1,106 @@
+package shardstore_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const pinTimeout = time.Minute
+
+// pinVersion pins the current version of testKey, and returns it. That is also the pin's ID.
+func (r *replica) pinVersion() uint64 {
+	r.t.Helper()
+	version := r.getState().AppliedLSN
+	_, err := r.CreatePin(testKey, version, pinTimeout)
+	require.NoError(r.t, err)
+	return version
+}
+
+func TestPinsKeepVersionsDuringWritesAndFolds(t *testing.T) {
+	r, history := openReplica(t, memdisk.New(memdisk.Options{}), earlyFoldOptions), shardtest.NewHistory(testKey, testLayout, 1)
+	var batches [][]*wire.ShardPart
+	for range 40 {
+		history.CommitRandomly(120)
+		batches = append(batches, history.CreateBatch(history.GetLSN()-1, 5))
+	}
+	var readers sync.WaitGroup
+	for _, batch := range batches {
+		require.NoError(t, history.WriteParts(r.Store, batch...))
+		version := r.pinVersion()
+		readers.Go(func() { assert.NoError(t, history.VerifyPin(r.Store, version, version)) })
+	}
+	readers.Wait()
+	require.NoError(t, r.FoldAll())
+	for version := uint64(1); version <= history.GetLSN(); version++ {
+		require.NoError(t, history.VerifyPin(r.Store, version, version))
+		r.ReleasePin(testKey, version)
+	}
+	require.Zero(t, r.getCounter("shard_pinned_bytes"))
+}
+
+func TestPinEndsWithDistinctError(t *testing.T) {
+	changeBlock := func(r *replica, history *shardtest.History) {
+		history.Commit(48, 12, 13, 14)
+		require.NoError(r.t, history.WriteBatch(r.Store, 1))
+	}
+	for name, endPin := range map[string]func(*replica, *shardtest.History){
+		"release": func(r *replica, _ *shardtest.History) { r.ReleasePin(testKey, 1) },
+		"expiry":  func(*replica, *shardtest.History) { time.Sleep(pinTimeout / 2) },
+		"restart": func(r *replica, _ *shardtest.History) { r.restartOn(r.fileSystem.Crash()) },
+		"drop":    func(r *replica, _ *shardtest.History) { require.NoError(r.t, r.DropShard(testKey, 1)) },
+		"discard": func(r *replica, _ *shardtest.History) { require.NoError(r.t, r.DiscardVersion(testKey, 1)) },
+		"full disk": func(r *replica, history *shardtest.History) {
+			r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+			changeBlock(r, history)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, history := createReplica(t, 48)
+				r.pinVersion()
+				for range 3 {
+					require.NoError(t, r.RenewPin(testKey, 1, pinTimeout))
+					time.Sleep(pinTimeout * 3 / 4)
+				}
+				require.NoError(t, history.VerifyPin(r.Store, 1, 1))
+				endPin(r, history)
+				require.ErrorIs(t, history.VerifyPin(r.Store, 1, 1), wire.StatusPinLost)
+				require.ErrorIs(t, r.RenewPin(testKey, 1, pinTimeout), wire.StatusPinLost)
+			})
+		})
+	}
+}
+
+func TestSavedBlockLimitEndsOnlyLargestPin(t *testing.T) {
+	r, history := createReplica(t, 48)
+	r.options.SavedBlockCount = 4
+	r.restartOn(r.fileSystem.Crash())
+	for _, blocks := range [][]int{{12, 13, 14}, {15}} {
+		base := r.pinVersion()
+		history.Commit(48, blocks...)
+		require.NoError(t, history.WriteBatch(r.Store, base))
+	}
+	require.ErrorIs(t, history.VerifyPin(r.Store, 1, 1), wire.StatusPinLost)
+	require.NoError(t, history.VerifyPin(r.Store, 2, 2))
+	require.ErrorIs(t, history.VerifyPin(r.Store, 2, 3), wire.StatusPinLost, "the pin has another version")
+}
+
+func TestPinnedVersionsOfShardAreLimited(t *testing.T) {
+	r, history := createReplica(t, 13)
+	for range 256 {
+		base := r.pinVersion()
+		history.Commit(13)
+		require.NoError(t, history.WriteBatch(r.Store, base))
+	}
+	_, err := r.CreatePin(testKey, 0, pinTimeout)
+	require.ErrorIs(t, err, wire.StatusOverloaded)
+}
