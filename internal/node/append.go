@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -17,6 +18,7 @@ func (n *Node) appendRecords(c *call, peer *transport.Peer, request *wire.Append
 	var lastSequence wal.Sequence
 	var refusals []wire.Refusal
 	var lastErr error
+	n.prefetchLogs(request.Records)
 	now := n.options.Clock()
 	for index := range request.Records {
 		sequence, err := n.appendRecord(peer, &request.Records[index], now)
@@ -52,4 +54,30 @@ func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, n
 		}
 		return l.database.PutRecord(request.Epoch, record)
 	})
+}
+
+// prefetchLogs overlaps the cache misses of a frame's records. Each record alone would wait for a chain of them.
+func (n *Node) prefetchLogs(records []wire.GuardedRecord) {
+	if len(records) < 2 {
+		return
+	}
+	groupIndex, err := n.resolveGroup(&records[0].Route)
+	if err != nil {
+		return
+	}
+	g, leases := &n.groups[groupIndex], make([]*lease, 0, 128)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index := range records {
+		if l := g.leases[records[index].Name]; l != nil {
+			prefetch.LoadValue(l)
+			leases = append(leases, l)
+		}
+	}
+	for _, l := range leases {
+		prefetch.LoadValue(l.database)
+	}
+	for _, l := range leases {
+		l.database.PrefetchNextRecord()
+	}
 }

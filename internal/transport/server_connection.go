@@ -56,6 +56,7 @@ func (c *serverConnection) handleFrame(received frame) error {
 		c.server.acceptRevocations(revocations, call)
 	} else {
 		c.server.handler.HandleRequest(&c.peer, body, call)
+		wire.ReleaseRequest(body)
 	}
 	return nil
 }

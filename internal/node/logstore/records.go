@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
+	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -52,6 +53,15 @@ func (d *Database) GetSlot(lsn uint64) acceptor.Slot {
 		slot.HasRecord, slot.Epoch, slot.Checksum = true, d.records[index].epoch, d.records[index].checksum
 	}
 	return slot
+}
+
+// PrefetchNextRecord prepares the processor's cache for PutRecord.
+func (d *Database) PrefetchNextRecord() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if unused := d.records[len(d.records):cap(d.records)]; len(unused) > 0 {
+		prefetch.LoadValue(&unused[0])
+	}
 }
 
 // PutRecord is a mutator that copies record. For each LSN the entry with the

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -159,7 +160,7 @@ func CodeString(c *Codec, field *string) {
 	}
 }
 
-// CodeSlice codes a slice whose elements are coded by codeElement.
+// CodeSlice codes a slice whose elements are coded by codeElement. Decoding reuses its capacity.
 func CodeSlice[T any](c *Codec, field *[]T, codeElement func(*Codec, *T)) {
 	count := uint64(len(*field))
 	CodeInteger(c, &count)
@@ -168,7 +169,8 @@ func CodeSlice[T any](c *Codec, field *[]T, codeElement func(*Codec, *T)) {
 			c.Reject("slice of %d elements in %d bytes", count, len(c.buffer))
 			return
 		}
-		*field = make([]T, count)
+		*field = slices.Grow((*field)[:0], int(count))[:count]
+		clear(*field)
 	}
 	// A section can end before a slice, but not inside it.
 	wasInSection := c.isInSection

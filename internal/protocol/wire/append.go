@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"sync"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
@@ -31,9 +33,20 @@ func (a *Append) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*Append) GetType() Type { return 20 }
 
-// IsTransient reports whether the byte slices in a request of messageType may alias the
-// transport's buffer, and so are valid only until its handler returns.
+// IsTransient reports whether a request of messageType is valid only until its handler
+// returns. Its byte slices may alias the transport's buffer, but its strings do not.
 func IsTransient(messageType Type) bool { return messageType == (*Append)(nil).GetType() }
+
+var appendPool = sync.Pool{New: func() any { return new(Append) }}
+
+// ReleaseRequest lets a later decoding reuse the memory of request, if that is transient.
+func ReleaseRequest(request Message) {
+	if frame, isFrame := request.(*Append); isFrame {
+		clear(frame.Records)
+		*frame = Append{Records: frame.Records[:0]}
+		appendPool.Put(frame)
+	}
+}
 
 // Refusal says why the record at Index of an Append was not stored.
 type Refusal struct {
@@ -63,6 +76,6 @@ func (a *AppendResult) CodeFields(c *codec.Codec) {
 func (*AppendResult) GetType() Type { return 27 }
 
 func init() {
-	registerMessage[Append]()
+	registerConstructor(func() Message { return appendPool.Get().(*Append) })
 	registerMessage[AppendResult]()
 }

@@ -32,11 +32,15 @@ func registerMessage[T any, P interface {
 	*T
 	Message
 }]() {
-	messageType := P(new(T)).GetType()
+	registerConstructor(func() Message { return P(new(T)) })
+}
+
+func registerConstructor(newMessage func() Message) {
+	messageType := newMessage().GetType()
 	if messageConstructors[messageType] != nil {
 		panic("wire: a message type is registered twice")
 	}
-	messageConstructors[messageType] = func() Message { return P(new(T)) }
+	messageConstructors[messageType] = newMessage
 }
 
 // codeMessage codes a message, which may be nil, with its type.

@@ -158,6 +158,7 @@ func (c *call) deliverRequest() {
 	server.handler.HandleRequest(&c.client.peer, request, r)
 	if wire.IsTransient(request.GetType()) {
 		clear(encoding)
+		wire.ReleaseRequest(request)
 	}
 	isQueued := r.queued.Load() != nil
 	server.handler.FinishBatch(c.class)
