@@ -18,7 +18,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		if peer.Role != transport.RoleMonitor {
 			return fmt.Errorf("%w: %T needs a monitor certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}
-	case *wire.ListShards, *wire.ReadChanges:
+	case *wire.ListShards, *wire.ReadChanges, *wire.ReadHint:
 		if peer.Role != transport.RoleAdmin && peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}

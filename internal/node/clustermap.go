@@ -45,6 +45,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 		n.clusterMap.Store(clusterMap)
 		n.startTask(func() { n.repairer.Run(n.ctx) })
+		n.startTask(n.loadHints)
 		n.startTask(n.runAntiEntropy)
 	} else if err := n.installMap(update); err != nil {
 		return err

@@ -89,6 +89,10 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return n.pinShard(request)
 	case *wire.ReadPinnedBlocks:
 		return n.shards.ReadPinnedBlocks(request)
+	case *wire.WriteHint:
+		return nil, n.writeHint(request)
+	case *wire.ReadHint:
+		return n.hints.ReadHint(request)
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
 	case *wire.GetInventory:

@@ -36,7 +36,7 @@ func (n *Node) getInventory(request *wire.GetInventory) (*wire.Inventory, error)
 
 // listStoredGroups returns the groups of which the node is a member or still has data, in ascending order.
 func (n *Node) listStoredGroups(clusterMap *placement.Map) []placement.GroupIndex {
-	indexes := slices.Concat(n.listMemberships(clusterMap), n.shards.ListGroups(), n.locks.ListGroups())
+	indexes := slices.Concat(n.listMemberships(clusterMap), n.repairer.ListStoredGroups(), n.locks.ListGroups())
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
 }
@@ -56,7 +56,8 @@ func (n *Node) getGroupInventory(
 		}
 	}
 	if listsCopies {
-		list.Shards = n.repairer.SummarizeShards(index)
+		list.HasUnreadHints = !n.hints.IsLoaded()
+		list.Hints, list.Shards = n.hints.ListRanges(index), n.repairer.SummarizeShards(index)
 	}
 	// The node may have left the group and dropped its logs meanwhile.
 	list.Group, list.IsVoter = index, wasVoter && n.isVoter(index)

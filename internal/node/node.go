@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -68,9 +69,10 @@ type Node struct {
 	witness    witness
 	pointReads pointReadBatch
 
-	// clusterMap is nil until the first heartbeat is answered. shards, repairer and groups are set before it.
+	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]
 	shards     *shardstore.Store
+	hints      *hintstore.Store
 	repairer   *repair.Repairer
 	groups     []group
 
@@ -156,6 +158,8 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	repairOptions.NodeID, repairOptions.Store, repairOptions.Network = n.options.ID, n.shards, n.options.Network
 	repairOptions.GetMap, repairOptions.Seed, repairOptions.Logger = n.getRegisteredMap, n.bootID, n.options.Logger
 	repairOptions.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
+	n.hints = hintstore.New(n.options.FileSystem, layout)
+	repairOptions.Hints = n.hints
 	n.repairer = repair.New(repairOptions)
 	n.groups = make([]group, layout.GroupCount)
 	return nil
@@ -169,7 +173,7 @@ func (n *Node) Close() error {
 	n.tasks.Wait()
 	err := n.locks.Close()
 	if n.shards != nil {
-		err = errors.Join(err, n.shards.Close())
+		err = errors.Join(err, n.shards.Close(), n.hints.Close())
 	}
 	return err
 }

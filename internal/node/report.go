@@ -74,8 +74,8 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	if clusterMap == nil {
 		return report
 	}
-	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.repairer.GetCounters())
-	report.StoredGroupCount = uint32(len(n.shards.ListGroups()))
+	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.hints.GetCounters(), n.repairer.GetCounters())
+	report.StoredGroupCount = uint32(len(n.repairer.ListStoredGroups()))
 	if includesGroups {
 		report.Groups = n.reportGroups(clusterMap)
 	}

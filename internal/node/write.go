@@ -116,16 +116,26 @@ func (n *Node) fenceShard(request *wire.FenceShard) error {
 }
 
 func (n *Node) writeShard(request *wire.WriteShard) error {
+	return n.storePart(request, func() error {
+		if err := n.shards.WritePart(request.Name, request.Shard, request.Epoch, &request.Part); err != nil {
+			return n.counters.countRejection(err)
+		}
+		n.counters.appliedShardParts.Add(1)
+		return nil
+	})
+}
+
+// storePart calls store if the generation and the deadline of request are current.
+func (n *Node) storePart(request *wire.WriteShard, store func() error) error {
 	if err := n.checkShardRoute(&request.Route, request.Shard); err != nil {
 		return err
 	}
 	if err := n.checkDeadline(request.Deadline, n.options.Clock()); err != nil {
 		return err
 	}
-	if err := n.shards.WritePart(request.Name, request.Shard, request.Epoch, &request.Part); err != nil {
-		return n.counters.countRejection(err)
+	if err := store(); err != nil {
+		return err
 	}
-	n.counters.appliedShardParts.Add(1)
-	// A repair that listed this shard during WritePart may have missed the part. The second check then withholds the acknowledgement.
+	// A repair that listed this shard during store may have missed the part. The second check then withholds the acknowledgement.
 	return n.checkShardRoute(&request.Route, request.Shard)
 }

@@ -34,7 +34,7 @@ func (s *scenario) requireLastingHealth(expected status.Health) {
 	s.observeStatus(func(current *status.Cluster) { s.requireEqual("health", current.Health, expected) })
 }
 
-// A checkpoint is on B and C only. B stops with its disk intact, and C returns empty.
+// A checkpoint is on B and C only, because D has lost its hint. B stops with its disk intact, and C returns empty.
 func TestRegressionStoppedNodeWithLastCopyIsNotRemoved(t *testing.T) {
 	for name, lostTimeout := range map[string]time.Duration{"drain": time.Hour, "eviction": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +44,8 @@ func TestRegressionStoppedNodeWithLastCopyIsNotRemoved(t *testing.T) {
 				s.createStripes()
 				unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
 				owner, stopped := s.leaveReplicaBehind(), s.getMember('B')
+				s.restartOnDisk('D', nil)
+				s.requireSuccess("D votes", s.waitUntil(func() error { return checkEqual(s.isVoter('D'), true) }))
 				stopped.killProcess()
 				s.restartOnDisk('C', nil)
 				unblockRepair()

@@ -71,6 +71,12 @@ func listMutations() []mutation {
 		{"audit before the end of a move", harness.Patch{
 			Path: "internal/monitor/audit.go", Function: "needsLeavingNode", Statement: "return false",
 		}, "TestRegressionStoppedNodeWithLastCopyIsNotRemoved", "groups that wait for the disk of B"},
+		{"third copy of a batch", harness.Patch{
+			Path: "internal/client/shardclient/hint.go", Function: "ensureThirdCopy", Statement: "return nil",
+		}, "TestRuleHintsAreBounded", "expected three copies"},
+		{"retention of hints", harness.Patch{
+			Path: "internal/node/hintstore/store.go", Function: "DropHints", Statement: "getObsoleteVersion = func(shardstore.Key) uint64 { return 1 << 60 }",
+		}, "TestPromiseHintsSurviveLossOfCurrentReplicas", "damaged databases"},
 		{"check of the prefetched log", harness.Patch{
 			Path: "internal/client/logreader/reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},

@@ -73,6 +73,8 @@ type observer struct {
 	storedCheckpointLSNs map[string]uint64
 	// lastPayloads holds the latest record or chunk that each node has accepted.
 	lastPayloads map[string][]byte
+	// batchCopies holds the nodes that have acknowledged the last part of each batch.
+	batchCopies map[batchKey]*batchCopies
 	// subscriber, if set, receives each successful reply.
 	subscriber func(*simnet.Message)
 }
@@ -83,7 +85,8 @@ func newObserver(c *cluster) *observer {
 		acknowledgements: map[recordKey]map[string]acknowledgement{},
 		sentChunks:       map[recordKey][]wire.ChunkID{}, sentRecords: map[recordKey]wire.GuardedRecord{},
 		checkpointLSNs: map[string]map[string]uint64{}, storedCheckpointLSNs: map[string]uint64{},
-		opens: map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
+		batchCopies: map[batchKey]*batchCopies{},
+		opens:       map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
 }
 
@@ -114,6 +117,7 @@ func (o *observer) observeRequest(message *simnet.Message) {
 		o.releasedTokens[request.Token] = true
 	case *wire.SetCheckpoint:
 		o.releasedTokens[request.Token] = o.releasedTokens[request.Token] || request.ReleasesLease
+		o.checkBatchCopies(request)
 	case *wire.WriteChunk:
 		key := recordKey{message.Client, request.Name, request.ID.LSN}
 		o.sentChunks[key] = append(o.sentChunks[key], request.ID)
@@ -135,6 +139,9 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 		o.raiseFence(message, &request.Route, int(request.Shard), request.Epoch)
 	case *wire.WriteShard:
 		o.checkFence(message, &request.Claim, int(request.Shard))
+		o.addBatchCopy(message.Server, request)
+	case *wire.WriteHint:
+		o.addBatchCopy(message.Server, &request.WriteShard)
 	case *wire.WriteChunk:
 		o.checkFence(message, &request.Claim, lockShard)
 		o.lastPayloads[message.Server] = request.Payload

@@ -23,8 +23,12 @@ type Batch struct {
 	client *Client
 	shard  placement.ShardIndex
 	part   wire.ShardPart
-	// lagging lists the replicas that missed a part. They repair from the others.
+	// lagging lists the nodes that missed a part, and so get no later one.
 	lagging []placement.NodeID
+	// hintReceivers lists the nodes that store the parts instead of applying them.
+	hintReceivers []placement.NodeID
+	// These sum the time from the sending of each part to its majority, and to the end of that attempt.
+	majorityDuration, attemptDuration time.Duration
 }
 
 // StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
@@ -34,81 +38,117 @@ func (c *Client) StartBatch(shard placement.ShardIndex, base uint64, target wire
 	}}
 }
 
-// WritePart returns once every replica has deltas on disk, or a majority has and the rest failed or are late.
+// WritePart returns once three nodes have deltas on disk, of which at least two are replicas that have applied
+// them. The others store a hint. In a group of three members, two suffice if the third has failed or is late.
 func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error {
 	b.part.Deltas, b.part.IsLast = deltas, isLast
 	defer func() { b.part.Deltas = nil }()
-	var acknowledged []placement.NodeID
-	var generation uint64
-	correctionCount := 0
+	attempt := partAttempt{Batch: b}
 	holders := b.client.cluster.GetView().GetShardGroup(b.client.getShardName(), b.shard).ListShardHolders()
-	err := b.client.lease.RetryTransfer(ctx, holders, len(deltas), func(ctx context.Context, view *cluster.View) error {
-		group := view.GetShardGroup(b.client.getShardName(), b.shard)
-		if group.Generation != generation {
-			// A replica that acknowledged under an earlier generation may have restarted on an empty disk since.
-			acknowledged, generation = nil, group.Generation
-		}
-		receivers := slices.DeleteFunc(group.ListShardHolders(), func(node placement.NodeID) bool {
-			return slices.Contains(acknowledged, node) || slices.Contains(b.lagging, node)
-		})
-		start := time.Now()
-		collector := b.sendPart(view, group, receivers)
-		err := awaitMajority(ctx, view.GetHosts(), group, collector, acknowledged)
-		if err == nil {
-			awaitRemainingReplicas(ctx, view, collector, receivers, time.Since(start))
-		}
-		for _, success := range collector.Successes {
-			acknowledged = append(acknowledged, success.Node)
-		}
-		if err != nil {
-			return classifyPartError(err, len(acknowledged)+len(receivers)-len(collector.Successes), collector)
-		}
-		if correctionCount < maxCorrectionCount && (collector.HasFailure(wire.StatusDeadlineExpired) || collector.HasFailure(wire.StatusStaleGeneration)) {
-			correctionCount++
-			return errors.New("a replica refused the deadline or the generation")
-		}
-		b.lagging = append(b.lagging, slices.DeleteFunc(receivers, func(node placement.NodeID) bool {
-			return slices.Contains(acknowledged, node)
-		})...)
-		return nil
-	})
-	if err != nil {
+	if err := b.client.lease.RetryTransfer(ctx, holders, len(deltas), attempt.replicatePart); err != nil {
 		return fmt.Errorf("write part %d of version %d to shard %d of %q: %w", b.part.Index, b.part.Target, b.shard, b.client.lease.Name, err)
 	}
 	b.part.Index++
 	return nil
 }
 
-func (b *Batch) sendPart(view *cluster.View, group *placement.Group, receivers []placement.NodeID) *fanout.Collector {
-	c := b.client
-	route, epoch := wire.Route{Name: c.getShardName(), Generation: group.Generation}, c.lease.GetEpoch()
-	collector := fanout.NewCollector(len(receivers))
-	isSpaced := b.part.Index == 0 && b.part.IsLast && len(b.part.Deltas) > cluster.MaxCommitClassPayloadSize
-	for index, node := range receivers {
+// partAttempt is the state of the current attempt to write one part.
+type partAttempt struct {
+	*Batch
+	view      *cluster.View
+	group     *placement.Group
+	receivers []placement.NodeID
+	collector *fanout.Collector
+	// acknowledged and correctionCount describe the earlier attempts.
+	acknowledged    []placement.NodeID
+	correctionCount int
+}
+
+func (a *partAttempt) replicatePart(ctx context.Context, view *cluster.View) error {
+	a.selectReceivers(view)
+	start := time.Now()
+	isSpaced := a.part.Index == 0 && a.part.IsLast && len(a.part.Deltas) > cluster.MaxCommitClassPayloadSize
+	for index, node := range a.receivers {
 		if isSpaced && index > 0 {
 			time.Sleep(timing.CopySpacing)
 		}
-		start := time.Now()
-		receiver, completion := view.GetPeer(node), collector.AddRequest(node)
-		request := &wire.WriteShard{Guard: c.lease.BuildGuard(route, epoch, view, node), Shard: b.shard, Part: b.part}
-		c.cluster.SendRequest(view, node, transport.ClassBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
-			if err == nil && time.Since(start) < timing.LateReplicaTimeout {
-				cluster.SetFlag(&receiver.MissesBatches, false)
-			}
-			completion.Complete(reply, err)
-		}))
+		a.sendPart(node)
 	}
-	return collector
+	defer func() {
+		for _, success := range a.collector.Successes {
+			a.acknowledged = append(a.acknowledged, success.Node)
+		}
+	}()
+	if err := a.awaitMajority(ctx); err != nil {
+		return a.classifyError(err)
+	}
+	majorityLatency := time.Since(start)
+	a.majorityDuration += majorityLatency
+	defer func() { a.attemptDuration += time.Since(start) }()
+	awaitRemainingReplicas(ctx, view, a.collector, a.receivers, majorityLatency)
+	if a.correctionCount < maxCorrectionCount && a.hasCorrectableFailure() {
+		a.correctionCount++
+		return errors.New("a replica refused the deadline or the generation")
+	}
+	if err := a.ensureThirdCopy(ctx); err != nil {
+		return err
+	}
+	a.lagging = append(a.lagging, slices.DeleteFunc(a.receivers, func(node placement.NodeID) bool {
+		return slices.ContainsFunc(a.collector.Successes, func(success fanout.Response) bool { return success.Node == node })
+	})...)
+	return nil
 }
 
-// awaitMajority waits until acknowledged and the successes of collector are a majority that survives the loss of a host.
-func awaitMajority(ctx context.Context, hosts placement.HostTable, group *placement.Group, collector *fanout.Collector, acknowledged []placement.NodeID) error {
-	holders := slices.Clone(acknowledged)
-	for index := 0; len(holders) < shardMajority || hosts.NeedsAnotherHost(group, holders); index++ {
-		if err := collector.AwaitSuccesses(ctx, index+1); err != nil {
+func (a *partAttempt) selectReceivers(view *cluster.View) {
+	group := view.GetShardGroup(a.client.getShardName(), a.shard)
+	if a.group != nil && a.group.Generation != group.Generation {
+		// A node that acknowledged under an earlier generation may have restarted on an empty disk since.
+		a.acknowledged = nil
+	}
+	if a.part.Index == 0 {
+		a.hintReceivers = slices.DeleteFunc(a.hintReceivers, func(node placement.NodeID) bool { return !slices.Contains(a.acknowledged, node) })
+	}
+	a.view, a.group = view, group
+	a.receivers = slices.DeleteFunc(append(a.removeHintReceivers(group.ListShardHolders()), a.hintReceivers...), func(node placement.NodeID) bool {
+		return slices.Contains(a.acknowledged, node) || slices.Contains(a.lagging, node)
+	})
+	a.collector = fanout.NewCollector(2*len(a.receivers) + len(group.Members)) // Each receiver and each member may get a hint too.
+}
+
+// removeHintReceivers modifies nodes.
+func (b *Batch) removeHintReceivers(nodes []placement.NodeID) []placement.NodeID {
+	return slices.DeleteFunc(nodes, func(node placement.NodeID) bool { return slices.Contains(b.hintReceivers, node) })
+}
+
+func (a *partAttempt) hasCorrectableFailure() bool {
+	return a.collector.HasFailure(wire.StatusDeadlineExpired) || a.collector.HasFailure(wire.StatusStaleGeneration)
+}
+
+func (a *partAttempt) sendPart(node placement.NodeID) {
+	c, start := a.client, time.Now()
+	route := wire.Route{Name: c.getShardName(), Generation: a.group.Generation}
+	receiver, completion := a.view.GetPeer(node), a.collector.AddRequest(node)
+	write := &wire.WriteShard{Guard: c.lease.BuildGuard(route, c.lease.GetEpoch(), a.view, node), Shard: a.shard, Part: a.part}
+	request := wire.Message(write)
+	if slices.Contains(a.hintReceivers, node) {
+		request = &wire.WriteHint{WriteShard: *write}
+	}
+	c.cluster.SendRequest(a.view, node, transport.ClassBulk, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		if err == nil && time.Since(start) < timing.LateReplicaTimeout {
+			cluster.SetFlag(&receiver.MissesBatches, false)
+		}
+		completion.Complete(reply, err)
+	}))
+}
+
+// awaitMajority waits until the replicas that have applied the part are a majority that survives the loss of a host.
+func (a *partAttempt) awaitMajority(ctx context.Context) error {
+	holders := a.removeHintReceivers(slices.Clone(a.acknowledged))
+	for index := 0; len(holders) < shardMajority || a.view.GetHosts().NeedsAnotherHost(a.group, holders); index++ {
+		if err := a.collector.AwaitSuccesses(ctx, index+1); err != nil {
 			return err
 		}
-		holders = append(holders, collector.Successes[index].Node)
+		holders = a.removeHintReceivers(append(holders, a.collector.Successes[index].Node))
 	}
 	return nil
 }
@@ -137,16 +177,17 @@ func awaitRemainingReplicas(ctx context.Context, view *cluster.View, collector *
 	}
 }
 
-// classifyPartError makes err permanent if too few of candidateCount replicas can still continue the batch.
-func classifyPartError(err error, candidateCount int, collector *fanout.Collector) error {
-	for _, failure := range collector.Failures {
+// classifyError makes err permanent if too few replicas can still continue the batch.
+func (a *partAttempt) classifyError(err error) error {
+	candidates := a.removeHintReceivers(slices.Concat(a.acknowledged, a.receivers))
+	for _, failure := range a.collector.Failures {
 		switch wire.GetStatus(failure.Err) {
 		case wire.StatusOutOfSequence, wire.StatusShardAhead, wire.StatusDiskFull:
-			candidateCount--
+			candidates = slices.DeleteFunc(candidates, func(node placement.NodeID) bool { return node == failure.Node })
 		default:
 		}
 	}
-	if candidateCount < shardMajority {
+	if len(candidates) < shardMajority {
 		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, err))
 	}
 	return err

@@ -4,6 +4,7 @@ package shardclient
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
@@ -21,6 +22,8 @@ type Client struct {
 	lease   *lease.Lease
 	// shardName is nil while it is the name of the lease.
 	shardName atomic.Pointer[string]
+	// wasInterrupted is set for a shard from ErrBatchInterrupted until a batch succeeds.
+	wasInterrupted [math.MaxUint8 + 1]atomic.Bool
 }
 
 // New returns a client that acts under ownerLease.

@@ -11,12 +11,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
+
+// maxBatchAttemptCount bounds the batches for one shard in one checkpoint.
+const maxBatchAttemptCount = 3
 
 // checkpointer decides when a volume's memtable is written to the stripes, and
 // holds commits back when it is full. With an empty memtable it has no timer.
@@ -197,9 +201,12 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context) (checkpoint wire.Che
 // before the lock object learns of it, because members then free the chunks.
 func (c *checkpointer) writeMemtable(ctx context.Context) (wire.Checkpoint, error) {
 	layers, checkpoint := c.state.sealMemtable()
-	err := c.batches.writeBatches(ctx, planBatches(c.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
-		c.shardVersions[shard] = checkpoint.LSN
-	})
+	err := shardclient.ErrBatchInterrupted
+	for attemptCount := 0; attemptCount < maxBatchAttemptCount && errors.Is(err, shardclient.ErrBatchInterrupted); attemptCount++ {
+		err = c.batches.writeBatches(ctx, planBatches(c.layout, layers, c.shardVersions, checkpoint.Position), func(shard placement.ShardIndex) {
+			c.shardVersions[shard] = checkpoint.LSN
+		})
+	}
 	if err != nil {
 		return checkpoint, err
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -32,7 +33,7 @@ func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, 
 	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
-		if stored.isVoter(member.Node, group.Index) {
+		if stored.isVoter(member.Node, group.Index) && !stored[member.Node][group.Index].HasUnreadHints {
 			continue
 		}
 		if clusterMap.GetNode(member.Node).IsUp && len(a.damagedDatabases) > 0 {
@@ -57,6 +58,7 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 			}
 		}
 	}
+	getHints := sync.OnceValue(func() map[shardKey][]wire.HintRange { return stored.listHints(group.Index) })
 	for _, required := range a.shards {
 		var laggingNodes []placement.NodeID
 		isLost := true
@@ -71,11 +73,19 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 			count++
 			a.addLaggingNodes(laggingNodes)
 		}
-		if isLost {
+		if isLost && !isRestorable(required, replicas, getHints()[required.shardKey]) {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
 		}
 	}
 	return count
+}
+
+// isRestorable reports whether hints take one of replicas to the required version.
+func isRestorable(required shardRequirement, replicas []map[shardKey]wire.ShardSummary, hints []wire.HintRange) bool {
+	return slices.ContainsFunc(replicas, func(shards map[shardKey]wire.ShardSummary) bool {
+		replica := shards[required.shardKey]
+		return replica.Condition != wire.ShardUnpatchable && wire.ComputeReachableVersion(replica.AppliedLSN, hints) >= required.version
+	})
 }
 
 func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {

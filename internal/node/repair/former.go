@@ -45,12 +45,12 @@ func (r *Repairer) takeFormerHolders(clusterMap *placement.Map) map[placement.Gr
 	return formerHolders
 }
 
-// keepFormerHolders notes for the next round those of candidates that have listed shards in inventory.
+// keepFormerHolders notes for the next round those of candidates that have listed shards or hints in inventory.
 func (r *Repairer) keepFormerHolders(inventory *groupInventory, candidates []placement.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, node := range candidates {
-		if answer := inventory.findListing(node); answer != nil && len(answer.shards) > 0 {
+		if answer := inventory.findListing(node); answer != nil && len(answer.shards)+len(answer.hints) > 0 {
 			r.addFormerHolderLocked(inventory.group.Index, node)
 		}
 	}

@@ -22,6 +22,7 @@ type listing struct {
 	node       *placement.Node
 	mapVersion uint64
 	shards     []wire.ShardState
+	hints      []wire.HintRange
 	// list is the peer's whole answer, for all groups.
 	list *wire.ShardList
 }
@@ -31,6 +32,8 @@ type groupInventory struct {
 	group    *placement.Group
 	peers    []placement.NodeID
 	listings []listing
+	// hasOwnHints says that the node itself stores hints in the group.
+	hasOwnHints bool
 }
 
 func (s *groupInventory) findListing(node placement.NodeID) *listing {
@@ -61,7 +64,7 @@ func (r *Repairer) fetchInventories(
 ) (inventories []*groupInventory, skipped map[placement.GroupIndex]groupProgress, peerCount int) {
 	skipped = make(map[placement.GroupIndex]groupProgress)
 	inventoriesByPeer := make(map[placement.NodeID][]*groupInventory)
-	storedGroups, formerHolders := r.store.ListGroups(), r.takeFormerHolders(clusterMap)
+	storedGroups, hintGroups, formerHolders := r.ListStoredGroups(), r.options.Hints.ListGroups(), r.takeFormerHolders(clusterMap)
 	for _, group := range clusterMap.Groups {
 		if _, isStored := slices.BinarySearch(storedGroups, group.Index); isStored || isHolder(group, r.options.NodeID) {
 			if progress := r.getGroupProgress(group); skipsConvergedGroups && len(formerHolders[group.Index]) == 0 &&
@@ -70,6 +73,7 @@ func (r *Repairer) fetchInventories(
 				continue
 			}
 			inventory := &groupInventory{group: group, peers: listPeers(group, formerHolders[group.Index], r.options.NodeID)}
+			_, inventory.hasOwnHints = slices.BinarySearch(hintGroups, group.Index)
 			inventories = append(inventories, inventory)
 			for _, peer := range inventory.peers {
 				inventoriesByPeer[peer] = append(inventoriesByPeer[peer], inventory)
@@ -131,6 +135,11 @@ func (r *Repairer) listPeer(
 	for _, state := range list.Shards {
 		if target := listings[layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
 			target.shards = append(target.shards, state)
+		}
+	}
+	for _, listed := range list.Hints {
+		if target := listings[layout.GetShardGroup(listed.Name, listed.Shard)]; target != nil {
+			target.hints = append(target.hints, listed)
 		}
 	}
 }

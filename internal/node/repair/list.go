@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -10,12 +12,20 @@ import (
 func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
 	list := &wire.ShardList{IsInspected: r.isInspected.Load(), Shards: r.store.ListShards(groups)}
 	for _, group := range groups {
+		list.Hints = append(list.Hints, r.options.Hints.ListRanges(group)...)
 		for _, key := range r.store.ListDamagedShards(group) {
 			state, _ := r.store.GetState(key)
 			list.DamagedShards = append(list.DamagedShards, state)
 		}
 	}
 	return list
+}
+
+// ListStoredGroups returns the groups in which the node has shards or hints, in ascending order.
+func (r *Repairer) ListStoredGroups() []placement.GroupIndex {
+	groups := append(r.store.ListGroups(), r.options.Hints.ListGroups()...)
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 // SummarizeShards returns the version and the condition of the node's replicas in group.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -18,6 +19,9 @@ type task struct {
 	version, epoch uint64
 	// sources are in descending order of version.
 	sources []source
+	// blockCount is the largest size of the database that a peer has listed.
+	blockCount uint64
+	hints      hintSources
 }
 
 type source struct {
@@ -101,7 +105,7 @@ func (r *Repairer) runWorker(ctx context.Context, queue *taskQueue) {
 			}
 			continue
 		}
-		err := r.repairShard(ctx, &next)
+		err := errors.Join(r.repairShard(ctx, &next), r.replayHints(ctx, &next))
 		if err != nil && ctx.Err() == nil {
 			r.options.Logger.Info("repair is incomplete", "database", next.key.Name, "shard", next.key.Shard, "error", err)
 		}

@@ -2,7 +2,8 @@
 //
 // In each round the node lists the shards of the other nodes of its groups. It
 // then pulls the changes of the shards that are behind, patches lost blocks, and
-// drops the shards that it has handed over. A scrubber finds lost blocks that
+// drops the shards that it has handed over. It replays hints if no peer has their
+// version, and drops its own once three replicas have. A scrubber finds lost blocks that
 // nobody reads. None of this involves a database's owner.
 package repair
 
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
@@ -35,6 +37,7 @@ const (
 type Options struct {
 	NodeID  placement.NodeID
 	Store   *shardstore.Store
+	Hints   *hintstore.Store
 	Network transport.Network
 	// GetMap returns the node's current map, or nil until the monitors have registered this process.
 	GetMap func() *placement.Map
@@ -69,6 +72,7 @@ type Repairer struct {
 	pulledBytes   atomic.Uint64
 	transferCount atomic.Uint64
 	patchCount    atomic.Uint64
+	replayCount   atomic.Uint64
 	dropCount     atomic.Uint64
 	scrubbedBytes atomic.Uint64
 
@@ -160,6 +164,7 @@ func (r *Repairer) GetCounters() []wire.Counter {
 		{Name: "repair_pulled_bytes", Value: r.pulledBytes.Load()},
 		{Name: "repair_transfers", Value: r.transferCount.Load()},
 		{Name: "repair_patches", Value: r.patchCount.Load()},
+		{Name: "repair_replayed_hints", Value: r.replayCount.Load()},
 		{Name: "repair_dropped_shards", Value: r.dropCount.Load()},
 		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
 	}

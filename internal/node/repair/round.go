@@ -23,27 +23,31 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		return 0
 	}
 	var held []*groupInventory
+	var tasks []task
 	var differences [][]task
 	inventories, progress, peerCount := r.fetchInventories(ctx, clusterMap, skipsConvergedGroups)
 	interval = time.Duration(peerCount) * servertiming.RepairIntervalPerPeer
 	for _, inventory := range inventories {
 		own := r.store.ListShards([]placement.GroupIndex{inventory.group.Index})
 		interval += time.Duration(len(own)) * servertiming.RepairIntervalPerShard
+		r.dropObsoleteHints(clusterMap, inventory)
 		if isHolder(inventory.group, r.options.NodeID) {
-			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own))
+			hints := r.collectHints(clusterMap.GetNode(r.options.NodeID), inventory)
+			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own, hints))
 		} else {
-			r.dropHandedOverShards(ctx, clusterMap, inventory, own)
+			compactions, unhinted := r.planHintCompactions(clusterMap.Layout, inventory, own)
+			tasks = append(tasks, compactions...)
+			r.dropHandedOverShards(ctx, clusterMap, inventory, unhinted)
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
 	if hasDifferences && clock.Sleep(ctx, servertiming.CheckpointArrivalDelay) != nil {
 		return interval
 	}
-	var tasks []task
 	for index, inventory := range held {
 		stale := slices.DeleteFunc(differences[index], func(t task) bool {
 			r.adoptEpoch(&t)
-			return !r.isBehind(&t) && !r.isDamaged(t.key)
+			return !r.isBehind(&t) && !r.isDamaged(t.key) && !r.needsHints(&t)
 		})
 		progress[inventory.group.Index] = r.advanceProgress(clusterMap, inventory, stale)
 		tasks = append(tasks, stale...)
@@ -55,9 +59,9 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	return interval
 }
 
-// compareShards returns a task for each shard that is damaged, or that a peer has
+// compareShards returns a task for each shard that is damaged, that has hints, or that a peer has
 // at a higher version or epoch.
-func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardState) []task {
+func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardState, hints map[shardstore.Key]hintSources) []task {
 	tasks := make(map[shardstore.Key]*task)
 	ownStates := make(map[shardstore.Key]*wire.ShardState, len(own))
 	for index := range own {
@@ -65,6 +69,9 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 	}
 	for _, key := range r.store.ListDamagedShards(inventory.group.Index) {
 		tasks[key] = &task{key: key}
+	}
+	for key, sources := range hints {
+		tasks[key] = &task{key: key, hints: sources}
 	}
 	for _, answer := range inventory.listings {
 		for _, state := range answer.shards {
@@ -75,7 +82,7 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 			}
 			if t := tasks[key]; t != nil {
 				t.version, t.epoch = max(t.version, state.AppliedLSN), max(t.epoch, state.Epoch)
-				t.sources = append(t.sources, source{answer.node, state.AppliedLSN})
+				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN}), max(t.blockCount, state.BlockCount)
 			}
 		}
 	}

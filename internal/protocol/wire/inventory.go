@@ -58,6 +58,9 @@ type GroupInventory struct {
 	Checkpoints []CheckpointSummary
 	Logs        []LogSummary
 	Shards      []ShardSummary
+	Hints       []HintRange
+	// HasUnreadHints says that Hints is empty because the process has yet to read its hint log.
+	HasUnreadHints bool
 }
 
 // CodeFields implements codec.Value.
@@ -67,6 +70,8 @@ func (g *GroupInventory) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &g.Checkpoints)
 	codec.CodeValues(c, &g.Logs)
 	codec.CodeValues(c, &g.Shards)
+	codec.CodeValues(c, &g.Hints)
+	codec.CodeBool(c, &g.HasUnreadHints)
 }
 
 // CheckpointSummary is the checkpoint of a lock object, or the one that a committed load implies.

@@ -166,6 +166,7 @@ type ShardList struct {
 	DamagedShards []ShardState
 	// IsInspected is false until the process has checked its shard files.
 	IsInspected bool
+	Hints       []HintRange
 }
 
 // CodeFields implements codec.Value.
@@ -173,6 +174,7 @@ func (s *ShardList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.Shards)
 	codec.CodeValues(c, &s.DamagedShards)
 	codec.CodeBool(c, &s.IsInspected)
+	codec.CodeValues(c, &s.Hints)
 }
 
 // GetType implements Message.

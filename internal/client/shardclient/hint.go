@@ -1,0 +1,110 @@
+package shardclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// ErrBatchInterrupted reports a batch that has lost its third receiver after the first part. A hint needs
+// all parts, so the caller starts the batch again. It then has a fourth receiver from the start.
+var ErrBatchInterrupted = errors.New("the batch has lost its third receiver")
+
+// ensureThirdCopy follows the acknowledgements of a majority, and returns nil once three nodes have the part.
+// A group of three has no other member to ask, and an empty database has nothing to lose.
+func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
+	if len(a.group.Members) == placement.ReplicaCount || a.part.BlockCount == 0 {
+		return nil
+	}
+	wasInterrupted := &a.client.wasInterrupted[a.shard]
+	if a.part.Index == 0 {
+		copyCount := placement.ReplicaCount
+		if wasInterrupted.Load() && !a.part.IsLast {
+			copyCount++
+		}
+		a.addHintReceivers(ctx, copyCount)
+	}
+	isRetryable, timeout := true, timing.TransferResendTimeout
+	if a.part.Index > 0 && !wasInterrupted.Load() {
+		// In total, the batch waits for slow receivers about as long as repeating it would take.
+		isRetryable, timeout = false, min(timeout, timing.LateReplicaTimeout+2*a.majorityDuration-a.attemptDuration)
+	}
+	if a.awaitCopies(ctx, placement.ReplicaCount, timeout) {
+		if a.part.IsLast {
+			wasInterrupted.Store(false)
+		}
+		return nil
+	}
+	err := error(&fanout.ShortfallError{SuccessCount: a.countCopies(), RequiredCount: placement.ReplicaCount, Failures: a.collector.Failures})
+	isPending := a.collector.CountPending() > 0
+	switch {
+	case a.hasCorrectableFailure():
+	case a.part.Index > 0 && (!isRetryable || !isPending && !a.collector.HasFailure(wire.StatusOverloaded)):
+		wasInterrupted.Store(true)
+		return cluster.MarkPermanent(fmt.Errorf("%w: %w: %w", cluster.ErrUnavailable, ErrBatchInterrupted, err))
+	case !isPending && a.collector.HasFailure(wire.StatusDiskFull):
+		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, err))
+	}
+	return err
+}
+
+// addHintReceivers sends the first part to one further member after another, until copyCount nodes have it.
+func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
+	if a.countCopies() >= copyCount {
+		return
+	}
+	for _, node := range a.listHintCandidates() {
+		a.hintReceivers, a.receivers = append(a.hintReceivers, node), append(a.receivers, node)
+		if a.sendPart(node); a.awaitCopies(ctx, copyCount, timing.LateReplicaTimeout) {
+			return
+		}
+		cluster.SetFlag(&a.view.GetPeer(node).MissesBatches, true)
+	}
+}
+
+// listHintCandidates returns the responsive members first. Among those it prefers a replica
+// that is behind, which needs no other node in order to apply its hints, to the standbys.
+func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
+	for _, failure := range a.collector.Failures {
+		if errors.Is(failure.Err, wire.StatusShardBehind) || errors.Is(failure.Err, wire.StatusShardAhead) {
+			candidates = append(candidates, failure.Node)
+		}
+	}
+	for _, standby := range a.group.Members[placement.ReplicaCount:] {
+		if standby.Node != a.group.Leaving && !slices.Contains(a.hintReceivers, standby.Node) {
+			candidates = append(candidates, standby.Node)
+		}
+	}
+	getRank := func(node placement.NodeID) int {
+		switch {
+		case !a.view.GetNode(node).IsUp:
+			return 2
+		case a.view.GetPeer(node).MissesBatches.Load():
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(candidates, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	return candidates
+}
+
+func (a *partAttempt) countCopies() int { return len(a.acknowledged) + len(a.collector.Successes) }
+
+// awaitCopies reports whether copyCount nodes have the part within timeout.
+func (a *partAttempt) awaitCopies(ctx context.Context, copyCount int, timeout time.Duration) bool {
+	if a.countCopies() >= copyCount {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return a.collector.AwaitSuccesses(ctx, copyCount-len(a.acknowledged)) == nil
+}

@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// A node that is no replica copies a shard once its hints have maxHintSizeFactor times the shard's size, or are
+// maxHintBatchCount batches. The copy replaces them, which bounds their disk space and their memory.
+const (
+	maxHintSizeFactor = 2
+	maxHintBatchCount = 4096
+)
+
+// hintSources are the hints for one shard. nodes has the node of each element of ranges.
+type hintSources struct {
+	ranges []wire.HintRange
+	nodes  []*placement.Node
+}
+
+// collectHints returns the hints that the node and its peers have in the group.
+func (r *Repairer) collectHints(self *placement.Node, inventory *groupInventory) map[shardstore.Key]hintSources {
+	hints := make(map[shardstore.Key]hintSources)
+	own := listing{node: self, hints: r.options.Hints.ListRanges(inventory.group.Index)}
+	for _, answer := range append([]listing{own}, inventory.listings...) {
+		for _, listed := range answer.hints {
+			key := shardstore.Key{Name: listed.Name, Shard: listed.Shard}
+			hints[key] = hintSources{append(hints[key].ranges, listed), append(hints[key].nodes, answer.node)}
+		}
+	}
+	return hints
+}
+
+// dropObsoleteHints drops the hints whose version is on three intact replicas or in the
+// node's own intact copy, and those of a database that has since been emptied.
+func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *groupInventory) {
+	group := inventory.group
+	if !inventory.hasOwnHints {
+		return
+	}
+	ownList := r.ListShards([]placement.GroupIndex{group.Index})
+	own := listing{node: clusterMap.GetNode(r.options.NodeID), shards: ownList.Shards, list: ownList}
+	obsoleteVersions, replicaVersions := make(map[shardstore.Key]uint64), make(map[shardstore.Key][]uint64)
+	for _, answer := range append([]listing{own}, inventory.listings...) {
+		for _, state := range answer.shards {
+			key := shardstore.GetKey(&state)
+			isIntact := answer.list.IsInspected &&
+				!slices.ContainsFunc(answer.list.DamagedShards, func(damaged wire.ShardState) bool { return shardstore.GetKey(&damaged) == key })
+			if state.BlockCount == 0 || isIntact && answer.node == own.node {
+				obsoleteVersions[key] = max(obsoleteVersions[key], state.AppliedLSN)
+			}
+			if isIntact && isHolder(group, answer.node.ID) {
+				replicaVersions[key] = append(replicaVersions[key], state.AppliedLSN)
+			}
+		}
+	}
+	r.options.Hints.DropHints(group.Index, func(key shardstore.Key) uint64 {
+		versions := replicaVersions[key]
+		if len(versions) < placement.ReplicaCount {
+			return obsoleteVersions[key]
+		}
+		slices.Sort(versions)
+		return max(obsoleteVersions[key], versions[len(versions)-placement.ReplicaCount])
+	})
+}
+
+// planHintCompactions is for a group in which the node is no holder. It returns the tasks that replace
+// excessive hints by a copy of their shard, and those of own that have no hints.
+func (r *Repairer) planHintCompactions(layout placement.Layout, inventory *groupInventory, own []wire.ShardState) (tasks []task, unhinted []wire.ShardState) {
+	usages := r.options.Hints.GetUsage(inventory.group.Index)
+	if len(usages) == 0 {
+		return nil, own
+	}
+	tasks = slices.DeleteFunc(r.compareShards(inventory, own, nil), func(t task) bool {
+		size := t.blockCount * placement.BlockSize
+		shardSize := size / uint64(max(layout.CountShards(size), 1))
+		return usages[t.key].Size <= maxHintSizeFactor*shardSize && usages[t.key].BatchCount < maxHintBatchCount
+	})
+	return tasks, slices.DeleteFunc(own, func(state wire.ShardState) bool { return usages[shardstore.GetKey(&state)].BatchCount > 0 })
+}

@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// needsHints reports whether hints take the replica to a version that no peer has listed.
+func (r *Repairer) needsHints(t *task) bool {
+	state, _ := r.store.GetState(t.key)
+	version := max(state.AppliedLSN, t.version)
+	return wire.ComputeReachableVersion(version, t.hints.ranges) > version
+}
+
+// replayHints applies one hinted batch after another, for as long as needsHints.
+func (r *Repairer) replayHints(ctx context.Context, t *task) error {
+	for r.needsHints(t) {
+		state, _ := r.store.GetState(t.key)
+		index := slices.IndexFunc(t.hints.ranges, func(listed wire.HintRange) bool { return listed.AdvancesVersion(state.AppliedLSN) })
+		if index < 0 {
+			return fmt.Errorf("%w: no hint continues version %d", wire.StatusShardBehind, state.AppliedLSN)
+		}
+		if err := r.replayBatch(ctx, t.key, t.hints.nodes[index]); err != nil {
+			return fmt.Errorf("replay a hint of %s: %w", t.hints.nodes[index].ID.GetName(), err)
+		}
+	}
+	return nil
+}
+
+// replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
+func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+	transfer := r.store.StartTransfer(key)
+	var streamID uint64
+	for request := (wire.ReadHint{Name: key.Name, Shard: key.Shard, Version: transfer.GetRequest().Since}); ctx.Err() == nil; request.PartIndex++ {
+		hint, err := r.fetchHint(ctx, source, request)
+		if err != nil {
+			return err
+		}
+		part := &hint.Part
+		if part.Index > 0 && part.StreamID != streamID {
+			return fmt.Errorf("%w: part %d is of batch %x, expected %x", wire.StatusOutOfSequence, part.Index, part.StreamID, streamID)
+		}
+		streamID = part.StreamID
+		page, err := r.convertHint(key, hint)
+		if err == nil {
+			err = transfer.ApplyPage(page)
+		}
+		if err != nil {
+			return err
+		} else if part.IsLast {
+			r.replayCount.Add(1)
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Repairer) fetchHint(ctx context.Context, source *placement.Node, request wire.ReadHint) (*wire.Hint, error) {
+	if source.ID == r.options.NodeID {
+		return r.options.Hints.ReadHint(&request)
+	}
+	return transport.Fetch[*wire.Hint](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, &request)
+}
+
+// convertHint omits the deltas of the blocks that an unfinished transfer or batch has already taken to a later version.
+func (r *Repairer) convertHint(key shardstore.Key, hint *wire.Hint) (*wire.ChangePage, error) {
+	part := &hint.Part
+	page := &wire.ChangePage{IsLastPage: part.IsLast, State: wire.ShardState{
+		Name: key.Name, Shard: key.Shard, Epoch: hint.Epoch, AppliedLSN: part.Target, MaxWrittenLSN: part.Target, BlockCount: part.BlockCount,
+	}}
+	state, _ := r.store.GetState(key)
+	for rest := part.Deltas; len(rest) > 0; {
+		block, following, err := delta.ParseBlock(rest)
+		isSuperseded := false
+		if err == nil && state.MaxWrittenLSN > part.Target && !block.IsWhole() {
+			isSuperseded, err = r.isDeltaSuperseded(key.Name, block)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if rest, page.NextBlock = following, block.Index+1; !isSuperseded {
+			page.Deltas = delta.AppendBlock(page.Deltas, block)
+		}
+	}
+	return page, nil
+}
+
+// isDeltaSuperseded relies on a delta being right for any content up to its own version.
+func (r *Repairer) isDeltaSuperseded(name string, block delta.Block) (bool, error) {
+	stored, err := r.store.ReadBlocks(&wire.ReadBlocks{Route: wire.Route{Name: name}, FirstBlock: block.Index, BlockCount: 1, MaxVersion: math.MaxUint64})
+	if err != nil || stored.Checksums[0] == 0 {
+		return false, err
+	}
+	block.Apply(stored.Data)
+	return delta.ComputeChecksum(delta.GetSeed(name), block.Index, stored.Data) != block.Checksum, nil
+}
