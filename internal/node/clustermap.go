@@ -43,8 +43,9 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 			return err
 		}
 		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
+		recovered := n.startShardRecovery()
 		n.clusterMap.Store(clusterMap)
-		n.startTask(func() { n.repairer.Run(n.ctx) })
+		n.startTask(func() { n.runRepairs(recovered) })
 		n.startTask(n.loadHints)
 		n.startTask(n.runAntiEntropy)
 	} else if err := n.installMap(update); err != nil {

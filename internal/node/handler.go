@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -33,6 +34,10 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	}
 	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && (!isGetMap || n.mapBackup == nil) {
 		c.queueReply(nil, errNoMap)
+		return
+	}
+	if listsShards(request) && !n.shards.IsRecovered() {
+		c.queueReply(nil, shardstore.ErrRecovering)
 		return
 	}
 	switch request := request.(type) {

@@ -151,7 +151,7 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions := n.options.ShardOptions
 	shardOptions.Layout, shardOptions.SegmentSize = layout, n.options.SegmentSize
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
-	if n.shards, err = shardstore.Open(n.options.FileSystem, "shards", shardOptions); err != nil {
+	if n.shards, err = shardstore.New(n.options.FileSystem, "shards", shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}
 	repairOptions := n.options.RepairOptions

@@ -42,16 +42,18 @@ func (d *diskCheck) raiseReported(position wire.DiskPosition) wire.DiskPosition 
 	return d.reported
 }
 
-// listLogs returns the logs in the order of wire.DiskPosition. The node must have a cluster map.
+// listLogs returns the logs in the order of wire.DiskPosition. The node must have a cluster map. The shard log is nil during its replay.
 func (n *Node) listLogs() [len(wire.DiskPosition{})]*wal.Log {
 	commitLog, chunkLog := n.locks.GetLogs()
 	return [...]*wal.Log{commitLog, chunkLog, n.shards.GetLog()}
 }
 
 func (n *Node) getDiskRecord() wire.DiskRecord {
-	record := wire.DiskRecord{Node: n.options.ID}
+	record := wire.DiskRecord{Node: n.options.ID, Position: n.diskCheck.raiseReported(wire.DiskPosition{})}
 	for index, log := range n.listLogs() {
-		record.Position[index] = wire.LogPosition(log.GetPosition())
+		if log != nil {
+			record.Position[index] = wire.LogPosition(log.GetPosition())
+		}
 	}
 	return record
 }
@@ -103,22 +105,41 @@ func (n *Node) beginIncarnation(generation uint64) error {
 	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) {
 		return nil
 	}
-	if actual.IsBehind(reported) && !actual.IsCommitLogBehind(reported) {
-		n.options.Logger.Error("the shard log is older than what this node has reported; its shards are repaired from other replicas",
-			"position", actual, "reported_position", reported)
-	}
+	n.logOldShardLog(actual, reported)
 	// The map version alone suffices unless the monitors have been restored too.
 	incarnation := clusterMap.Version
 	for _, position := range actual.MergePosition(reported) {
 		incarnation = max(incarnation, position.Incarnation+1)
 	}
 	for _, log := range n.listLogs() {
+		if log == nil {
+			continue
+		}
 		if err := log.BeginIncarnation(incarnation); err != nil {
 			return err
 		}
 	}
 	n.diskCheck.hasIncarnation.Store(true)
 	return nil
+}
+
+func (n *Node) logOldShardLog(actual, reported wire.DiskPosition) {
+	if actual.IsBehind(reported) && !actual.IsCommitLogBehind(reported) {
+		n.options.Logger.Error("the shard log is older than what this node has reported; its shards are repaired from other replicas",
+			"position", actual, "reported_position", reported)
+	}
+}
+
+// beginShardLogIncarnation completes a beginIncarnation that preceded the end of the shard log's replay.
+func (n *Node) beginShardLogIncarnation() error {
+	n.diskCheck.incarnationLock <- struct{}{}
+	defer func() { <-n.diskCheck.incarnationLock }()
+	actual, shardLog := n.getDiskRecord().Position, n.shards.GetLog()
+	if !n.diskCheck.hasIncarnation.Load() || shardLog.GetPosition().Incarnation >= actual[0].Incarnation {
+		return nil
+	}
+	n.logOldShardLog(actual, n.diskCheck.raiseReported(wire.DiskPosition{}))
+	return shardLog.BeginIncarnation(actual[0].Incarnation)
 }
 
 // getDiskEvidence returns what a node that catches up needs for excludeOldSources.

@@ -139,40 +139,10 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	case added == nil:
 		shard.headerLocation = &location
 	default:
-		added.serial, added.location = next.Serial, location
-		shard.runs = append(shard.runs, added)
-		s.runCount.Add(1)
-		s.pendingSize.Add(added.getMemorySize())
+		s.appendRunLocked(shard, added, location)
 	}
-	shard.filter.addRuns(shard.runs)
-	if len(shard.runs) > 0 {
-		shard.oldestSegment = shard.runs[0].location.Segment
+	if len(shard.parts) > 0 {
+		shard.oldestSegment = shard.parts[0].location.Segment
 	}
 	return obsolete
-}
-
-// releaseRuns removes the runs that next has folded. During recovery it also
-// removes those whose serials next reuses, which a damaged log or a drop can leave.
-func (s *Store) releaseRuns(shard *shard, next header, addsRun bool) (locations []wal.Location) {
-	isLive := func(r *run) bool {
-		return r.serial > next.FoldedSerial && (r.serial < next.Serial || r.serial == next.Serial && !addsRun)
-	}
-	if len(shard.runs) == 0 || isLive(shard.runs[0]) && isLive(shard.runs[len(shard.runs)-1]) {
-		return nil
-	}
-	var liveRuns []*run
-	for _, r := range shard.runs {
-		if isLive(r) {
-			liveRuns = append(liveRuns, r)
-		} else {
-			locations = append(locations, r.location)
-			s.pendingSize.Add(-r.getMemorySize())
-		}
-	}
-	shard.runs, shard.filter = liveRuns, runFilter{}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	close(s.memoryFreed)
-	s.memoryFreed = make(chan struct{})
-	return locations
 }

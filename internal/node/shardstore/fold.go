@@ -179,8 +179,10 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
 		return w.file.writePieces(data, offset)
 	}
-	isModified := false
+	isModified, progress := false, s.trackFold(w.overlay)
+	defer progress.setProgress(0, end)
 	for next := w.findNextSlot(0); next < end; next = w.findNextSlot(w.end) {
+		progress.setProgress(next, end)
 		w.loadOverlay(getWindowSpan(next, end))
 		w.loadRunFiles()
 		if m != nil {

@@ -76,7 +76,7 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 		}
 	}
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
-	buffer := s.borrowWindow(shard, file, shard.header.MaxWrittenLSN, newOverlay(shard.filter.selectRuns(shard.runs, blocks), blocks))
+	buffer := s.borrowWindow(shard, file, shard.header.MaxWrittenLSN, newOverlay(shard.runs, blocks))
 	defer s.returnWindow(buffer)
 	buffer.reportsDamage = mode.isByPath()
 	return read(buffer, blocks)
@@ -84,6 +84,9 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 
 // getReadableShard returns the shard of key. An absent shard is empty and at version 0.
 func (s *Store) getReadableShard(key Key) (*shard, error) {
+	if !s.IsRecovered() {
+		return nil, ErrRecovering
+	}
 	if shard := s.findShard(key); shard != nil {
 		return shard, nil
 	}

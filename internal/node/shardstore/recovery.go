@@ -2,6 +2,8 @@ package shardstore
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +15,7 @@ import (
 
 // recoverShards replays the log and compares the result with the names of the files.
 // It opens no shard file, so its duration does not depend on the amount of data.
-func (s *Store) recoverShards(logDirectory string) (err error) {
+func (s *Store) recoverShards(ctx context.Context) (err error) {
 	if err := s.fileSystem.CreateDirectory(s.fileDirectory); err != nil {
 		return err
 	}
@@ -21,10 +23,10 @@ func (s *Store) recoverShards(logDirectory string) (err error) {
 	logOptions := wal.Options{
 		SegmentSize: s.options.SegmentSize, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
 	}
-	s.log, err = wal.Open(s.fileSystem, logDirectory, logOptions, func(location wal.Location, data []byte) error {
+	s.log, err = wal.Open(s.fileSystem, s.logDirectory, logOptions, func(location wal.Location, data []byte) error {
 		replaced, err := s.replayEntry(location, data)
 		obsolete = append(obsolete, replaced...)
-		return err
+		return cmp.Or(err, ctx.Err())
 	})
 	if err != nil {
 		return err
@@ -52,7 +54,40 @@ func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.
 	if err != nil {
 		return nil, err
 	}
-	return s.publishHeader(shard, record.header, added, location), nil
+	obsolete = s.publishHeader(shard, record.header, added, location)
+	s.coalesceNewestRuns(shard)
+	return obsolete, nil
+}
+
+// reloadParts reads the live parts that the replay had coalesced with folded ones. They precede all runs.
+func (s *Store) reloadParts(shard *shard) error {
+	var runs []*run
+	for _, part := range shard.parts {
+		if len(shard.runs) > 0 && part.serial >= shard.runs[0].firstSerial {
+			break
+		}
+		var record entry
+		data, err := s.log.Read(part.location)
+		if err := cmp.Or(err, codec.DecodeValue(data, &record)); err != nil {
+			return err
+		}
+		reloaded, err := shard.parseRun(bytes.Clone(record.Deltas), record.Stamp)
+		if err != nil {
+			return err
+		}
+		reloaded.firstSerial, reloaded.serial, reloaded.loggedSize = part.serial, part.serial, int64(part.location.Size)
+		runs = append(runs, reloaded)
+	}
+	s.setRunsLocked(shard, append(runs, shard.runs...))
+	return nil
+}
+
+// restoreParts fails unless the shard has every unfolded part in memory afterwards.
+func (s *Store) restoreParts(shard *shard) error {
+	if expectedCount := shard.header.Serial - shard.header.FoldedSerial; uint64(len(shard.parts)) != expectedCount {
+		return fmt.Errorf("the log has %d of %d unfolded parts", len(shard.parts), expectedCount)
+	}
+	return s.reloadParts(shard)
 }
 
 // reconcileShards lowers the version of each shard that lacks a run or a file,
@@ -63,7 +98,7 @@ func (s *Store) reconcileShards() error {
 		return err
 	}
 	isReferenced := make([]bool, len(fileNames))
-	for _, shard := range s.collectShards(s.ListGroups()) {
+	for _, shard := range s.collectShards(s.listKnownGroups()) {
 		state := shard.header
 		shard.extent = shard.countSlots(state.BlockCount)
 		if cause := markReferencedFiles(shard, fileNames, isReferenced); cause != nil {
@@ -72,9 +107,8 @@ func (s *Store) reconcileShards() error {
 			}
 			continue
 		}
-		if expectedCount := state.Serial - state.FoldedSerial; uint64(len(shard.runs)) != expectedCount {
+		if cause := s.restoreParts(shard); cause != nil {
 			state.AppliedLSN = state.FoldedVersion
-			cause := fmt.Errorf("the log has %d of %d unfolded parts", len(shard.runs), expectedCount)
 			if err := s.lowerVersion(shard, state, cause); err != nil {
 				return err
 			}

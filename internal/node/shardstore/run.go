@@ -5,30 +5,34 @@ import (
 	"math"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// run holds the deltas of one part, in ascending slot order. It is immutable once published.
+// run holds the deltas of one part or of consecutive ones, in ascending slot order. It is immutable once published.
 type run struct {
-	serial   uint64
-	stamp    uint64
-	location wal.Location
-	deltas   []byte
-	index    []runElement
+	// firstSerial and serial are those of the first and the last part.
+	firstSerial, serial uint64
+	// stamp is the highest stamp of a delta.
+	stamp uint64
+	// loggedSize is the size of the partCount log entries.
+	partCount, loggedSize int64
+	deltas                []byte
+	index                 []runElement
 }
 
 const (
 	// runFixedSize and runElementSize are the bytes of memory that a run uses beside its deltas.
-	runFixedSize   = 512
-	runElementSize = 8
+	runFixedSize   = 320
+	runElementSize = 12
 )
 
 type runElement struct {
 	slot slot
 	// offset is that of the block's delta in run.deltas.
 	offset uint32
+	// age is the distance from the delta's stamp to run.stamp.
+	age uint32
 }
 
 // parseRun validates and indexes deltas, which the result aliases. It returns nil if there are none.
@@ -36,7 +40,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 	if len(deltas) == 0 {
 		return nil, nil
 	}
-	result := &run{stamp: stamp, deltas: deltas}
+	result := &run{stamp: stamp, partCount: 1, deltas: deltas}
 	minIndex := uint64(0)
 	for remaining := deltas; len(remaining) > 0; {
 		block, rest, err := delta.ParseBlock(remaining)
@@ -47,7 +51,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 			return nil, fmt.Errorf("%w: delta for block %d, expected a block of %v in [%d, %d)",
 				wire.StatusInvalid, block.Index, h.key, minIndex, uint64(maxBlockCount))
 		}
-		result.index = append(result.index, runElement{h.countSlots(block.Index), uint32(len(deltas) - len(remaining))})
+		result.index = append(result.index, runElement{slot: h.countSlots(block.Index), offset: uint32(len(deltas) - len(remaining))})
 		minIndex, remaining = block.Index+1, rest
 	}
 	result.index = slices.Clone(result.index) // Growth can leave half of the capacity unused.
@@ -55,7 +59,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 }
 
 func (r *run) getMemorySize() int64 {
-	return int64(runFixedSize + len(r.deltas) + cap(r.index)*runElementSize)
+	return max(int64(runFixedSize+len(r.deltas)+cap(r.index)*runElementSize)+r.partCount*loggedPartSize, r.loggedSize/maxLogToMemoryRatio)
 }
 
 func getRunsMemorySize(runs []*run) (size int64) {
@@ -74,6 +78,8 @@ func (r *run) getDeltaSize(elementIndex int) int {
 }
 
 func (r *run) getEnd() slot { return r.index[len(r.index)-1].slot + 1 }
+
+func (r *run) getStamp(element runElement) uint64 { return r.stamp - uint64(element.age) }
 
 // getBlock decodes the delta of an element, which parseRun has validated.
 func (r *run) getBlock(element runElement) delta.Block {
@@ -139,7 +145,7 @@ func (o overlay) consumeDeltas(deltas []overlayDelta, end slot) []overlayDelta {
 		cursor := &o[index]
 		for ; len(cursor.remaining) > 0 && cursor.remaining[0].slot < end; cursor.remaining = cursor.remaining[1:] {
 			element := cursor.remaining[0]
-			deltas = append(deltas, overlayDelta{cursor.run.getBlock(element), element.slot, cursor.run.stamp})
+			deltas = append(deltas, overlayDelta{cursor.run.getBlock(element), element.slot, cursor.run.getStamp(element)})
 		}
 	}
 	return deltas

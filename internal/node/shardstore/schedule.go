@@ -14,7 +14,9 @@ import (
 
 const (
 	foldConcurrency = 4
-	foldRetryDelay  = time.Second
+	// foldBatchDivisor is the ratio of the budget to the least memory for which the shards are listed and sorted.
+	foldBatchDivisor = 32
+	foldRetryDelay   = time.Second
 	// maxRunCount bounds the binary searches of one read.
 	maxRunCount = 512
 	// idleTimeout is the time without writes after which the store returns its memory.
@@ -27,7 +29,8 @@ func (s *Store) requestFolds() { channels.Notify(s.foldSignal) }
 
 // runFolds folds shards as they become due. It has no timer while nothing is unfolded.
 func (s *Store) runFolds(ctx context.Context) {
-	for err := s.foldDueShards(ctx); s.waitAfterFailure(ctx, err, s.foldSignal); {
+	pool := newFoldPool(s, s.foldSignal)
+	for pool.foldDueShards(ctx); ctx.Err() == nil; {
 		var timeout <-chan time.Time
 		if s.pendingSize.Load() > 0 {
 			timeout = time.After(idleTimeout)
@@ -36,11 +39,14 @@ func (s *Store) runFolds(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-s.foldSignal:
-			err = s.foldDueShards(ctx)
+			pool.foldDueShards(ctx)
 		case <-timeout:
-			err = s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
-				return candidate.pendingSize > 0 && s.runCount.Load() == runCount
-			})
+			for _, candidate := range s.listFoldCandidates() {
+				if candidate.pendingSize > 0 && s.runCount.Load() == runCount {
+					candidate.retainsSmallDeltas = false
+					pool.startFold(ctx, candidate)
+				}
+			}
 		}
 	}
 }
@@ -54,7 +60,11 @@ func (s *Store) runTrims(ctx context.Context) {
 
 // runUrgentFolds frees memory when writers are about to wait, without queueing behind many small shards or one long merge.
 func (s *Store) runUrgentFolds(ctx context.Context) {
-	s.repeatOnSignal(ctx, s.urgentSignal, func() error { return s.foldLargestShards(ctx) })
+	pool := newFoldPool(s, s.urgentSignal)
+	s.repeatOnSignal(ctx, s.urgentSignal, func() error {
+		pool.foldLargestShards(ctx)
+		return nil
+	})
 }
 
 // repeatOnSignal calls fold at once, after each signal and after each failure, until ctx ends.
@@ -78,53 +88,84 @@ func (s *Store) waitAfterFailure(ctx context.Context, err error, retrySignal cha
 }
 
 type foldCandidate struct {
-	shard         *shard
-	oldestSegment uint64
-	pendingSize   int64
-	runCount      int
-	needsTrim     bool
-	// retainsSmallDeltas is set by the predicate that selects the candidate.
-	retainsSmallDeltas bool
+	shard                       *shard
+	oldestSegment, foldedSerial uint64
+	pendingSize                 int64
+	runCount                    int
+	needsTrim                   bool
+	retainsSmallDeltas          bool
+	// priority is the memory times its age. Each fold has a fixed cost, so that order needs the fewest folds: a shard's turn
+	// comes in proportion to the square root of its rate.
+	priority float64
 }
 
-// foldDueShards folds the shards with too many runs, and the oldest others until
-// memory is a little below its budget.
-func (s *Store) foldDueShards(ctx context.Context) error {
-	var excessSize int64
-	if s.isOverBudget() {
-		excessSize = s.pendingSize.Load() - s.memoryBudget.Load()*31/32
+// foldPool runs folds in the background. A long merge occupies only its own slot.
+type foldPool struct {
+	store *Store
+	slots chan struct{}
+	// signal is notified at the end of each fold, which may have failed or retained a part.
+	signal chan struct{}
+}
+
+func newFoldPool(s *Store, signal chan struct{}) *foldPool {
+	return &foldPool{s, make(chan struct{}, foldConcurrency), signal}
+}
+
+// startFold waits for a slot. It skips a shard that another pool has taken meanwhile.
+func (p *foldPool) startFold(ctx context.Context, candidate foldCandidate) {
+	s := p.store
+	p.slots <- struct{}{}
+	if ctx.Err() != nil || candidate.shard.getHeader().FoldedSerial != candidate.foldedSerial || candidate.shard.isScheduled.Swap(true) {
+		<-p.slots
+		channels.Notify(p.signal)
+		return
 	}
-	err := s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool {
-		if candidate.runCount < maxRunCount && (excessSize <= 0 || candidate.runCount == 0) {
-			return false
-		}
-		excessSize -= candidate.pendingSize
-		candidate.retainsSmallDeltas = !candidate.needsTrim
-		return true
+	s.scheduledSize.Add(candidate.pendingSize)
+	s.tasks.Go(func() {
+		s.waitAfterFailure(ctx, s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas), p.signal)
+		s.scheduledSize.Add(-candidate.pendingSize)
+		candidate.shard.isScheduled.Store(false)
+		<-p.slots
+		channels.Notify(p.signal)
+		s.requestFolds()
 	})
-	if err == nil && s.isOverBudget() {
-		channels.Notify(s.foldSignal) // The folds have retained a part.
+}
+
+// foldDueShards folds the shards with too many runs, and others by priority until
+// memory will be a little below its budget.
+func (p *foldPool) foldDueShards(ctx context.Context) {
+	s := p.store
+	budget := s.memoryBudget.Load()
+	excessSize := s.pendingSize.Load() - s.scheduledSize.Load() - budget
+	if hasManyRuns := s.hasManyRuns.Swap(false); excessSize > 0 {
+		excessSize += budget / foldBatchDivisor
+	} else if !hasManyRuns {
+		return
 	}
-	return err
+	candidates := s.listFoldCandidates()
+	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.priority, a.priority) })
+	for _, candidate := range candidates {
+		if (candidate.runCount >= maxRunCount || excessSize > 0 && candidate.runCount > 0) && !candidate.shard.isScheduled.Load() {
+			excessSize -= candidate.pendingSize
+			p.startFold(ctx, candidate)
+		}
+	}
 }
 
 // foldLargestShards frees getUrgentSize bytes with the fewest folds. It skips the shards that another fold holds.
-func (s *Store) foldLargestShards(ctx context.Context) error {
-	urgentSize := s.getUrgentSize()
+func (p *foldPool) foldLargestShards(ctx context.Context) {
+	urgentSize := p.store.getUrgentSize()
 	if urgentSize <= 0 {
-		return nil
+		return
 	}
-	candidates := s.listFoldCandidates()
+	candidates := p.store.listFoldCandidates()
 	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.pendingSize, a.pendingSize) })
-	return s.foldCandidates(ctx, candidates, func(candidate *foldCandidate) bool {
-		if urgentSize <= 0 || candidate.runCount == 0 || candidate.shard.fileLock.isHeld() {
-			return false
+	for _, candidate := range candidates {
+		if urgentSize > 0 && candidate.runCount > 0 && !candidate.shard.isScheduled.Load() && !candidate.shard.fileLock.isHeld() {
+			urgentSize -= candidate.pendingSize
+			p.startFold(ctx, candidate)
 		}
-		urgentSize -= candidate.pendingSize
-		candidate.retainsSmallDeltas = !candidate.needsTrim
-		channels.Notify(s.urgentSignal) // The fold may retain a part.
-		return true
-	})
+	}
 }
 
 // evacuateSegment frees the log's entries up to segment.
@@ -134,15 +175,13 @@ func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
 
 // foldSelectedShards offers every shard to predicate, oldest first.
 func (s *Store) foldSelectedShards(ctx context.Context, predicate func(*foldCandidate) bool) error {
-	return s.foldCandidates(ctx, s.listFoldCandidates(), predicate)
-}
-
-func (s *Store) foldCandidates(ctx context.Context, candidates []foldCandidate, predicate func(*foldCandidate) bool) error {
+	candidates := s.listFoldCandidates()
+	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(a.oldestSegment, b.oldestSegment) })
 	var workers errgroup.Group
 	workers.SetLimit(foldConcurrency)
 	for _, candidate := range candidates {
 		if ctx.Err() == nil && predicate(&candidate) {
-			workers.Go(func() error { return s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas) })
+			workers.Go(func() error { return s.foldShard(ctx, candidate.shard, false) })
 		}
 	}
 	return workers.Wait()
@@ -155,11 +194,11 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 		shard.mutex.RLock()
 		candidates[index] = foldCandidate{
 			shard: shard, oldestSegment: shard.oldestSegment, runCount: len(shard.runs), needsTrim: shard.needsTrim(),
-			pendingSize: getRunsMemorySize(shard.runs),
+			foldedSerial: shard.header.FoldedSerial, pendingSize: shard.pendingSize, retainsSmallDeltas: !shard.needsTrim(),
+			priority: float64(shard.pendingSize) * float64(s.runCount.Load()-shard.firstRunCount+1),
 		}
 		shard.mutex.RUnlock()
 	}
-	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(a.oldestSegment, b.oldestSegment) })
 	return candidates
 }
 

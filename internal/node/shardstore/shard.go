@@ -57,9 +57,12 @@ type shard struct {
 	// fields need both mutex and writeLock.
 	mutex  sync.RWMutex
 	header header
-	// runs are the unfolded parts, oldest first. The elements are never overwritten.
-	runs   []*run
-	filter runFilter
+	// runs hold the deltas of the unfolded parts, oldest first. The elements are never overwritten.
+	runs  []*run
+	parts []loggedPart
+	// pendingSize is the memory of runs, and firstRunCount is Store.runCount when they began to accumulate.
+	pendingSize   int64
+	firstRunCount uint64
 	// extent is the end of the slots that hold the version or a stream in progress.
 	extent slot
 	// oldestSegment is the first log segment with a live entry of the shard.
@@ -72,6 +75,8 @@ type shard struct {
 	// runIndexes caches the index of each file of header.RunFiles from its first use on.
 	runIndexes [levelCount]atomic.Pointer[runIndex]
 
+	// isScheduled is set from the selection of the shard for a background fold until the end of that.
+	isScheduled   atomic.Bool
 	refusedTarget atomic.Uint64
 	// wasTruncated is set by noteTruncation.
 	wasTruncated atomic.Bool

@@ -33,6 +33,9 @@ const (
 	defaultBulkBlockCount = 64
 )
 
+// ErrRecovering refuses a request before the end of Recover.
+var ErrRecovering = fmt.Errorf("%w: it is replaying its shard log", wire.StatusNotReady)
+
 // Options configure a Store.
 type Options struct {
 	Layout placement.Layout
@@ -42,7 +45,7 @@ type Options struct {
 	// SegmentSize is the size of a log file in bytes, or 0 for the default.
 	SegmentSize int64
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
-	// Writers wait at 1.5 times that size. A larger budget saves block writes and
+	// Writers wait at 1.5 to 2 times that size. A larger budget saves block writes and
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
 	// SetMemorySize, and is at most four times an explicit SegmentSize.
 	MemoryBudget int64
@@ -64,9 +67,11 @@ type Store struct {
 	options          Options
 	fileSystem       disk.FileSystem
 	fileDirectory    string
+	logDirectory     string
 	log              *wal.Log
 	windows          sync.Pool
 	mergers          sync.Pool
+	coalescers       sync.Pool
 	pointReadBuffers sync.Pool
 	descriptors      descriptorCache
 	counters         counters
@@ -75,6 +80,11 @@ type Store struct {
 	diskCapacity int64
 	memoryBudget atomic.Int64
 	pendingSize  atomic.Int64
+	// foldCredit is the sum of the credits of the running folds, and scheduledSize the memory that background folds will free.
+	foldCredit, scheduledSize atomic.Int64
+	isRecovered               atomic.Bool
+	// hasManyRuns is set when a shard has maxRunCount runs.
+	hasManyRuns atomic.Bool
 	// runCount counts the runs that were ever added.
 	runCount     atomic.Uint64
 	pauseLock    ioLock
@@ -88,7 +98,7 @@ type Store struct {
 	// mutex guards the following fields. No other lock is acquired under it.
 	mutex  sync.Mutex
 	groups map[placement.GroupIndex]map[Key]*shard
-	// memoryFreed is closed and replaced whenever pendingSize falls.
+	// memoryFreed, if it is not nil, is closed when a writer may find memory.
 	memoryFreed chan struct{}
 }
 
@@ -103,6 +113,18 @@ type counters struct {
 
 // Open recovers the store in directory, or creates it.
 func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
+	s, err := New(fileSystem, directory, options)
+	if err == nil {
+		err = s.Recover(context.Background())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// New returns the store in directory. Until Recover has succeeded it lists no shard, and refuses requests with ErrRecovering.
+func New(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
 	capacity, _, err := fileSystem.GetSpace()
 	if err != nil {
 		return nil, fmt.Errorf("get the disk size of shard store %q: %w", directory, err)
@@ -113,6 +135,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		fileSystem:    fileSystem,
 		diskCapacity:  int64(capacity),
 		fileDirectory: directory + "/files",
+		logDirectory:  directory + "/log",
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
 		urgentSignal:  make(chan struct{}, 1),
@@ -120,23 +143,31 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		descriptors:   descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		pauseLock:     make(ioLock, 1),
 		groups:        make(map[placement.GroupIndex]map[Key]*shard),
-		memoryFreed:   make(chan struct{}),
 	}
 	s.SetMemorySize(0)
 	s.windows.New = func() any { return new(window) }
 	s.mergers.New = func() any { return newMerger() }
+	s.coalescers.New = func() any { return new(coalescer) }
 	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
-	if err := s.recoverShards(directory + "/log"); err != nil {
-		return nil, fmt.Errorf("open shard store %q: %w", directory, err)
+	return s, nil
+}
+
+// Recover replays the log, which takes time in proportion to the write buffer, and starts the store. The end of ctx aborts the replay.
+func (s *Store) Recover(ctx context.Context) error {
+	if err := s.recoverShards(ctx); err != nil {
+		return fmt.Errorf("recover the shards from %q: %w", s.logDirectory, err)
 	}
-	var ctx context.Context
-	ctx, s.stopTasks = context.WithCancel(context.Background())
+	ctx, s.stopTasks = context.WithCancel(context.WithoutCancel(ctx))
+	s.isRecovered.Store(true)
 	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
-	return s, nil
+	return nil
 }
+
+// IsRecovered reports whether Recover has succeeded.
+func (s *Store) IsRecovered() bool { return s.isRecovered.Load() }
 
 func (o *Options) setDefaults(diskCapacity uint64) {
 	if o.MemoryBudget == 0 && o.SegmentSize != 0 {
@@ -153,8 +184,11 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	}
 }
 
-// Close stops the store. Unfolded deltas stay in the log.
+// Close stops the store. Unfolded deltas stay in the log. It must not run during Recover.
 func (s *Store) Close() error {
+	if !s.IsRecovered() {
+		return nil
+	}
 	s.stopTasks()
 	s.tasks.Wait()
 	s.descriptors.closeFiles()
@@ -164,6 +198,9 @@ func (s *Store) Close() error {
 
 // GetCounters returns the store's measurements.
 func (s *Store) GetCounters() []wire.Counter {
+	if !s.IsRecovered() {
+		return nil
+	}
 	return append(slices.Concat(walwire.GetCounters(s.log, "shard_log"), s.getPinCounters()),
 		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
 		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
@@ -178,6 +215,13 @@ func (s *Store) GetCounters() []wire.Counter {
 
 // ListGroups returns the groups in which the store has shards, in ascending order.
 func (s *Store) ListGroups() []placement.GroupIndex {
+	if !s.IsRecovered() {
+		return nil
+	}
+	return s.listKnownGroups()
+}
+
+func (s *Store) listKnownGroups() []placement.GroupIndex {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Sorted(maps.Keys(s.groups))
@@ -185,6 +229,9 @@ func (s *Store) ListGroups() []placement.GroupIndex {
 
 // ListShards returns the durable state of the shards in groups.
 func (s *Store) ListShards(groups []placement.GroupIndex) []wire.ShardState {
+	if !s.IsRecovered() {
+		return nil
+	}
 	shards := s.collectShards(slices.Compact(slices.Sorted(slices.Values(groups))))
 	states := make([]wire.ShardState, len(shards))
 	for index, shard := range shards {
@@ -208,6 +255,9 @@ func (s *Store) collectShards(groups []placement.GroupIndex) []*shard {
 
 // findShard returns nil if the store has no such shard.
 func (s *Store) findShard(key Key) *shard {
+	if !s.IsRecovered() {
+		return nil
+	}
 	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -243,6 +293,9 @@ func (s *Store) forgetShard(key Key) {
 
 // lockShard returns the shard of key with its writeLock held. It creates an absent shard.
 func (s *Store) lockShard(key Key) (*shard, error) {
+	if !s.IsRecovered() {
+		return nil, ErrRecovering
+	}
 	if err := s.validateKey(key); err != nil {
 		return nil, err
 	}

@@ -11,9 +11,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// memoryTimeout bounds a writer's wait for folds.
-const memoryTimeout = 5 * time.Second
-
 // Fence durably raises the epoch of a shard. It refuses a lower epoch.
 func (s *Store) Fence(name string, index placement.ShardIndex, epoch uint64) error {
 	shard, err := s.lockShard(Key{name, index})
@@ -159,6 +156,12 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 		appendEntry = s.log.AppendReserved
 	}
 	err := s.commitHeader(shard, next, added, appendEntry)
+	if err == nil && added != nil {
+		s.coalesceNewestRuns(shard)
+	}
+	if len(shard.runs) >= maxRunCount {
+		s.hasManyRuns.Store(true)
+	}
 	// The first run starts the idle timer of runFolds.
 	if s.isOverBudget() || len(shard.runs) >= maxRunCount || !hadRuns && added != nil {
 		channels.Notify(s.foldSignal)
@@ -170,29 +173,6 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 		channels.Notify(s.trimSignal)
 	}
 	return err
-}
-
-// waitForMemory delays a part of deltaSize bytes while folds are too far behind.
-func (s *Store) waitForMemory(deltaSize int) error {
-	var timeout <-chan time.Time
-	for limit := s.memoryBudget.Load() * 3 / 2; deltaSize > 0; {
-		s.mutex.Lock()
-		memoryFreed := s.memoryFreed
-		s.mutex.Unlock()
-		if s.pendingSize.Load() <= limit {
-			break
-		}
-		if timeout == nil {
-			timeout = time.After(memoryTimeout)
-		}
-		select {
-		case <-memoryFreed:
-		case <-timeout:
-			return errors.Join(s.checkSpace(),
-				fmt.Errorf("%w: %d bytes of deltas await a fold, limit %d", wire.StatusOverloaded, s.pendingSize.Load(), limit))
-		}
-	}
-	return nil
 }
 
 // checkSpace returns an error if the disk is too full for a shard to grow.

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxRecoveryWait is how long a start waits for the replay of the shard log, before it serves commits without its shards.
+const maxRecoveryWait = time.Second
+
+// startShardRecovery returns a channel that is closed once the shard store is recovered.
+func (n *Node) startShardRecovery() <-chan struct{} {
+	recovered := make(chan struct{})
+	n.startTask(func() {
+		if err := n.shards.Recover(n.ctx); err == nil {
+			close(recovered)
+		} else if n.ctx.Err() == nil {
+			n.options.OnFatalError(err)
+		}
+	})
+	select {
+	case <-recovered:
+	case <-n.ctx.Done():
+	case <-time.After(maxRecoveryWait):
+		n.options.Logger.Info("serving commits while the shard log is replayed; other replicas serve the shards meanwhile")
+	}
+	return recovered
+}
+
+func (n *Node) runRepairs(recovered <-chan struct{}) {
+	select {
+	case <-recovered:
+	case <-n.ctx.Done():
+		return
+	}
+	if err := n.beginShardLogIncarnation(); err != nil {
+		n.options.OnFatalError(err)
+		return
+	}
+	n.repairer.Run(n.ctx)
+}
+
+// listsShards reports whether the reply to request would present shards that are not recovered yet as absent.
+func listsShards(request wire.Message) bool {
+	switch request := request.(type) {
+	case *wire.ListShards:
+		return true
+	case *wire.GetInventory:
+		return request.ListsCopies
+	}
+	return false
+}
+
+// getMemoryShare returns the node's part of Options.MemorySize, which it shares evenly with the other nodes of its machine.
+func (n *Node) getMemoryShare(clusterMap *placement.Map) int64 {
+	nodeCount := int64(1)
+	for index := range clusterMap.Nodes {
+		if other := &clusterMap.Nodes[index]; other.ID != n.options.ID && other.MachineID != 0 && other.MachineID == n.options.MachineID {
+			nodeCount++
+		}
+	}
+	return n.options.MemorySize / nodeCount
+}
