@@ -17,7 +17,10 @@ const (
 
 // loadHints runs in the background, so that a long log delays no commit.
 func (n *Node) loadHints() {
-	options := wal.Options{SegmentSize: cmp.Or(n.options.SegmentSize, defaultHintSegmentSize), Logger: n.options.Logger, OnFatalError: n.options.OnFatalError}
+	options := wal.Options{
+		SegmentSize: cmp.Or(n.options.SegmentSize, defaultHintSegmentSize), ErasureInterval: n.options.ErasureInterval,
+		Logger: n.options.Logger, OnFatalError: n.options.OnFatalError,
+	}
 	for {
 		err := n.hints.Load(hintDirectory, options)
 		if err != nil && !wire.IsDiskFullError(err) {

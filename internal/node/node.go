@@ -45,6 +45,8 @@ type Options struct {
 	SegmentSize int64
 	// AntiEntropyInterval is the time between two repairs of a group's ownerless logs. 0 selects the default.
 	AntiEntropyInterval time.Duration
+	// ErasureInterval is wal.Options.ErasureInterval for all logs.
+	ErasureInterval time.Duration
 	// MemorySize is that of the machine or the cgroup in bytes, or 0 if it is unknown.
 	MemorySize int64
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
@@ -114,7 +116,7 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
-		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize,
+		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lock store: %w", err)
@@ -149,7 +151,7 @@ func Start(options Options) (*Node, error) {
 // openShards completes the start, once the layout is known.
 func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions := n.options.ShardOptions
-	shardOptions.Layout, shardOptions.SegmentSize = layout, n.options.SegmentSize
+	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
 	if n.shards, err = shardstore.New(n.options.FileSystem, "shards", shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)

@@ -108,7 +108,7 @@ func (s *Store) compactSegment(lastSegment uint64) error {
 			parts[part.index], unused = unused, previous
 		}
 		s.mutex.Unlock()
-		log.Free(unused)
+		log.FreeAndErase(unused)
 	}
 	return nil
 }

@@ -126,14 +126,14 @@ func (b *batch) addPart(log *wal.Log, partIndex int, isLast bool, location wal.L
 	if partIndex == len(b.parts) && !b.isComplete {
 		b.parts, b.isComplete, b.updateTime = append(b.parts, location), isLast, time.Now()
 	} else {
-		log.Free(location)
+		log.FreeAndErase(location)
 	}
 }
 
 // freeParts leaves an incomplete batch that has timed out.
 func (b *batch) freeParts(log *wal.Log) {
 	for _, location := range b.parts {
-		log.Free(location)
+		log.FreeAndErase(location)
 	}
 	b.parts, b.isComplete, b.updateTime = nil, false, time.Time{}
 }

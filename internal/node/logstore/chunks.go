@@ -38,7 +38,7 @@ func (d *Database) putChunk(id wire.ChunkID, payload []byte) error {
 		}
 		stateSequence, chunkSequence, isNeeded, err = d.admitChunk(id, &chunk)
 		if !isNeeded {
-			s.chunkLog.Free(chunk.location)
+			s.chunkLog.FreeAndErase(chunk.location)
 		}
 	}
 	if err != nil {
@@ -59,7 +59,7 @@ func (d *Database) admitChunk(id wire.ChunkID, chunk *indexedChunk) (stateSequen
 	_, isStored := d.chunks[id]
 	isNeeded = !isStored && id.LSN > d.checkpoint.LSN
 	if isNeeded && chunk != nil {
-		d.setChunkLocked(id, *chunk, d.store.chunkLog.Free)
+		d.setChunkLocked(id, *chunk, d.store.chunkLog.FreeAndErase)
 	}
 	return d.sequence, d.chunks[id].sequence, isNeeded, nil
 }
@@ -115,7 +115,7 @@ func (d *Database) removeCorruptChunk(id wire.ChunkID, location wal.Location, ca
 	if d.chunks[id].location == location {
 		delete(d.chunks, id)
 		d.corruptChunks = append(d.corruptChunks, id)
-		d.store.chunkLog.Free(location)
+		d.store.chunkLog.FreeAndErase(location)
 		d.store.corruptEntryCount.Add(1)
 		d.store.logger.Error("chunk is corrupt", "database", d.name, "lsn", id.LSN, "error", cause)
 	}
@@ -149,7 +149,7 @@ func (t *trimmedChunks) NotifyDurable(err error) {
 		return
 	}
 	for _, location := range t.locations {
-		t.log.Free(location)
+		t.log.FreeAndErase(location)
 	}
 }
 

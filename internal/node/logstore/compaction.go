@@ -151,9 +151,9 @@ func (d *Database) copyChunk(id wire.ChunkID) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.chunks[id].location == oldLocation {
-		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence}, log.Free)
+		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence}, log.FreeAndErase)
 	} else {
-		log.Free(location)
+		log.FreeAndErase(location)
 	}
 	return nil
 }

@@ -92,7 +92,12 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 		return d.sequence, err
 	}
 	checkpoint.ShardVersions = slices.Clone(checkpoint.ShardVersions)
+	recordCount := len(d.records)
 	sequence, err := d.mutateStateLocked(d.lock, checkpoint)
+	if len(d.records) < recordCount {
+		// A node that has left the log's group would not learn of a later deletion.
+		d.store.commitLog.EraseDeadEntries()
+	}
 	if err == nil && len(d.chunks)+len(d.corruptChunks) > 0 {
 		d.store.commitLog.AddWaiter(sequence, d.trimChunksLocked(checkpoint.LSN))
 	}

@@ -46,6 +46,7 @@ func (s *Store) appendDropGroup(group placement.GroupIndex) (wal.Sequence, []*Da
 	}
 	s.commitLog.Free(location)
 	s.removeGroupLocked(group, s.commitLog.Free)
+	s.commitLog.EraseDeadEntries()
 	s.lastDropSequence = sequence
 	return sequence, databases, nil
 }

@@ -72,8 +72,8 @@ func readWholeLog(t testing.TB, database *Database, omitsPayloads bool) *wire.Lo
 	return page
 }
 
-// waitUntilIdle advances the simulated clock until compaction and shrinking have ended.
+// waitUntilIdle advances the simulated clock until compaction, shrinking and erasure have ended.
 func waitUntilIdle() {
-	time.Sleep(time.Minute)
+	time.Sleep(2 * time.Minute)
 	synctest.Wait()
 }

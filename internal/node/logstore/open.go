@@ -19,21 +19,25 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		groups: make(map[placement.GroupIndex]*groupState),
 	}
 	s.encoders.New = func() any { return &encoder{} }
-	logOptions := wal.Options{SegmentSize: options.SegmentSize, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError}
+	logOptions := wal.Options{
+		SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError,
+	}
 
 	var err error
 	commitReplay := replayer{store: s}
 	if s.commitLog, err = wal.Open(fileSystem, path.Join(directory, "commits"), logOptions, commitReplay.applyCommitEntry); err != nil {
 		return nil, err
 	}
-	commitReplay.freeDeadEntries(s.commitLog)
+	if commitReplay.freeDeadEntries(s.commitLog.Free); len(commitReplay.deadLocations) > 0 || len(s.groups) > 0 {
+		s.commitLog.EraseDeadEntries()
+	}
 
 	logOptions.IsBulk, logOptions.IsLazy, logOptions.MustExist = true, true, len(s.groups) > 0
 	chunkReplay := replayer{store: s}
 	if s.chunkLog, err = wal.Open(fileSystem, path.Join(directory, "chunks"), logOptions, chunkReplay.applyChunkEntry); err != nil {
 		return nil, errors.Join(err, s.commitLog.Close())
 	}
-	chunkReplay.freeDeadEntries(s.chunkLog)
+	chunkReplay.freeDeadEntries(s.chunkLog.FreeAndErase)
 
 	for _, database := range s.listAllDatabases() {
 		if database.id == 0 {

@@ -21,9 +21,9 @@ func (r *replayer) addDeadLocation(location wal.Location) {
 	r.deadLocations = append(r.deadLocations, location)
 }
 
-func (r *replayer) freeDeadEntries(log *wal.Log) {
+func (r *replayer) freeDeadEntries(free freeFunc) {
 	for _, location := range r.deadLocations {
-		log.Free(location)
+		free(location)
 	}
 }
 

@@ -32,6 +32,8 @@ type Options struct {
 	OnFatalError func(error)
 	// SegmentSize is wal.Options.SegmentSize.
 	SegmentSize int64
+	// ErasureInterval is wal.Options.ErasureInterval.
+	ErasureInterval time.Duration
 }
 
 type groupState struct {

@@ -141,6 +141,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	default:
 		s.appendRunLocked(shard, added, location)
 	}
+	s.trackDeltas(shard, added != nil, location)
 	if len(shard.parts) > 0 {
 		shard.oldestSegment = shard.parts[0].location.Segment
 	}

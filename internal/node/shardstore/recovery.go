@@ -21,7 +21,7 @@ func (s *Store) recoverShards(ctx context.Context) (err error) {
 	}
 	var obsolete []wal.Location
 	logOptions := wal.Options{
-		SegmentSize: s.options.SegmentSize, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
+		SegmentSize: s.options.SegmentSize, ErasureInterval: s.options.ErasureInterval, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
 	}
 	s.log, err = wal.Open(s.fileSystem, s.logDirectory, logOptions, func(location wal.Location, data []byte) error {
 		replaced, err := s.replayEntry(location, data)
@@ -34,6 +34,8 @@ func (s *Store) recoverShards(ctx context.Context) (err error) {
 	for _, location := range obsolete {
 		s.log.Free(location)
 	}
+	s.eraseEntries(s.replayedErasures)
+	s.replayedErasures = nil
 	if err := s.reconcileShards(); err != nil {
 		return errors.Join(err, s.log.Close())
 	}

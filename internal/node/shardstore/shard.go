@@ -52,6 +52,8 @@ type shard struct {
 	stream    stream
 	// headerLocation is the log entry that holds header, if that is not the entry of a run.
 	headerLocation *wal.Location
+	// deltaLocations are the entries with deltas, folded or not, that may still be in the log, oldest first.
+	deltaLocations []wal.Location
 
 	// mutex is held for reading during a whole read. Changes to the following
 	// fields need both mutex and writeLock.

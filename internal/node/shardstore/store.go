@@ -20,6 +20,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
@@ -44,6 +45,8 @@ type Options struct {
 	OnFatalError func(error)
 	// SegmentSize is the size of a log file in bytes, or 0 for the default.
 	SegmentSize int64
+	// ErasureInterval is wal.Options.ErasureInterval.
+	ErasureInterval time.Duration
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
 	// Writers wait at 1.5 to 2 times that size. A larger budget saves block writes and
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
@@ -75,6 +78,8 @@ type Store struct {
 	pointReadBuffers sync.Pool
 	descriptors      descriptorCache
 	counters         counters
+	// replayedErasures collects the entries to erase until log is set.
+	replayedErasures []wal.Location
 	pins             pinTable
 
 	diskCapacity int64

@@ -39,6 +39,9 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 		return fmt.Errorf("%w: part of %d bytes from version %d to %d with %d blocks",
 			wire.StatusInvalid, len(part.Deltas), part.Base, part.Target, part.BlockCount)
 	}
+	if part.Base == 0 && part.BlockCount > 0 {
+		s.removeDeletedContent(Key{name, index})
+	}
 	if err := s.waitForMemory(len(part.Deltas)); err != nil {
 		return err
 	}

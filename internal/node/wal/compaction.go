@@ -30,6 +30,9 @@ func (l *Log) Free(location Location) {
 	target := &l.segments[location.Segment-l.firstSegment]
 	target.liveBytes -= size
 	l.statistics.LiveBytes -= size
+	if l.getPosition(location) < l.cut {
+		l.liveBytesBeforeCut -= size
+	}
 	if location.Segment == l.firstSegment && l.isOldestSegmentDeadLocked() || l.options.IsLazy && l.statistics.LiveBytes == 0 {
 		channels.Notify(l.maintenanceSignal)
 	}
@@ -47,8 +50,19 @@ func (l *Log) StartCompaction(compact func(segment uint64) error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isReleasing = true
+	if l.firstSegment > 1 {
+		l.requestErasureLocked() // The previous process may have left residue.
+	}
 	channels.Notify(l.maintenanceSignal)
-	l.goroutines.Go(func() { l.runCompaction(compact) })
+	// The reserve has room for the copies of one segment at a time.
+	lock := make(chan struct{}, 1)
+	compactExclusively := func(segment uint64) error {
+		lock <- struct{}{}
+		defer func() { <-lock }()
+		return compact(segment)
+	}
+	l.goroutines.Go(func() { l.runCompaction(compactExclusively) })
+	l.goroutines.Go(func() { l.runErasures(compactExclusively) })
 }
 
 func (l *Log) requestCompactionLocked() {

@@ -18,7 +18,13 @@ import (
 // seeded with the number of its run. checksum is the XXH3 of payload XOR the low
 // half of the identity. tag is 16 bits of the high half, and rejects most
 // invalid headers before their payload is read.
-const headerSize = 16
+//
+// An erased entry has erasedMark in the highest byte of size, and any payload.
+const (
+	headerSize       = 16
+	erasedMarkOffset = 3
+	erasedMark       = 0xe5
+)
 
 // MaxEntrySize is the limit in bytes of one entry.
 const MaxEntrySize = 8 << 20
@@ -28,6 +34,7 @@ type header struct {
 	size        uint32
 	link        uint16
 	payloadHash uint64
+	isErased    bool
 }
 
 func (h header) isFirstInBatch() bool { return h.link != 0 }
@@ -57,6 +64,9 @@ func encodeHeader(destination []byte, h header, runNumber, position uint64) {
 // decodeHeader reports whether data starts with a plausible header. Only matchesPayload proves it valid.
 func decodeHeader(data []byte, runNumber, position uint64) (header, bool) {
 	h := header{size: binary.LittleEndian.Uint32(data[0:]), link: binary.LittleEndian.Uint16(data[4:])}
+	if h.isErased = data[erasedMarkOffset] == erasedMark; h.isErased {
+		h.size -= erasedMark << (8 * erasedMarkOffset)
+	}
 	if h.size > MaxEntrySize {
 		return header{}, false
 	}

@@ -49,7 +49,9 @@ type Options struct {
 	WaitsForCompaction bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
-	Logger    *slog.Logger
+	// ErasureInterval is the unit of the delays of EraseEntries and EraseDeadEntries, or 0 for the default.
+	ErasureInterval time.Duration
+	Logger          *slog.Logger
 	// OnFatalError is called once if an I/O error stops the log. It must not block.
 	OnFatalError func(error)
 }
@@ -72,7 +74,7 @@ type Statistics struct {
 	LiveBytes uint64
 	// UsedBytes is the size of the part of the log that a restart would replay.
 	UsedBytes uint64
-	// WrittenBytes includes padding and the zeroing of new files.
+	// WrittenBytes includes padding, erasure and the zeroing of new files.
 	WrittenBytes uint64
 	CopiedBytes  uint64
 	FlushCount   uint64
@@ -102,10 +104,14 @@ type Log struct {
 	// manifestPosition is the position of the next manifest.
 	manifestPosition Position
 
-	incarnationRequests chan incarnationRequest
-	flushSignal         chan struct{}
-	maintenanceSignal   chan struct{}
-	compactionSignal    chan struct{}
+	// zeroedEnd is the position up to which cutSegment has zeroed. Only the erasure goroutine uses it.
+	zeroedEnd uint64
+
+	maintenanceTasks  chan func()
+	erasureSignal     chan struct{}
+	flushSignal       chan struct{}
+	maintenanceSignal chan struct{}
+	compactionSignal  chan struct{}
 	// stopped is closed when err is set.
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
@@ -139,8 +145,12 @@ type Log struct {
 	hasDamageFlag bool
 	// compactionEnd is a position up to which compaction runs whatever it gains.
 	compactionEnd uint64
-	statistics    Statistics
-	flushTime     time.Time
+	// nextErasure collects the requests of the current interval.
+	nextErasure erasure
+	// cut is the position to which cutSegment moves start once liveBytesBeforeCut is 0.
+	cut, liveBytesBeforeCut uint64
+	statistics              Statistics
+	flushTime               time.Time
 }
 
 // IsDamaged reports whether Open found that durable entries may be lost. Later

@@ -46,9 +46,8 @@ func (l *Log) runMaintenance() {
 		select {
 		case <-l.maintenanceSignal:
 			l.adaptSpareTarget()
-		case request := <-l.incarnationRequests:
-			err = l.saveIncarnation(request.incarnation)
-			request.result <- err
+		case task := <-l.maintenanceTasks:
+			task()
 		case <-retryTimer:
 			retryTimer = nil
 		case <-shrinkTimer:
@@ -64,10 +63,28 @@ func (l *Log) runMaintenance() {
 		if err == nil {
 			err = l.maintainSegments()
 		}
-		if err != nil {
-			_ = l.stopLog(fmt.Errorf("maintain log %s: %w", l.pool.directory, err))
+		if l.stopMaintenance(err) != nil {
 			return
 		}
+	}
+}
+
+// stopMaintenance stops the log unless err is nil, and returns the cause.
+func (l *Log) stopMaintenance(err error) error {
+	if err == nil {
+		return nil
+	}
+	return l.stopLog(fmt.Errorf("maintain log %s: %w", l.pool.directory, err))
+}
+
+// runInMaintenance calls task on the maintenance goroutine, which owns the manifest and the pool. No segment is released meanwhile.
+func (l *Log) runInMaintenance(task func() error) error {
+	result := make(chan error, 1)
+	select {
+	case l.maintenanceTasks <- func() { result <- task() }:
+		return <-result
+	case <-l.stopped:
+		return l.stopLog(ErrClosed)
 	}
 }
 
@@ -173,6 +190,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 			isChanged = true
 			break
 		}
+		l.segments[0].file.residue = residue{segment: l.firstSegment}
 		l.firstSegment++
 		l.start = max(l.start, l.segments[0].entriesEnd, l.firstSegment*l.segmentSize)
 		l.pool.addFile(l.segments[0].file)

@@ -31,14 +31,15 @@ func Open(fileSystem disk.FileSystem, directory string, options Options, replay 
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("log", directory)
 	l := &Log{
-		options:             options,
-		sectorSize:          uint64(fileSystem.GetSectorSize()),
-		pool:                filePool{fileSystem: fileSystem, directory: directory},
-		flushSignal:         make(chan struct{}, 1),
-		maintenanceSignal:   make(chan struct{}, 1),
-		compactionSignal:    make(chan struct{}, 1),
-		incarnationRequests: make(chan incarnationRequest),
-		stopped:             make(chan struct{}),
+		options:           options,
+		sectorSize:        uint64(fileSystem.GetSectorSize()),
+		pool:              filePool{fileSystem: fileSystem, directory: directory},
+		flushSignal:       make(chan struct{}, 1),
+		maintenanceSignal: make(chan struct{}, 1),
+		compactionSignal:  make(chan struct{}, 1),
+		erasureSignal:     make(chan struct{}, 1),
+		maintenanceTasks:  make(chan func()),
+		stopped:           make(chan struct{}),
 	}
 	if err := l.recoverState(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), l.closeFiles())
@@ -128,8 +129,13 @@ func (l *Log) beginRun() error {
 		}
 	}
 	l.runs = append(slices.DeleteFunc(l.runs, func(r run) bool { return r.durableEnd <= max(r.start, l.start) }), next)
+	gapStart, gapEnd := alignUp(l.end, l.sectorSize), alignUp(l.end, disk.Alignment)
 	l.end, l.durableEnd, l.pending = next.start, next.start, &batch{start: next.start}
 	if err := l.saveManifest(nil); err != nil {
+		return err
+	}
+	// No flush will overwrite what the sectors between the runs hold of a previous segment.
+	if err := l.editPiece(gapStart, gapEnd, func(p piece) { clear(p.data) }); err != nil {
 		return err
 	}
 	return l.pool.deleteDamagedFiles()

@@ -25,6 +25,7 @@ type segmentFile struct {
 	number uint64
 	// isDamaged marks a file that is missing or has the wrong size. It is never reused.
 	isDamaged bool
+	residue   residue
 }
 
 // filePool creates, recycles and deletes segment files. One goroutine uses it at a time.
@@ -74,7 +75,7 @@ func (p *filePool) openFile(number uint64) (segmentFile, error) {
 	if err != nil {
 		return segmentFile{}, errors.Join(err, file.Close())
 	}
-	return segmentFile{File: file, number: number, isDamaged: uint64(size) < p.fileSize}, nil
+	return segmentFile{File: file, number: number, isDamaged: uint64(size) < p.fileSize, residue: residue{segment: unknownSegment}}, nil
 }
 
 // createFiles adds up to count durable files to the pool. It returns the error that stopped it.

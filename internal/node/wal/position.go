@@ -7,12 +7,6 @@ type Position struct {
 	End         uint64
 }
 
-// incarnationRequest asks the maintenance goroutine, which owns the manifest, to execute BeginIncarnation.
-type incarnationRequest struct {
-	incarnation uint64
-	result      chan<- error
-}
-
 // GetPosition returns a position that no later call returns less than, unless the disk loses flushed writes.
 //
 // From Open until BeginIncarnation it stays where the previous incarnation ended, also across restarts.
@@ -33,13 +27,7 @@ func completePosition(position Position, end uint64) Position {
 
 // BeginIncarnation durably makes the position follow the flushes. incarnation must exceed that of GetPosition.
 func (l *Log) BeginIncarnation(incarnation uint64) error {
-	result := make(chan error, 1)
-	select {
-	case l.incarnationRequests <- incarnationRequest{incarnation, result}:
-		return <-result
-	case <-l.stopped:
-		return l.stopLog(ErrClosed)
-	}
+	return l.runInMaintenance(func() error { return l.stopMaintenance(l.saveIncarnation(incarnation)) })
 }
 
 func (l *Log) saveIncarnation(incarnation uint64) error {

@@ -13,6 +13,8 @@ type scanner struct {
 	log         *Log
 	window      []byte
 	windowStart uint64
+	// durableEnd is that of the current run in the manifest.
+	durableEnd uint64
 }
 
 // readBytes returns size bytes at position, which are valid until the next call.
@@ -47,7 +49,9 @@ func (s *scanner) findEntry(runNumber, position, limit uint64) (entryPosition ui
 		if data, err = s.readBytes(position, headerSize+uint64(h.size)); err != nil {
 			return 0, header{}, nil, err
 		}
-		if h.matchesPayload(data[headerSize:]) {
+		// Only its tag identifies an erased entry, so it must directly follow a valid one, and be known as durable.
+		isExpected := position <= s.log.end+h.getPaddingSize() && position+uint64(len(data)) <= s.durableEnd
+		if h.isErased && isExpected || !h.isErased && h.matchesPayload(data[headerSize:]) {
 			return position, h, data[headerSize:], nil
 		}
 	}
@@ -63,7 +67,7 @@ func (l *Log) replayRuns(replay func(Location, []byte) error) error {
 		if index == len(l.runs)-1 {
 			limit = l.getPreparedEndLocked()
 		}
-		l.end = max(l.end, current.start)
+		l.end, reader.durableEnd = max(l.end, current.start), current.durableEnd
 		if err := l.replayRun(reader, current.number, limit, replay); err != nil {
 			return err
 		}
@@ -83,7 +87,7 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 		if payload == nil {
 			return err
 		}
-		searchStart = position + headerSize + uint64(len(payload))
+		searchStart = position + headerSize + uint64(h.size)
 		if position > l.end+h.getPaddingSize() {
 			// A torn write can leave any part of its batch. But a batch is written
 			// only when the previous one is durable, so a gap before it is damage.
@@ -94,10 +98,24 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 		}
 		l.end = searchStart
 		location := l.addEntryLocked(position, h.size)
-		if err := replay(location, payload); err != nil {
+		if h.isErased {
+			err = l.replayErasedEntry(location, payload)
+		} else {
+			err = replay(location, payload)
+		}
+		if err != nil {
 			return fmt.Errorf("replay entry %+v: %w", location, err)
 		}
 	}
+}
+
+// replayErasedEntry resumes an erasure that has ended between the mark and the payload.
+func (l *Log) replayErasedEntry(location Location, payload []byte) error {
+	if l.Free(location); isZero(payload) {
+		return nil
+	}
+	l.EraseEntries([]Location{location})
+	return l.syncRange(l.getPosition(location), l.getPosition(location)+headerSize)
 }
 
 // syncRange makes replayed entries durable: a process that was killed during a flush can leave them in the disk's cache.
