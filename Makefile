@@ -9,7 +9,7 @@ list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 export CGO_ENABLED := 1
 
-.PHONY: build dist dist-check test test-unit test-simulation test-cluster fault-check fault-check-programs bench-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
+.PHONY: build dist dist-check test test-unit test-simulation test-cluster test-interfaces fault-check fault-check-programs bench-programs demo lint clean $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
 build: $(BIN_DIRECTORY)/picket $(BIN_DIRECTORY)/libpicket.so
 
@@ -22,7 +22,7 @@ $(BIN_DIRECTORY)/libpicket.so:
 # -count=1 because the test cache does not see the sources of the programs that the tests build.
 GO_TEST = go test -count=1 -timeout 30m $(TEST_FLAGS)
 
-test: build test-unit test-simulation test-cluster
+test: build test-unit test-simulation test-cluster test-interfaces
 
 test-unit:
 	$(GO_TEST) $$(go list ./... | grep -v /picket/test/)
@@ -31,8 +31,13 @@ test-unit:
 test-simulation:
 	$(GO_TEST) -parallel $(CLUSTER_TEST_PARALLELISM) ./test/simulation/...
 
+CLUSTER_TEST = $(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM)
+
 test-cluster:
-	$(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM) $$(go list ./test/... | grep -v /picket/test/simulation)
+	$(CLUSTER_TEST) ./test/cluster/... ./test/fault/...
+
+test-interfaces:
+	$(CLUSTER_TEST) $$(go list ./test/... | grep -Ev '/picket/test/(simulation|cluster|fault)')
 
 # A longer run: make fault-check FAULT_FLAGS='-duration 1h -databases 32'
 fault-check:

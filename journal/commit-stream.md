@@ -19,7 +19,7 @@ The first round of comparisons ran before the glue could read the lease's deadli
 | When | A writer that arrives or finishes checks whether a frame is due | A timer would delay a lone record, and needs wake-ups of its own |
 | A refused record | It is sent again alone | In the next frame it would make the others wait for its lease |
 | Encoding | Once for each receiver | Encoding once needs the lease deadlines and clock readings outside the records, because they differ between receivers. TLS encrypts each copy anyway. Not built |
-| Storage | One log entry for each record, under one flush | Storing the frame as it came would pin a whole frame for one idle database, and would store refused records. Not built. A record costs a node about 2.5 µs, where the aim was 1.5 |
+| Storage | One log entry for each record, under one flush | Storing the frame as it came would pin a whole frame for one idle database, and would store refused records. Not built: [a record costs 1.1 µs](#a-record-on-a-node) without it, and the aim was 1.5 |
 
 ## Frames in flight
 
@@ -48,6 +48,20 @@ My first rule sent a second frame in a round trip only from 11 waiting records, 
 
 Two flushes need threads of their own, and only split the batches on a disk that is already saturated. For the same reason a minimum interval has nothing to do: a flush takes longer than it.
 An interval of 400 µs gained nothing for one process either. A disk that flushes in 20 µs could give another result, and none was available.
+
+## A record on a node
+
+I expected encoding and copying to dominate a record's cost. The profile showed a chain of five dependent cache misses instead: the map's group, its key, the lease,
+the database and the end of its index. Each mutex drains the processor's store buffer, so the misses of two records never overlapped.
+The node now walks the frame once for each link of that chain, and prefetches the next.
+
+`go test ./internal/node -run '^$' -bench Append`, three alternating runs on a busy machine. It times decoding, checking and indexing, without TLS and the flush.
+
+| Variant | Median ns for a record |
+|---|---|
+| Before | 1,672, 1,565, 1,613 |
+| Decoding into a reused frame | 1,624, 1,433, 1,544 |
+| That, and prefetching | 1,087, 1,125, 1,072 |
 
 ## Waking the writers
 
@@ -93,4 +107,15 @@ A memtable four times as large gave no gain in a steady state.
 - **400,000 records/s on one node** is not shown. Three 8-core nodes with 14 application machines took 113,000 to 129,000 records/s each, at 39% of their CPU time. Their disks
   write new blocks at 150 to 170 MB/s. On tmpfs they took 148,000 to 183,000, and the reference 253,000, so these machines' network is the next limit. The node used 11 to 12 µs for a record, with its checkpoint.
 - **The 300-page commit through the extension is slower than in 0.1.0.** Its pages are copied to a queue that another core reads, and copying rose from 0.4% to 1.5% of the machine's samples, about 0.3 ms for a commit.
-  The next step is two queues, so that Go compares one while SQLite fills the other.
+  Timers around each hand-off, in four windows of 500 commits on tmpfs, gave this division:
+
+  | Part | µs |
+  |---|---|
+  | SQLite's statements | 500-780 |
+  | The first hand-off, which wakes an idle virtual processor | 120-190 |
+  | 17 more, in which Go compares 8 KiB for each page, all of it in another core's cache | 360-560 |
+  | SQLite filling the queue between them | 75-200 |
+  | Replication and the update of the cache | 450-600 |
+
+  I had planned two queues, so that Go compares one while SQLite fills the other. That can hide only the fourth row, and 0.1.0 was 210 and 620 µs faster in the same two runs, so I did not build it.
+  The rest would need the comparison and the checksum in C, on the host's thread. The Go driver does them on the caller's thread, and is as fast as 0.1.0.
