@@ -20,6 +20,7 @@ func main() {
 	root := &cobra.Command{Use: "fleet", Short: "Run a stand-in for a fleet of storage nodes and application servers", SilenceUsage: true}
 	root.AddCommand(newInitCommand(), newServeCommand(), newLoadCommand(), newObserveCommand(), newReportCommand(), newOpenCommand())
 	root.AddCommand(newRunCommand(), newTakeoverCommand(), newMachineCommand(), newMergeCommand(), newWorkerCommand())
+	root.AddCommand(newOverloadCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
