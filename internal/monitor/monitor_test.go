@@ -29,6 +29,7 @@ type replyChannel chan wire.Reply
 
 func (c replyChannel) QueueReply(reply *wire.Reply)          { c <- *reply }
 func (replyChannel) FlushReplies()                           {}
+func (replyChannel) IsAbandoned() bool                       { return false }
 func (replyChannel) GetTrafficClass() transport.TrafficClass { return transport.ClassControl }
 
 // fixture is a monitor with nodes that never have catch-ups or copies to do.

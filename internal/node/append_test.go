@@ -23,6 +23,7 @@ type channelResponder chan wire.Reply
 func (r channelResponder) QueueReply(reply *wire.Reply)          { r <- *reply }
 func (channelResponder) FlushReplies()                           {}
 func (channelResponder) GetTrafficClass() transport.TrafficClass { return transport.ClassCommit }
+func (channelResponder) IsAbandoned() bool                       { return false }
 
 // BenchmarkAppend reports the median time to decode, check and index a record, without TLS and the flush.
 // The node serves eight streams. Other memory replaces the processor's private caches between two frames.

@@ -22,6 +22,7 @@ type classResponder struct {
 
 func (r *classResponder) QueueReply(*wire.Reply)                  { r.isAnswered = true }
 func (*classResponder) FlushReplies()                             {}
+func (*classResponder) IsAbandoned() bool                         { return false }
 func (r *classResponder) GetTrafficClass() transport.TrafficClass { return r.class }
 
 func TestOnlyTheReadClassBatchesPointReads(t *testing.T) {

@@ -16,14 +16,20 @@ var errNoMap = fmt.Errorf("%w: it has no cluster map yet", wire.StatusNotReady)
 type call struct {
 	node      *Node
 	responder transport.Responder
-	body      wire.Message
+	// request is kept for its type. Its content may be transient.
+	request wire.Message
+	body    wire.Message
 	// mapVersion, if set, replaces the node's current one in the reply.
 	mapVersion uint64
 }
 
 // HandleRequest implements transport.Handler.
 func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
-	c := &call{node: n, responder: responder}
+	c := &call{node: n, responder: responder, request: request}
+	if n.counters.receivedRequests.Add(1); c.IsAbandoned() {
+		c.dropRequest()
+		return
+	}
 	if err := authorizeRequest(peer, request); err != nil {
 		c.queueReply(nil, err)
 		return
@@ -129,16 +135,6 @@ func (c *call) queueReply(body wire.Message, err error) {
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
 	reply.IsDiskFull = n.locks.IsDiskFull()
 	c.responder.QueueReply(&reply)
-}
-
-func (c *call) replyInBackground(handle func() (wire.Message, error)) {
-	isStarted := c.node.startTask(func() {
-		c.queueReply(handle())
-		c.responder.FlushReplies()
-	})
-	if !isStarted {
-		c.queueReply(nil, fmt.Errorf("%w: it is shutting down", wire.StatusNotReady))
-	}
 }
 
 func (c *call) replyWhenDurable(sequence wal.Sequence, err error) {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/node/admission"
 	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
@@ -22,6 +23,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -70,6 +72,7 @@ type Node struct {
 	diskCheck  diskCheck
 	witness    witness
 	pointReads pointReadBatch
+	admission  admission.Queue
 
 	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]
@@ -141,6 +144,7 @@ func Start(options Options) (*Node, error) {
 		options.Logger.Warn("ignoring the stored disk positions of other nodes", "error", err)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.admission.MaxWait, n.admission.StartGoroutine = servertiming.MaxAdmissionWait, n.startTask
 	n.startTask(n.runHeartbeats)
 	n.startTask(n.runMaintenance)
 	n.startTask(n.runMapBackups)

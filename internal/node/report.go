@@ -11,6 +11,8 @@ import (
 )
 
 type counters struct {
+	receivedRequests        atomic.Uint64
+	droppedRequests         atomic.Uint64
 	appendedRecords         atomic.Uint64
 	appendedFrames          atomic.Uint64
 	sharedFrames            atomic.Uint64
@@ -54,6 +56,8 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		Node: n.options.ID, BootID: n.bootID, MapVersion: cmp.Or(clusterMap, n.mapBackup).GetVersion(), Uptime: time.Since(n.startTime),
 		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
 		Counters: append(n.locks.GetCounters(),
+			wire.Counter{Name: "received_requests", Value: n.counters.receivedRequests.Load()},
+			wire.Counter{Name: "dropped_requests", Value: n.counters.droppedRequests.Load()},
 			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},
 			wire.Counter{Name: "appended_frames", Value: n.counters.appendedFrames.Load()},
 			wire.Counter{Name: "shared_frames", Value: n.counters.sharedFrames.Load()},

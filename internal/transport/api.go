@@ -143,6 +143,8 @@ type Responder interface {
 	FlushReplies()
 	// GetTrafficClass returns the traffic class on which the request arrived.
 	GetTrafficClass() TrafficClass
+	// IsAbandoned reports whether the client is known to have closed the connection, so that no reply can reach it.
+	IsAbandoned() bool
 }
 
 // SendReply queues reply and sends it at once.

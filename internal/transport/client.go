@@ -58,6 +58,8 @@ type Client struct {
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
+	// shortageTime is when the process last lacked the descriptors for a dial.
+	shortageTime time.Time
 }
 
 type connectionKey struct {
@@ -143,6 +145,9 @@ func (c *Client) getConnection(key connectionKey, request wire.Message) (*client
 	control := c.connections[connectionKey{key.Endpoint, ClassControl}]
 	if control != nil && canUseControlClass(key.class, request) && control.hasSpareCapacity() && !c.classDials.Allow() {
 		return control, nil
+	}
+	if connection = c.findSubstituteLocked(key.Endpoint); connection != nil {
+		return connection, nil
 	}
 	connection = newClientConnection(c, key)
 	c.connections[key] = connection

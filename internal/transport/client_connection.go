@@ -96,6 +96,12 @@ func (c *clientConnection) hasSpareCapacity() bool {
 	return c.err == nil && len(c.calls) < maxSharedCallCount
 }
 
+func (c *clientConnection) hasFailed() bool {
+	c.callsMutex.Lock()
+	defer c.callsMutex.Unlock()
+	return c.err != nil
+}
+
 func (c *clientConnection) getCheckInterval() time.Duration {
 	return c.client.callTimeout / timeoutCheckCount
 }

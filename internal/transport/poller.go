@@ -104,7 +104,10 @@ func (p *poller) handleEvent(event unix.EpollEvent) {
 	if s == nil {
 		return
 	}
-	if event.Events&^unix.EPOLLIN != 0 {
+	if event.Events&unix.EPOLLRDHUP != 0 && s.socket.isPeerClosed() {
+		s.isDisconnected.Store(true)
+	}
+	if event.Events&^inputEvents != 0 {
 		p.serveStream(s, s.continueWriting)
 	}
 	if event.Events&^unix.EPOLLOUT != 0 {

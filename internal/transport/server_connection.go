@@ -108,6 +108,9 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 // GetTrafficClass implements Responder.
 func (c *serverCall) GetTrafficClass() TrafficClass { return c.connection.class }
 
+// IsAbandoned implements Responder.
+func (c *serverCall) IsAbandoned() bool { return c.connection.isDisconnected.Load() }
+
 // FlushReplies implements Responder.
 func (c *serverCall) FlushReplies() {
 	if !c.connection.awaitsBatchEnd.Load() {

@@ -165,6 +165,14 @@ func (s *socket) transferBytes(systemCall uintptr, buffer []byte) (int, error) {
 	return int(size), nil
 }
 
+// isPeerClosed confirms an epoll event, which may be that of an earlier socket with the same descriptor.
+func (s *socket) isPeerClosed() bool {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	count, err := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLRDHUP}}, 0)
+	return err == nil && count > 0
+}
+
 // shutDown ends the connection, even if a forked child shares the descriptor.
 // Input that has already arrived stays readable.
 func (s *socket) shutDown() {

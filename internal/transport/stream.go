@@ -18,6 +18,8 @@ const (
 	maxInlineSize = 64 << 10
 	// maxInlineWrites bounds the time that a sender spends on the frames of other senders.
 	maxInlineWrites = 3
+	// inputEvents reports the end of a connection before the input that precedes it is read.
+	inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP
 )
 
 // streamOwner is the client's or the server's state of a connection.
@@ -44,6 +46,8 @@ type stream struct {
 	progressCount atomic.Uint64
 	// awaitsBatchEnd is set while the poller is certain to call flushFrames, and prefers to choose the thread.
 	awaitsBatchEnd atomic.Bool
+	// isDisconnected is set once either side has closed the connection. Input may still be unread.
+	isDisconnected atomic.Bool
 	// announced is the last result of RevocationList.Encode that was sent.
 	announced atomic.Pointer[[]byte]
 	// readMutex guards reader. The poller or one of its helpers holds it, or a caller that has borrowed the input.
@@ -79,10 +83,10 @@ func (s *stream) attachLink(connection link, assigned *poller) error {
 		return net.ErrClosed
 	}
 	descriptor := connection.socket.descriptor
-	if err := assigned.epoll.changeEvents(descriptor, 0, unix.EPOLLIN); err != nil {
+	if err := assigned.epoll.changeEvents(descriptor, 0, inputEvents); err != nil {
 		return err
 	}
-	s.link, s.poller, s.events = connection, assigned, unix.EPOLLIN
+	s.link, s.poller, s.events = connection, assigned, inputEvents
 	assigned.addStream(descriptor, s)
 	// The handshake may have read beyond its last message.
 	assigned.scheduleStream(s)
@@ -204,7 +208,7 @@ func (s *stream) updateEventsLocked() {
 	}
 	var events uint32
 	if !s.isPaused && !s.isBorrowed {
-		events |= unix.EPOLLIN
+		events |= inputEvents
 	}
 	if s.isDelegated {
 		events |= unix.EPOLLOUT
@@ -262,6 +266,7 @@ func (s *stream) closeStream(err error) {
 		return
 	}
 	s.isClosed = true
+	s.isDisconnected.Store(true)
 	s.discardOutputLocked()
 	s.mutex.Unlock()
 	// The rest can block, so it runs without the mutex. The link, poller and events of a closed stream never change.

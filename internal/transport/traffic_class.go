@@ -90,6 +90,9 @@ func (g *classGroup) selectPollerLocked() (*poller, error) {
 	created, err := startPoller(g.pollerOptions)
 	if err == nil {
 		g.pollers = append(g.pollers, created)
+	} else if selected != nil {
+		// The process has no descriptors for another poller.
+		return selected, nil
 	}
 	return created, err
 }

@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/panics", "platform/prefetch", "platform/sysmemory", "client/spillfile", "client/timing"},
 	{"protocol/servertiming", "platform/disk", "protocol/placement", "admin/sqlitefile"},
 	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "protocol/wire", "node/wal"},
-	{"node/acceptor", "node/catchup", "node/walwire", "transport"},
+	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "transport"},
 	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
 	{"client/lease", "node/repair"},

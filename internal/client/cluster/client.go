@@ -45,11 +45,17 @@ type Client struct {
 	Options
 	// StripeTransfers limits checkpoints and large reads. CommitTransfers limits large records and chunks, so that they never wait for those.
 	StripeTransfers, CommitTransfers TransferLimiter
+	// RecoveryTransfers limits the reads of log records.
+	RecoveryTransfers TransferLimiter
+	// JitterMargins delays the hedges of writes, by traffic class.
+	JitterMargins [transport.ClassCount]JitterMargin
 
 	view atomic.Pointer[View]
 	// firstMapLock is held by the caller that fetches the first view.
 	firstMapLock *semaphore.Weighted
 	readLatency  medianLatency
+	// retryCount is the number of operations that pause between two attempts.
+	retryCount atomic.Int64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -66,6 +72,7 @@ func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), firstMapLock: semaphore.NewWeighted(1)}
 	c.StripeTransfers.listAnswering, c.CommitTransfers.listAnswering = c.listAnsweringNodes, c.listAnsweringNodes
+	c.RecoveryTransfers.listAnswering = c.listAnsweringNodes
 	if c.GenerateToken == nil {
 		c.GenerateToken = c.GenerateRandom
 	}

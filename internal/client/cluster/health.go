@@ -8,14 +8,19 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 )
 
-// requiredProbeCount is the number of consecutive timely probes that end the avoidance.
-const requiredProbeCount = 3
+const (
+	// requiredProbeCount is the number of consecutive timely probes that end the avoidance.
+	requiredProbeCount = 3
+	// maxLateCount consecutive late acknowledgements are no jitter, and start the avoidance even without a hedge.
+	maxLateCount = 12
+)
 
 // AppendHealth tracks whether commits avoid a node. A probe is an extra copy of
 // a real record, so it measures the node's disk as well as its network.
 type AppendHealth struct {
 	// penalty is 0 for a healthy node, and otherwise its latest known latency.
-	penalty atomic.Int64
+	penalty   atomic.Int64
+	lateCount atomic.Int32
 
 	mutex            sync.Mutex
 	isProbing        bool
@@ -44,8 +49,17 @@ func (h *AppendHealth) RecordLateness(latency time.Duration) {
 	h.timelyProbeCount = 0
 }
 
+// RecordAcknowledgement takes no lock and writes nothing while the node is timely.
+func (h *AppendHealth) RecordAcknowledgement(latency time.Duration, isTimely bool) {
+	if !isTimely && h.lateCount.Add(1) >= maxLateCount {
+		h.RecordLateness(latency)
+	} else if isTimely && h.lateCount.Load() != 0 {
+		h.lateCount.Store(0)
+	}
+}
+
 // StartProbe reports whether the caller must send a probe and then call FinishProbe.
-func (h *AppendHealth) StartProbe(now time.Time) bool {
+func (h *AppendHealth) StartProbe(now time.Time, interval time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	elapsed := now.Sub(h.probeStart)
@@ -53,7 +67,7 @@ func (h *AppendHealth) StartProbe(now time.Time) bool {
 		h.penalty.Store(int64(max(elapsed, h.GetPenalty())))
 		return false
 	}
-	if elapsed < timing.ProbeInterval {
+	if elapsed < interval {
 		return false
 	}
 	h.isProbing, h.probeStart = true, now

@@ -31,7 +31,7 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 	ctx, cancel := WithLazyTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
 	attemptTimeout := timing.FirstAttemptTimeout
-	for delay := timing.FirstRetryDelay; ; delay = min(2*delay, timing.MaxRetryDelay) {
+	for delay := timing.FirstRetryDelay; ; delay = min(2*delay, c.getMaxRetryDelay()) {
 		view := c.view.Load()
 		attemptCtx, cancelAttempt := WithLazyTimeout(ctx, attemptTimeout)
 		err := attempt(attemptCtx, view)
@@ -54,8 +54,15 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 	}
 }
 
+// getMaxRetryDelay keeps the retries of many databases from overloading the nodes that return from an outage.
+func (c *Client) getMaxRetryDelay() time.Duration {
+	return min(max(time.Duration(c.retryCount.Load())*timing.RetrySpacing, timing.MaxRetryDelay), timing.FirstAttemptTimeout)
+}
+
 // waitForRetry waits for about delay or for a view newer than view. It returns false if ctx or the client ends.
 func (c *Client) waitForRetry(ctx context.Context, view *View, delay time.Duration) bool {
+	c.retryCount.Add(1)
+	defer c.retryCount.Add(-1)
 	timer := time.NewTimer(c.AddJitter(delay))
 	defer timer.Stop()
 	select {

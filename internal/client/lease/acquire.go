@@ -25,6 +25,9 @@ type Grant struct {
 func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (grant Grant, err error) {
 	watcher.holders = nil
 	err = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		if err := l.manager.repeatRelease(ctx, view, l.Name); err != nil {
+			return err
+		}
 		majority := view.Groups[l.HomeGroup].CountMajority()
 		probes := l.ProbeLock(view)
 		if err := probes.AwaitSuccesses(ctx, majority); err != nil {

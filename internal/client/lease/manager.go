@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // GroupSelector chooses the groups for a process's logs. Only the renewal goroutine calls UpdateTargets.
@@ -28,11 +29,13 @@ type Manager struct {
 
 	mutex  sync.Mutex
 	leases []*Lease
+	// unreleased holds, by database name, the claim of a closed lease whose release has failed.
+	unreleased map[string]wire.Claim
 }
 
 // NewManager starts the renewal goroutine, which ends with the background tasks of client.
 func NewManager(client *cluster.Client, selector GroupSelector) *Manager {
-	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1)}
+	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1), unreleased: map[string]wire.Claim{}}
 	client.StartBackground(m.runRenewals)
 	return m
 }

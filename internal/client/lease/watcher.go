@@ -133,7 +133,7 @@ func (w *Watcher) AwaitChange(ctx context.Context, l *Lease, deadline time.Time,
 	}
 	if leaseCtx.Err() != nil {
 		// A dead process's leases expire at the same instant, and a burst of takeovers would delay other databases' commits.
-		_ = clock.Sleep(waitCtx, c.DrawDuration(w.manager.getContenderSpacing()))
+		_ = clock.Sleep(waitCtx, c.DrawDuration(w.manager.getContenderSpacing()/2))
 	}
 	return ctx.Err()
 }

@@ -25,6 +25,8 @@ type Reader struct {
 	sealEpoch uint64
 	// groups starts with the home group.
 	groups []groupResponses
+	// progress is shared by the attempts of an open. Any other reader creates its own when it first reads.
+	progress *Progress
 }
 
 // groupResponses holds the lock states of a majority of one group.
@@ -36,6 +38,12 @@ type groupResponses struct {
 // NewReader returns a reader that starts from grant. It seals each group at the epoch of grant, unless that is 0.
 func NewReader(ownerLease *lease.Lease, grant lease.Grant) *Reader {
 	return &Reader{lease: ownerLease, term: grant.Term, sealEpoch: grant.Epoch, groups: []groupResponses{{placement.HomeGroup, grant.Responses}}}
+}
+
+func (p *Progress) newReader(ownerLease *lease.Lease, grant lease.Grant) *Reader {
+	reader := NewReader(ownerLease, grant)
+	reader.progress = p
+	return reader
 }
 
 // SealEnd implements lease.Log.SealEnd for the log of the reader's lease. Until a group is sealed,
@@ -117,18 +125,19 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	if merged := lease.MergeStates(lease.ListStates(responses)); merged.Last.LSN <= merged.Checkpoint.LSN {
 		return &commitlog.Union{Checkpoint: merged.Checkpoint}, nil
 	}
-	client, address := r.lease.Client, cluster.LogAddress{Name: r.lease.Name, Group: logGroup}
-	view := client.GetView()
+	if r.progress == nil {
+		r.progress = NewLoader(r.lease.Client).ResumeProgress(r.lease.Name)
+	}
+	view, address := r.lease.Client.GetView(), cluster.LogAddress{Name: r.lease.Name, Group: logGroup}
 	group := view.GetLogGroup(address)
-	sources := make([]commitlog.Source, len(responses))
+	sources, rotation := make([]commitlog.Source, len(responses)), int(r.lease.Owner.Token%uint64(len(responses)))
 	for index, response := range responses {
 		member, _ := group.FindMember(response.Node) // A node that has left the group refuses the zero Member.
-		sources[index] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
-			defer cancel()
+		// Payloads come from the first source that has them. The fastest member would be that for all databases.
+		sources[(index+rotation)%len(sources)] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 			request.Route = address.GetRoute(group, member)
 			request.Reading = r.term.Readings.GetReading(response.Node).Node
-			return transport.Fetch[*wire.LogPage](ctx, client.Network, view.GetEndpoint(response.Node), transport.ClassBulk, &request)
+			return r.progress.loader.fetchPage(ctx, response.Node, &request)
 		}
 	}
 	union, err := commitlog.ReadUnion(ctx, sources, firstLSN)
@@ -138,7 +147,10 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
 		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
 	}
-	return union, union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })
+	r.progress.restorePayloads(union.Entries)
+	err = union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })
+	r.progress.savePayloads(union.Entries)
+	return union, err
 }
 
 // reuseLog returns what readLog would if prefetched has it, and otherwise nil. The last record's

@@ -65,11 +65,11 @@ const maxSealAttemptCount = 64
 
 // SealLog seals and reads each group of the log. If a group refuses the clock readings or has been trimmed
 // further, it starts again at the home group, because the group may have forgotten the records after the old checkpoint.
-func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, prefetchedLog *Recovery) (*Recovery, error) {
-	reader := NewReader(ownerLease, grant)
+func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, progress *Progress) (*Recovery, error) {
+	reader := progress.newReader(ownerLease, grant)
 	var trims trimWatcher
 	for attemptCount, start := 1, time.Now(); ; attemptCount++ {
-		recovery, err := reader.reuseLog(ctx, prefetchedLog)
+		recovery, err := reader.reuseLog(ctx, progress.prefetched)
 		if recovery == nil && err == nil {
 			recovery, err = reader.readLog(ctx, reader.sealEpoch)
 		}
@@ -94,5 +94,5 @@ func (r *Reader) rereadHome(ctx context.Context) (*Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
 	defer cancel()
 	grant, err := r.lease.ConfirmEpoch(ctx, r.lease.Client.GetView())
-	return NewReader(r.lease, grant), err
+	return r.progress.newReader(r.lease, grant), err
 }

@@ -14,14 +14,14 @@ import (
 )
 
 // ReadUnownedLog reads the log without acquiring ownerLease. It returns nil, and no error, if the database has an owner.
-func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease) (log *Recovery, err error) {
+func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease, progress *Progress) (log *Recovery, err error) {
 	var trims trimWatcher
 	err = ownerLease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		term := lease.StartTerm(ownerLease.Client)
 		probes := ownerLease.ProbeLock(view)
 		err := probes.AwaitSuccesses(ctx, view.Groups[ownerLease.HomeGroup].CountMajority())
 		if err == nil {
-			log, err = NewReader(ownerLease, lease.Grant{Term: term, Responses: probes.Successes}).readLog(ctx, lease.ChooseEpoch(probes)-1)
+			log, err = progress.newReader(ownerLease, lease.Grant{Term: term, Responses: probes.Successes}).readLog(ctx, lease.ChooseEpoch(probes)-1)
 		}
 		if _, trimErr := trims.checkTrim(err); trimErr != nil || errors.Is(err, commitlog.ErrBrokenChain) {
 			return cluster.MarkPermanent(cmp.Or(trimErr, err))
@@ -33,14 +33,14 @@ func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease) (log *Recovery
 	return log, err
 }
 
-// PrefetchLog returns nil after an error. Only reuseLog makes the result trustworthy, so the clock readings need no confirmation.
-func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanout.Response) *Recovery {
+// PrefetchLog reads as much of the log into progress as it can. Only reuseLog makes the result trustworthy, so the clock readings need no confirmation.
+func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanout.Response, progress *Progress) {
 	const maxAttemptCount = 3
 	for range maxAttemptCount {
 		grant := lease.Grant{Term: lease.StartTerm(ownerLease.Client), Responses: responses}
-		if log, err := NewReader(ownerLease, grant).readLog(ctx, math.MaxUint64); !errors.Is(err, wire.StatusStaleReading) {
-			return log
+		if log, err := progress.newReader(ownerLease, grant).readLog(ctx, math.MaxUint64); !errors.Is(err, wire.StatusStaleReading) {
+			progress.prefetched = log
+			return
 		}
 	}
-	return nil
 }

@@ -3,6 +3,7 @@ package logwriter
 import (
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -14,6 +15,12 @@ const (
 	hedgeCost        = 10
 	maxHedgeCredit   = 512 * hedgeCost
 	unbudgetedFactor = 16
+	// A hedge was premature if the late copy is acknowledged within prematureFactor times the hedge delay.
+	prematureFactor = 4
+	// maxJitterFactor times the typical latency of a write bounds the jitter margin.
+	maxJitterFactor = 8
+	// probeSpacingFactor times that latency separates the probes of a node, so that they stay a small share of slow writes.
+	probeSpacingFactor = 32
 )
 
 func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
@@ -23,8 +30,13 @@ func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
 // chooseAdditionsLocked replaces failed and late copies.
 func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 	missingCount := placement.ReplicaCount - r.acknowledgementCount
+	lateCount := 0
 	for index := range r.copies {
-		if c := &r.copies[index]; c.state == copyPending && !c.isHedged && !r.startHedgeLocked(c, elapsed) {
+		switch c := &r.copies[index]; {
+		case c.state != copyPending || c.isHedged:
+		case r.startHedgeLocked(c, elapsed):
+			lateCount++
+		default:
 			missingCount--
 		}
 	}
@@ -39,32 +51,58 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 		}
 	}
 	for _, c := range additions {
-		c.state, c.sendTime, c.isHedged = copyPending, elapsed, false
+		c.state, c.sendTime, c.isHedged, c.hedgeDelay = copyPending, elapsed, false, 0
+	}
+	if hedgeCount := min(lateCount, len(additions)); hedgeCount > 0 {
+		for _, part := range r.parts {
+			part.writer.hedgeCount.Add(uint64(hedgeCount))
+		}
 	}
 	return additions
 }
 
 // startHedgeLocked reports whether the pending copy c is so late that another member replaces it.
 func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
-	delay := getHedgeDelay(r.latestLatency)
-	credit := &r.stream.shared.hedgeCredit
-	hasCredit := credit.Load() >= hedgeCost
-	switch {
-	case r.acknowledgementCount == 0 && r.class == transport.ClassBulk:
-		delay = timing.TransferResendTimeout
-	case r.acknowledgementCount == 0:
-		delay = timing.FirstAttemptTimeout
-	case !hasCredit:
-		delay *= unbudgetedFactor
-	}
-	if elapsed-c.sendTime < delay {
+	if r.acknowledgementCount == 0 {
+		// The standbys are too few for a quorum, so their copies would only add to an overload.
 		return false
 	}
-	if c.isHedged = true; hasCredit {
+	delay := getHedgeDelay(r.latestLatency) + min(r.getJitter().GetMargin(), r.getMaxJitterMargin())
+	credit := &r.stream.shared.hedgeCredit
+	hasCredit := credit.Load() >= hedgeCost
+	if !hasCredit {
+		delay *= unbudgetedFactor
+	}
+	if elapsed-c.sendTime < min(delay, r.latestLatency+timing.MaxHedgeWait) {
+		return false
+	}
+	if c.isHedged, c.hedgeDelay = true, elapsed-c.sendTime; hasCredit {
 		credit.Add(-hedgeCost)
 	}
-	for _, part := range r.parts {
-		part.writer.hedgeCount.Add(1)
-	}
 	return true
+}
+
+// recordLatencyLocked learns from the acknowledgement of c, which the round has not counted yet.
+func (r *round) recordLatencyLocked(c *memberCopy, latency time.Duration) {
+	if latency < prematureFactor*c.hedgeDelay {
+		r.getJitter().CountPrematureHedge(r.getMaxJitterMargin())
+	}
+	if r.class == transport.ClassCommit {
+		c.peer.Appends.RecordAcknowledgement(latency, r.isTimelyLocked(latency))
+	}
+}
+
+// isTimelyLocked is stricter than the hedge delay, because only several equal results in a row have an effect.
+func (r *round) isTimelyLocked(latency time.Duration) bool {
+	return r.acknowledgementCount == 0 || latency < r.latestLatency*3/2+timing.HedgeMargin
+}
+
+func (r *round) getJitter() *cluster.JitterMargin { return &r.stream.client.JitterMargins[r.class] }
+
+func (r *round) getMaxJitterMargin() time.Duration {
+	return maxJitterFactor * r.stream.getTypicalLatency(r.class)
+}
+
+func (r *round) getProbeInterval() time.Duration {
+	return max(timing.ProbeInterval, probeSpacingFactor*r.stream.getTypicalLatency(r.class))
 }

@@ -35,6 +35,9 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 	r := c.round
 	elapsed := time.Since(r.start)
 	r.stream.client.ObserveReply(c.member.Node, reply, err)
+	if err == nil {
+		err = wire.CheckRefusals(reply, len(r.progress))
+	}
 	var refusals []wire.Refusal
 	if err == nil {
 		refusals, err = r.handleRefusals(c.member.Node, reply), reply.GetError()
@@ -65,6 +68,7 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 	switch wire.GetStatus(err) {
 	case wire.StatusOK:
+		c.round.recordLatencyLocked(c, latency)
 		if latency < timing.TwoCopyTimeout {
 			cluster.SetFlag(&c.peer.MissesAppends, false)
 		}
@@ -76,7 +80,6 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 	}
 	if c.isProbe {
 		c.isProbe = false
-		r := c.round
-		c.peer.Appends.FinishProbe(latency, err == nil && (r.acknowledgementCount == 0 || latency < getHedgeDelay(r.latestLatency)))
+		c.peer.Appends.FinishProbe(latency, err == nil && c.round.isTimelyLocked(latency))
 	}
 }

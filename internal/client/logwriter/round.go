@@ -41,7 +41,9 @@ type memberCopy struct {
 	isHedged bool
 	// sendTime is relative to the start of the round.
 	sendTime time.Duration
-	err      error
+	// hedgeDelay is the age at which the copy was replaced, or 0.
+	hedgeDelay time.Duration
+	err        error
 }
 
 // round is the attempt to replicate a write under one generation and one epoch.
@@ -127,13 +129,14 @@ func (r *round) sendFirstCopies() {
 	receivers := make([]*memberCopy, 0, placement.MaxMemberCount)
 	for index := range r.copies {
 		c := &r.copies[index]
-		c.isProbe = r.class == transport.ClassCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start)
+		c.isProbe = r.class == transport.ClassCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start, r.getProbeInterval())
 		if index < placement.ReplicaCount || c.isProbe {
 			c.state, c.isHedged = copyPending, index >= placement.ReplicaCount
 			receivers = append(receivers, c)
 		}
 	}
 	r.sendCopies(receivers)
+	r.getJitter().CountWrite()
 }
 
 // awaitFirstCopies waits for the preferred members, until a third copy would be late for a typical write.

@@ -87,7 +87,7 @@ func (c *Client) FindHighestLSN(ctx context.Context, name string) (uint64, error
 // VerifyLog wraps commitlog.ErrBrokenChain if an open of name with OpenOptions.KnownLSN would. It takes no lease, and
 // accepts a log that has an owner. bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
 func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (bulkLoadCheckpoint *wire.Checkpoint, err error) {
-	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false))
+	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false), c.logLoader.ResumeProgress(name))
 	if log != nil {
 		err = log.CheckEnd(knownLSN)
 		bulkLoadCheckpoint = log.Checkpoint.FindBulkLoad(c.cluster.GetView().Layout, log.Records...)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/logwriter"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
@@ -40,12 +41,14 @@ type Client struct {
 	cluster      *cluster.Client
 	leases       *lease.Manager
 	streams      *logwriter.Streams
+	logLoader    *logreader.Loader
 	closeNetwork func()
 }
 
 // NewClient returns a client that uses the network and the clock of options.
 func NewClient(options Options) *Client {
 	c := &Client{cluster: cluster.NewClient(options)}
+	c.logLoader = logreader.NewLoader(c.cluster)
 	c.streams = logwriter.NewStreams(c.cluster)
 	c.leases = lease.NewManager(c.cluster, c.streams.GetSelector())
 	return c

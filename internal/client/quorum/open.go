@@ -37,8 +37,10 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, nil, err
 	}
-	session, recovery, err := c.contendForLease(ctx, name, options)
+	progress := c.logLoader.ResumeProgress(name)
+	session, recovery, err := c.contendForLease(ctx, name, options, progress)
 	if err != nil {
+		c.logLoader.RetainProgress(progress)
 		return nil, nil, fmt.Errorf("open %q: %w", name, err)
 	}
 	return session, recovery, nil
@@ -49,13 +51,12 @@ func (c *Client) GetDefaultLockTimeout() time.Duration {
 	return c.cluster.GetView().LeaseDuration + timing.OperationTimeout
 }
 
-func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions) (*Session, *Recovery, error) {
+func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions, progress *logreader.Progress) (*Session, *Recovery, error) {
 	deadline := time.Now().Add(c.GetDefaultLockTimeout())
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
 	watcher := c.leases.NewWatcher()
-	var prefetchedLog *Recovery
 	var recoveryDeadline time.Time
 	hasSeenCorruption := false
 	for {
@@ -66,7 +67,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			if recoveryDeadline.IsZero() {
 				recoveryDeadline = time.Now().Add(timing.OperationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, grant, prefetchedLog, options)
+			recovery, err := session.recoverDatabase(ctx, grant, progress, options)
 			if err == nil {
 				return session, recovery, nil
 			}
@@ -90,7 +91,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			err = clock.Sleep(ctx, watcher.GetNextDelay())
 		} else {
 			err = watcher.AwaitChange(ctx, session.lease, deadline, func(ctx context.Context, responses []fanout.Response) {
-				prefetchedLog = logreader.PrefetchLog(ctx, session.lease, responses)
+				logreader.PrefetchLog(ctx, session.lease, responses, progress)
 			})
 		}
 		if err != nil {

@@ -15,10 +15,10 @@ import (
 )
 
 // recoverDatabase settles the end of the log and fences the shards. grant is the result of the session's
-// Acquire, and prefetchedLog is the log that was read before it, or nil.
-func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, prefetchedLog *Recovery, options OpenOptions) (*Recovery, error) {
+// Acquire, and progress holds what was read of the log before it.
+func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progress *logreader.Progress, options OpenOptions) (*Recovery, error) {
 	s.lease.StartRenewals()
-	recovery, err := logreader.SealLog(ctx, s.lease, grant, prefetchedLog)
+	recovery, err := logreader.SealLog(ctx, s.lease, grant, progress)
 	if err == nil {
 		err = recovery.CheckEnd(options.KnownLSN)
 	}

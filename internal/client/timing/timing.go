@@ -19,6 +19,8 @@ const (
 	// The pause between two attempts doubles from FirstRetryDelay to MaxRetryDelay.
 	FirstRetryDelay = time.Millisecond
 	MaxRetryDelay   = 250 * time.Millisecond
+	// RetrySpacing for each operation of the process that pauses raises that limit, up to FirstAttemptTimeout.
+	RetrySpacing = 10 * time.Millisecond
 )
 
 // The cluster map.
@@ -70,6 +72,8 @@ const (
 	// A replica is late when it has taken twice as long as the write's latest
 	// acknowledgement, plus HedgeMargin. That adapts to load and record size.
 	HedgeMargin = 500 * time.Microsecond
+	// MaxHedgeWait bounds the time from that acknowledgement to the hedge.
+	MaxHedgeWait = 2 * time.Second
 	// PollInterval is the longest wait between two examinations of an unfinished write.
 	// A node that was late by less than that does not count as slow.
 	PollInterval = 10 * time.Millisecond
@@ -79,6 +83,8 @@ const (
 	OwnRecordTimeout = time.Second
 	// LogRequestTimeout bounds a seal or the read of one log page. The open then has time to start again with another majority.
 	LogRequestTimeout = 4 * time.Second
+	// RecoveryRetention is how long a process keeps the records that a failed open has read, for the next open.
+	RecoveryRetention = 30 * time.Second
 )
 
 // The choice of nodes and groups for records.
@@ -102,7 +108,7 @@ const (
 	// ChunkReadSlotTimeout is how long a read waits for those of other databases before it downloads a chunk.
 	ChunkReadSlotTimeout = 2 * time.Second
 	// MaxMedianReadLatency bounds the estimate that lengthens those delays while all reads are slow.
-	MaxMedianReadLatency = 30 * time.Millisecond
+	MaxMedianReadLatency = 150 * time.Millisecond
 	// ReadAvoidanceDuration is how long reads prefer other replicas to one whose read a hedge has superseded.
 	ReadAvoidanceDuration = time.Second
 )

@@ -16,6 +16,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// maxPayloadCount bounds the payloads of one request. Each can cost a disk read, and a request that times out makes no progress.
+const maxPayloadCount = 128
+
 // Source reads one member's log. It sets the route of request.
 type Source func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error)
 
@@ -151,7 +154,7 @@ func (u *Union) listIncomplete() []wire.Position {
 	return positions
 }
 
-// planRequests returns one request for each run of available entries that are all missing.
+// planRequests returns the requests for each run of available entries that are all missing.
 func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.ReadLog {
 	var requests []wire.ReadLog
 	previousIndex := -2
@@ -160,7 +163,7 @@ func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.Rea
 		if !isFound || available[index].Record.Position != position {
 			continue
 		}
-		if index != previousIndex+1 {
+		if index != previousIndex+1 || position.LSN-requests[len(requests)-1].FirstLSN >= maxPayloadCount {
 			requests = append(requests, wire.ReadLog{FirstLSN: position.LSN})
 		}
 		requests[len(requests)-1].LastLSN, previousIndex = position.LSN, index

@@ -118,5 +118,8 @@ const (
 	RecheckDelayFactor = 4
 )
 
+// MaxAdmissionWait is the time after which a node drops a request that has not started. By then the callers of reads and batches have timed out.
+const MaxAdmissionWait = 5 * time.Second
+
 // RecordRateInterval is the minimum time over which a node averages the rate that it reports. It is below the client's timing.SelectionInterval.
 const RecordRateInterval = 200 * time.Millisecond

@@ -4,6 +4,7 @@ package simnet
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const delayUnit = 100 * time.Microsecond
 type Conditions struct {
 	// MaxDelay bounds the ordinary one-way delay. Delays are independent, so messages are reordered.
 	MaxDelay time.Duration
+	// Jitter is the median of a further delay, which is log-normal.
+	Jitter time.Duration
 	// LossRate is the probability that a request or reply vanishes, and the call times out.
 	LossRate float64
 	// ResetRate is the probability that the call fails instead of delivering a request or reply.
@@ -150,7 +153,11 @@ func (n *Network) drawDelayLocked() time.Duration {
 	if n.random.Float64() < n.conditions.StallRate {
 		return n.drawSkewedDelayLocked(2 * transport.CallTimeout)
 	}
-	return delayUnit + time.Duration(n.random.Int64N(int64(n.conditions.MaxDelay)+1)).Truncate(delayUnit)
+	delay := time.Duration(n.random.Int64N(int64(n.conditions.MaxDelay) + 1))
+	if n.conditions.Jitter > 0 {
+		delay += time.Duration(math.Exp(n.random.NormFloat64()) * float64(n.conditions.Jitter))
+	}
+	return delayUnit + delay.Truncate(delayUnit)
 }
 
 // drawSkewedDelayLocked returns a delay up to limit, of a random order of magnitude.

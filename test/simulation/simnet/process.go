@@ -26,6 +26,8 @@ type Process struct {
 	network *Network
 	host    string
 	peer    transport.Peer
+	// processor is nil while the process serves any load without delay.
+	processor atomic.Pointer[processor]
 
 	// The fields below are guarded by network.mutex.
 	handler   transport.Handler
@@ -151,6 +153,7 @@ func (c *call) deliverRequest() {
 		time.AfterFunc(connectionErrorDelay, c.resetConnection)
 		return
 	}
+	server.serveMessage(&c.message)
 	encoding := bytes.Clone(c.encoding)
 	request := decodeMessage[wire.Request](encoding).Body
 	r := &responder{call: c, server: server, message: c.message}
@@ -180,7 +183,13 @@ func (r *responder) QueueReply(reply *wire.Reply) {
 	if r.isAnswered.Swap(true) {
 		panic(fmt.Sprintf("%s answered %T twice", r.message.Server, r.message.Request))
 	}
+	r.server.serveMessage(&Message{Request: r.message.Request, Reply: reply})
 	r.queued.Store(new(encodeMessage(reply)))
+}
+
+// IsAbandoned is false without a ServiceCost, so that a server also handles the requests that arrive after their timeout.
+func (r *responder) IsAbandoned() bool {
+	return r.call.isCompleted.Load() && r.server.processor.Load() != nil
 }
 
 func (r *responder) GetTrafficClass() transport.TrafficClass { return r.call.class }

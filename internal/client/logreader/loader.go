@@ -1,0 +1,72 @@
+package logreader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// estimatedPageSize is the size in bytes at which a page of payloads counts toward a transfer window.
+const estimatedPageSize = 256 << 10
+
+// Loader fetches log pages for all opens of one process. It is safe for concurrent use.
+type Loader struct {
+	client *cluster.Client
+
+	mutex sync.Mutex
+	// replyTimes has the time of each node's latest page.
+	replyTimes map[placement.NodeID]time.Time
+	// retained holds, by database name, the progress of the opens that have failed recently.
+	retained map[string]*Progress
+}
+
+// NewLoader returns the loader of client.
+func NewLoader(client *cluster.Client) *Loader {
+	return &Loader{client: client, replyTimes: map[placement.NodeID]time.Time{}, retained: map[string]*Progress{}}
+}
+
+// fetchPage does not time out while node returns the pages of other databases. A repeated request would only wait behind them again.
+func (l *Loader) fetchPage(ctx context.Context, node placement.NodeID, request *wire.ReadLog) (page *wire.LogPage, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go l.cancelOnStall(ctx, cancel, node)
+	fetch := func() (err error) {
+		page, err = transport.Fetch[*wire.LogPage](ctx, l.client.Network, l.client.GetView().GetEndpoint(node), transport.ClassBulk, request)
+		return err
+	}
+	if request.OmitsPayloads {
+		err = fetch()
+	} else {
+		err = l.client.RecoveryTransfers.RunTransfer(ctx, []placement.NodeID{node}, estimatedPageSize, fetch)
+	}
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.replyTimes[node] = time.Now()
+	return page, nil
+}
+
+func (l *Loader) cancelOnStall(ctx context.Context, cancel context.CancelCauseFunc, node placement.NodeID) {
+	defer panics.Recover(cancel)
+	for timeout := timing.LogRequestTimeout; timeout > 0; {
+		if clock.Sleep(ctx, timeout) != nil {
+			return
+		}
+		l.mutex.Lock()
+		timeout = timing.LogRequestTimeout - time.Since(l.replyTimes[node])
+		l.mutex.Unlock()
+	}
+	cancel(fmt.Errorf("%s has returned no log page for %v: %w", node.GetName(), timing.LogRequestTimeout, context.DeadlineExceeded))
+}

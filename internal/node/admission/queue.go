@@ -1,0 +1,129 @@
+// Package admission orders the requests that a node serves in the background, and drops those whose callers have given up.
+//
+// Renewals and frames of records never pass through it. They are handled as they arrive, and compete
+// only with the bounded number of requests that it has admitted.
+package admission
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Priority is the rank of a kind of request. A lower value is more urgent.
+type Priority uint8
+
+// The priorities.
+const (
+	// Unlimited requests start at once.
+	Unlimited Priority = iota
+	Commit
+	Recovery
+	Read
+	Checkpoint
+	Repair
+	priorityCount
+)
+
+// yieldDivisor divides the concurrency of a priority while a more urgent request waits. The remainder
+// prevents starvation, and deadlocks: a commit can wait for a checkpoint, and that for a repair.
+const yieldDivisor = 8
+
+// getConcurrency returns the number of requests that may run. Writes need many, because they share flushes.
+func (p Priority) getConcurrency() int {
+	return [priorityCount]int{Commit: 128, Recovery: 32, Read: 64, Checkpoint: 128, Repair: 16}[p]
+}
+
+// Task is a request that can wait.
+type Task interface {
+	// IsAbandoned reports whether the caller is known to have given up.
+	IsAbandoned() bool
+	// Exactly one of RunTask and DropTask is called.
+	RunTask()
+	DropTask()
+}
+
+type waitingTask struct {
+	Task
+	arrivalTime time.Time
+}
+
+// Queue admits tasks. It is safe for concurrent use.
+type Queue struct {
+	// MaxWait is the time after which the caller of a task has given up.
+	MaxWait time.Duration
+	// StartGoroutine returns false, without calling its argument, during a shutdown.
+	StartGoroutine func(func()) bool
+
+	mutex         sync.Mutex
+	runningCounts [priorityCount]int
+	// waiting holds the tasks of each priority, oldest first.
+	waiting [priorityCount][]waitingTask
+}
+
+// SubmitTask does not block.
+func (q *Queue) SubmitTask(priority Priority, task Task) {
+	q.mutex.Lock()
+	q.waiting[priority] = append(q.waiting[priority], waitingTask{task, time.Now()})
+	q.dispatchAndUnlock()
+}
+
+func (q *Queue) finishTask(priority Priority) {
+	q.mutex.Lock()
+	q.runningCounts[priority]--
+	q.dispatchAndUnlock()
+}
+
+func (q *Queue) dispatchAndUnlock() {
+	var dropped []Task
+	divisor := 1
+	for priority := range priorityCount {
+		for len(q.waiting[priority]) > 0 && time.Since(q.waiting[priority][0].arrivalTime) >= q.MaxWait {
+			dropped = append(dropped, q.removeTaskLocked(priority, 0))
+		}
+		for len(q.waiting[priority]) > 0 && (priority == Unlimited || q.runningCounts[priority] < priority.getConcurrency()/divisor) {
+			if task := q.takeNextLocked(priority); task.IsAbandoned() || !q.startTaskLocked(priority, task) {
+				dropped = append(dropped, task)
+			}
+		}
+		if len(q.waiting[priority]) > 0 {
+			divisor = yieldDivisor
+		}
+	}
+	q.mutex.Unlock()
+	for _, task := range dropped {
+		task.DropTask()
+	}
+}
+
+// takeNextLocked returns the oldest task, or the newest once the oldest has used half of MaxWait.
+// A long queue that is served in order finishes every task just after its caller has given up.
+func (q *Queue) takeNextLocked(priority Priority) Task {
+	if waiting := q.waiting[priority]; time.Since(waiting[0].arrivalTime) >= q.MaxWait/2 {
+		return q.removeTaskLocked(priority, len(waiting)-1)
+	}
+	return q.removeTaskLocked(priority, 0)
+}
+
+func (q *Queue) removeTaskLocked(priority Priority, index int) Task {
+	waiting := q.waiting[priority]
+	task := waiting[index].Task
+	if index == 0 && len(waiting) > 1 {
+		// slices.Delete would move all other elements.
+		waiting[0], q.waiting[priority] = waitingTask{}, waiting[1:]
+	} else {
+		q.waiting[priority] = slices.Delete(waiting, index, index+1)
+	}
+	return task
+}
+
+func (q *Queue) startTaskLocked(priority Priority, task Task) (isStarted bool) {
+	isStarted = q.StartGoroutine(func() {
+		defer q.finishTask(priority)
+		task.RunTask()
+	})
+	if isStarted {
+		q.runningCounts[priority]++
+	}
+	return isStarted
+}
