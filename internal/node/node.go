@@ -160,13 +160,8 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	if n.shards, err = shardstore.New(n.options.FileSystem, "shards", shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}
-	repairOptions := n.options.RepairOptions
-	repairOptions.NodeID, repairOptions.Store, repairOptions.Network = n.options.ID, n.shards, n.options.Network
-	repairOptions.GetMap, repairOptions.Seed, repairOptions.Logger = n.getRegisteredMap, n.bootID, n.options.Logger
-	repairOptions.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
 	n.hints = hintstore.New(n.options.FileSystem, layout)
-	repairOptions.Hints = n.hints
-	n.repairer = repair.New(repairOptions)
+	n.repairer = n.createRepairer(layout)
 	n.groups = make([]group, layout.GroupCount)
 	return nil
 }

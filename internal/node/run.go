@@ -56,7 +56,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		MemorySize:         sysmemory.ReadStatus().TotalSize,
 		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20))},
-		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0)},
+		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },

@@ -54,7 +54,7 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 		node.store, err = shardstore.Open(node.fileSystem, "shards", shardstore.Options{Layout: testLayout, SegmentSize: 256 << 10})
 		c.requireSuccess(err)
 		options.NodeID, options.Store, options.Network, options.GetMap = id, node.store, testNetwork{c, id}, c.clusterMap.Load
-		options.Hints = hintstore.New(node.fileSystem, testLayout)
+		options.Layout, options.Hints = testLayout, hintstore.New(node.fileSystem, testLayout)
 		options.IsServingCommits = node.isServingCommits.Load
 		node.Repairer, c.nodes[id] = repair.New(options), node
 	}

@@ -69,14 +69,13 @@ func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *group
 
 // planHintCompactions is for a group in which the node is no holder. It returns the tasks that replace
 // excessive hints by a copy of their shard, and those of own that have no hints.
-func (r *Repairer) planHintCompactions(layout placement.Layout, inventory *groupInventory, own []wire.ShardState) (tasks []task, unhinted []wire.ShardState) {
+func (r *Repairer) planHintCompactions(inventory *groupInventory, own []wire.ShardState) (tasks []task, unhinted []wire.ShardState) {
 	usages := r.options.Hints.GetUsage(inventory.group.Index)
 	if len(usages) == 0 {
 		return nil, own
 	}
 	tasks = slices.DeleteFunc(r.compareShards(inventory, own, nil), func(t task) bool {
-		size := t.blockCount * placement.BlockSize
-		shardSize := size / uint64(max(layout.CountShards(size), 1))
+		shardSize := estimateShardSize(r.options.Layout, t.blockCount)
 		return usages[t.key].Size <= maxHintSizeFactor*shardSize && usages[t.key].BatchCount < maxHintBatchCount
 	})
 	return tasks, slices.DeleteFunc(own, func(state wire.ShardState) bool { return usages[shardstore.GetKey(&state)].BatchCount > 0 })

@@ -103,17 +103,17 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 	if err != nil {
 		return err
 	}
-	page, err := transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
+	page, fetchTime, err := r.fetchPage(ctx, source, request)
 	if err != nil {
-		r.throttle.finishPage(reserved, 0, 0)
+		r.throttle.finishPage(reserved, 0, 0, 0)
 		return err
 	}
-	for {
+	for pageSize := max(len(page.Deltas), 1); ; {
 		part, size, rest := cutPart(*page, storesParts)
 		r.pulledBytes.Add(uint64(size))
 		start := time.Now()
 		err := storePage(&part)
-		r.throttle.finishPage(reserved, size, time.Since(start))
+		r.throttle.finishPage(reserved, size, fetchTime*time.Duration(len(part.Deltas))/time.Duration(pageSize), time.Since(start))
 		if err != nil || len(rest) == 0 {
 			return err
 		}
@@ -122,6 +122,20 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 			return err
 		}
 	}
+}
+
+// fetchPage returns a fetchTime of 0 if neither node serves commits.
+func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request wire.Message) (page *wire.ChangePage, fetchTime time.Duration, err error) {
+	start := time.Now()
+	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	if reply.RecordRate > 0 || r.options.IsServingCommits() {
+		fetchTime = time.Since(start)
+	}
+	page, err = wire.GetBody[*wire.ChangePage](&reply)
+	return page, fetchTime, err
 }
 
 // cutPart returns page, or if isDivisible the page that the source would have sent with a limit of partSize,

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ const (
 // Options configure a Repairer. A zero number selects the default.
 type Options struct {
 	NodeID  placement.NodeID
+	Layout  placement.Layout
 	Store   *shardstore.Store
 	Hints   *hintstore.Store
 	Network transport.Network
@@ -47,8 +49,13 @@ type Options struct {
 	Logger           *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested.
 	Interval time.Duration
-	// RepairRate limits the bytes per second of blocks that the node pulls. The default is 128 MiB.
+	// RepairRate limits the bytes per second of blocks that the node pulls. By default only the throttle's duty cycles do.
 	RepairRate int
+	// ScrubRate is the bytes per second that the scrubber reads. The default is the result of computeScrubRate.
+	ScrubRate int
+	// ScrubPosition is the last argument of SaveScrubPosition in an earlier process, or nil.
+	ScrubPosition     []byte
+	SaveScrubPosition func([]byte) error
 	// CoreCount is the number of cores that the node may use. The default is 1.
 	CoreCount int
 	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
@@ -89,7 +96,7 @@ type Repairer struct {
 func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Interval = cmp.Or(options.Interval, servertiming.DefaultRepairInterval)
-	options.RepairRate = cmp.Or(options.RepairRate, 128<<20)
+	options.RepairRate = cmp.Or(options.RepairRate, math.MaxInt)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{

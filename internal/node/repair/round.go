@@ -35,7 +35,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 			hints := r.collectHints(clusterMap.GetNode(r.options.NodeID), inventory)
 			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own, hints))
 		} else {
-			compactions, unhinted := r.planHintCompactions(clusterMap.Layout, inventory, own)
+			compactions, unhinted := r.planHintCompactions(inventory, own)
 			tasks = append(tasks, compactions...)
 			r.dropHandedOverShards(ctx, clusterMap, inventory, unhinted)
 		}

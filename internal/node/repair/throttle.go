@@ -69,13 +69,16 @@ func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err
 	}
 }
 
-// finishPage replaces the reserved interval with that of a page of size bytes that took storeTime to store.
-func (t *throttle) finishPage(reserved time.Duration, size int, storeTime time.Duration) {
+// finishPage replaces the reserved interval with that of a page of size bytes that took storeTime to store,
+// and fetchTime to read from a source that serves commits. Such sources get one request at a time on average,
+// so that pages form no queue in front of commits on their disks or on the network.
+func (t *throttle) finishPage(reserved time.Duration, size int, fetchTime, storeTime time.Duration) {
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
+	cycleTime := float64(fetchTime)
 	if t.isServingCommits() {
-		busyTime := float64(storeTime) * min(float64(size)/partSize, 1)
-		interval = max(interval, min(time.Duration(busyTime/t.dutyCycle), time.Duration(max(size, partSize))*time.Second/minRate))
+		cycleTime = max(cycleTime, float64(storeTime)/t.dutyCycle)
 	}
+	interval = max(interval, min(time.Duration(cycleTime*min(float64(size)/partSize, 1)), time.Duration(max(size, partSize))*time.Second/minRate))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.readyTime, t.lastInterval = t.readyTime.Add(interval-reserved), interval

@@ -10,6 +10,7 @@ import (
 
 const (
 	minWriteBufferMiB = 1
+	maxMiBPerSecond   = 1 << 20
 	maxWriteBufferMiB = 1 << 20
 )
 
@@ -31,6 +32,9 @@ type Node struct {
 	MetricsAddress string `json:"metrics_address,omitempty"`
 	// WriteBufferMiB is the size of the buffered deltas at which compactions start. 0 selects the default.
 	WriteBufferMiB float64 `json:"write_buffer_mib,omitempty"`
+	// RepairMiBPerSecond limits the rate at which the node copies shards, and ScrubMiBPerSecond sets that of its scrubber. 0 selects the default.
+	RepairMiBPerSecond int `json:"repair_mib_per_second,omitempty"`
+	ScrubMiBPerSecond  int `json:"scrub_mib_per_second,omitempty"`
 }
 
 // LoadNode reads the node configuration at path.
@@ -68,6 +72,10 @@ func (n *Node) Validate() error {
 		return errors.New("data_directory is empty")
 	case len(n.Monitors) == 0:
 		return errors.New("monitors is empty, expected at least one address")
+	case n.RepairMiBPerSecond < 0 || n.RepairMiBPerSecond > maxMiBPerSecond:
+		return fmt.Errorf("repair_mib_per_second is %d, expected 0 to %d", n.RepairMiBPerSecond, maxMiBPerSecond)
+	case n.ScrubMiBPerSecond < 0 || n.ScrubMiBPerSecond > maxMiBPerSecond:
+		return fmt.Errorf("scrub_mib_per_second is %d, expected 0 to %d", n.ScrubMiBPerSecond, maxMiBPerSecond)
 	case n.WriteBufferMiB != 0 && (n.WriteBufferMiB < minWriteBufferMiB || n.WriteBufferMiB > maxWriteBufferMiB):
 		return fmt.Errorf("write_buffer_mib is %g, expected 0 or %d to %d", n.WriteBufferMiB, minWriteBufferMiB, maxWriteBufferMiB)
 	}
