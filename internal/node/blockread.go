@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -79,13 +80,17 @@ func (n *Node) finishPointReads(class transport.TrafficClass) {
 	for _, hit := range hits {
 		hit.responder.FlushReplies()
 	}
-	for _, miss := range misses {
-		blocks := n.shards.ReadPointBlocks(miss.request)
-		if blocks == nil {
+	// The last read ends last, so the thread mostly sleeps once, and the replies to one client share a packet.
+	answered := hits[:0]
+	for _, miss := range slices.Backward(misses) {
+		if blocks := n.shards.ReadPointBlocks(miss.request); blocks == nil {
 			n.readBlocksInBackground(miss.call, miss.request)
-			continue
+		} else {
+			miss.call.queuePointReply(blocks)
+			answered = append(answered, miss.call)
 		}
-		miss.call.queuePointReply(blocks)
-		miss.call.responder.FlushReplies()
+	}
+	for _, c := range answered {
+		c.responder.FlushReplies()
 	}
 }

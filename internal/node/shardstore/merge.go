@@ -21,7 +21,7 @@ type merger struct {
 }
 
 func newMerger() *merger {
-	return &merger{output: runWriter{buffer: make([]byte, 0, sequentialIOSize+2*minChunkSize)}}
+	return &merger{output: runWriter{buffer: make([]byte, 0, sequentialIOSize+4*runPageSize)}}
 }
 
 func (s *Store) borrowMerger(state *header, unmerged *runIndex, pace *pacer) *merger {
@@ -82,7 +82,7 @@ func (m *merger) mergeDeltas(w *window) (size int) {
 			}
 			start := len(m.unions)
 			m.unions = m.union.Flush(m.unions)
-			newest.Block, _, _ = delta.ParseBlock(m.unions[start:]) // Flush appends a valid block.
+			newest.Block, _, _ = delta.SplitBlock(m.unions[start:]) // Flush appends a valid block.
 		}
 		if isDamaged && !newest.IsWhole() {
 			m.output.store.markDamage(w.shard, newest.slot)

@@ -83,7 +83,7 @@ func (r *run) getStamp(element runElement) uint64 { return r.stamp - uint64(elem
 
 // getBlock decodes the delta of an element, which parseRun has validated.
 func (r *run) getBlock(element runElement) delta.Block {
-	block, _, _ := delta.ParseBlock(r.deltas[element.offset:])
+	block, _, _ := delta.SplitBlock(r.deltas[element.offset:])
 	return block
 }
 

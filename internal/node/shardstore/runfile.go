@@ -15,16 +15,17 @@ import (
 
 // A run file is immutable, and has at most one delta per slot, in ascending order:
 //
-//	file:   chunk... | runIndex
-//	chunk:  record... | checksum (8 bytes, little-endian)
+//	file:   page... | runIndex
+//	page:   checksum (8 bytes) | size of the rest of the previous page's last record (2 bytes) | payload
 //	record: stamp (uvarint) | block delta, with the slot as its index
 //
-// A chunk's checksum is computeChunkChecksum. The manifest holds that of the index.
+// The payloads together are the records. Every page but the last has runPageSize bytes, so a point read mostly transfers one
+// page of the disk. Integers are little-endian. A page's checksum is computePageChecksum. The manifest holds that of the index.
 const (
-	runFormatVersion  = 1
-	chunkChecksumSize = 8
-	// minChunkSize trades the bytes of a point read against 12 bytes of memory per chunk.
-	minChunkSize = 8 << 10
+	runFormatVersion = 2
+	runPageSize      = disk.Alignment
+	pageChecksumSize = 8
+	pageHeaderSize   = pageChecksumSize + 2
 )
 
 // The levels of a manifest, in the order in which their deltas apply.
@@ -76,18 +77,17 @@ func (m *manifest) listFileNames(key Key, excluded manifest) (names []string) {
 
 func getRunFileName(key Key, id uint64) string { return fmt.Sprintf("%s.%x.run", getFileName(key), id) }
 
-// computeChunkChecksum also detects a chunk from another file or offset.
-func computeChunkChecksum(records []byte, path string, offset int64) uint64 {
-	return xxh3.Hash(records) ^ xxh3.HashStringSeed(path, uint64(offset))
+// computePageChecksum also detects a page from another file or offset.
+func computePageChecksum(page []byte, path string, offset int64) uint64 {
+	return xxh3.Hash(page[pageChecksumSize:]) ^ xxh3.HashStringSeed(path, uint64(offset))
 }
 
 // runIndex is the part of a run file that stays in memory.
 type runIndex struct {
 	// reference is not encoded.
 	reference runReference
-	// chunkSlots has the first slot of each chunk. chunkOffsets has one more element, for the end of the last chunk.
-	chunkSlots   []slot
-	chunkOffsets []int64
+	// pageSlots has the slot of the record that holds the first byte of each page.
+	pageSlots []slot
 	// windows are those with a delta, in ascending order.
 	windows []runWindow
 }
@@ -104,8 +104,7 @@ func (x *runIndex) CodeFields(c *codec.Codec) {
 	if codec.CodeInteger(c, &formatVersion); formatVersion != runFormatVersion {
 		c.Reject("run file has format version %d, expected %d", formatVersion, runFormatVersion)
 	}
-	codec.CodeSlice(c, &x.chunkSlots, codec.CodeInteger[slot])
-	codec.CodeSlice(c, &x.chunkOffsets, codec.CodeInteger[int64])
+	codec.CodeSlice(c, &x.pageSlots, codec.CodeInteger[slot])
 	codec.CodeSlice(c, &x.windows, func(c *codec.Codec, w *runWindow) {
 		codec.CodeInteger(c, &w.first)
 		codec.CodeInteger(c, &w.maxStamp)

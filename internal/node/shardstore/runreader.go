@@ -17,11 +17,13 @@ type runReader struct {
 	// buffer holds the file's bytes from bufferOffset on.
 	buffer       []byte
 	bufferOffset int64
+	// payloads holds those of the pages that the latest deltas alias.
+	payloads []byte
 }
 
-// setFile keeps the memory of the buffer.
+// setFile keeps the memory of the buffers.
 func (r *runReader) setFile(source runFile, isCachedOnly bool) {
-	*r = runReader{index: source.index, buffer: r.buffer[:0]}
+	*r = runReader{index: source.index, buffer: r.buffer[:0], payloads: r.payloads}
 	if source.file != nil {
 		r.file = *source.file
 		r.file.isCachedOnly = isCachedOnly
@@ -29,7 +31,7 @@ func (r *runReader) setFile(source runFile, isCachedOnly bool) {
 }
 
 // appendDeltas appends the deltas of blocks, which must be within one window. They are valid until the next call.
-// Each slot of a damaged chunk gets a delta with no ranges and checksum 0, so its block is lost instead of stale.
+// Each slot of a damaged page gets a delta with no ranges and checksum 0, so its block is lost instead of stale.
 func (r *runReader) appendDeltas(deltas []overlayDelta, blocks span) []overlayDelta {
 	if r.index == nil {
 		return deltas
@@ -38,32 +40,30 @@ func (r *runReader) appendDeltas(deltas []overlayDelta, blocks span) []overlayDe
 	if blocks = present.narrowSpan(blocks); blocks.getSize() == 0 {
 		return deltas
 	}
-	slots, offsets := r.index.chunkSlots, r.index.chunkOffsets
-	secondChunk, _ := slices.BinarySearch(slots, blocks.first+1)
-	endChunk, _ := slices.BinarySearch(slots, blocks.end)
-	r.fillBuffer(offsets[secondChunk-1], offsets[endChunk])
-	for chunk := secondChunk - 1; chunk < endChunk; chunk++ {
-		extended, isIntact := r.decodeChunk(deltas, offsets[chunk], offsets[chunk+1], blocks)
-		if !isIntact && !r.file.isCachedOnly {
-			// The read of the buffer may have stopped at a bad sector in an earlier chunk.
-			r.file.readOrClear(r.getBufferedBytes(offsets[chunk], offsets[chunk+1]), offsets[chunk])
-			extended, isIntact = r.decodeChunk(deltas, offsets[chunk], offsets[chunk+1], blocks)
-		}
-		if isIntact {
-			deltas = extended
-			continue
-		}
-		end := blocks.end
-		if chunk+1 < endChunk {
-			end = slots[chunk+1]
-		}
-		for index := max(blocks.first, slots[chunk]); index < end; index++ {
-			if present.hasSlot(index) {
-				deltas = append(deltas, overlayDelta{slot: index, stamp: present.maxStamp})
-			}
+	// The record of blocks.first can start in the page before the first one that the index has for it.
+	firstPage, _ := slices.BinarySearch(r.index.pageSlots, blocks.first)
+	endPage, _ := slices.BinarySearch(r.index.pageSlots, blocks.end)
+	firstPage = max(firstPage-1, 0)
+	r.fillBuffer(r.getPageOffset(firstPage), r.getPageOffset(endPage))
+	r.payloads = slices.Grow(r.payloads[:0], (endPage-firstPage)*runPageSize)
+	start, isDamaged := len(deltas), false
+	for page := firstPage; page < endPage; page++ {
+		var records []byte
+		records, page = r.joinIntactPages(page, endPage)
+		deltas, isDamaged = r.decodeRecords(deltas, records, blocks), isDamaged || page < endPage
+	}
+	for index, decoded := blocks.first, deltas[start:]; isDamaged && index < blocks.end; index++ {
+		if len(decoded) > 0 && decoded[0].slot == index {
+			decoded = decoded[1:]
+		} else if present.hasSlot(index) {
+			deltas = append(deltas, overlayDelta{slot: index, stamp: present.maxStamp})
 		}
 	}
 	return deltas
+}
+
+func (r *runReader) getPageOffset(page int) int64 {
+	return min(int64(page)*runPageSize, r.index.reference.IndexOffset)
 }
 
 func (r *runReader) fillBuffer(offset, end int64) {
@@ -75,32 +75,47 @@ func (r *runReader) fillBuffer(offset, end int64) {
 	r.file.readOrClear(r.buffer, offset)
 }
 
-func (r *runReader) getBufferedBytes(offset, end int64) []byte {
-	return r.buffer[offset-r.bufferOffset : end-r.bufferOffset]
+// joinIntactPages returns the buffered bytes from the first record that starts in firstPage or later, up to endPage or the first damaged page.
+func (r *runReader) joinIntactPages(firstPage, endPage int) (records []byte, stopPage int) {
+	start := len(r.payloads)
+	for stopPage = firstPage; stopPage < endPage; stopPage++ {
+		offset := r.getPageOffset(stopPage)
+		page := r.buffer[offset-r.bufferOffset : r.getPageOffset(stopPage+1)-r.bufferOffset]
+		if !r.isPageIntact(page, offset) {
+			// The read of the buffer may have stopped at a bad sector in an earlier page.
+			if !r.file.isCachedOnly {
+				r.file.readOrClear(page, offset)
+			}
+			if !r.isPageIntact(page, offset) {
+				break
+			}
+		}
+		payload := page[pageHeaderSize:]
+		if len(r.payloads) == start {
+			payload = payload[binary.LittleEndian.Uint16(page[pageChecksumSize:]):]
+		}
+		r.payloads = append(r.payloads, payload...)
+	}
+	return r.payloads[start:], stopPage
 }
 
-// decodeChunk appends the deltas within blocks of the buffered chunk at [offset, end).
-func (r *runReader) decodeChunk(deltas []overlayDelta, offset, end int64, blocks span) (extended []overlayDelta, isIntact bool) {
-	chunk := r.getBufferedBytes(offset, end)
-	records := chunk[:len(chunk)-chunkChecksumSize]
-	if binary.LittleEndian.Uint64(chunk[len(records):]) != computeChunkChecksum(records, r.file.path, offset) {
-		return nil, false
-	}
-	for len(records) > 0 {
+func (r *runReader) isPageIntact(page []byte, offset int64) bool {
+	return binary.LittleEndian.Uint64(page) == computePageChecksum(page, r.file.path, offset)
+}
+
+// decodeRecords appends the deltas within blocks. It ignores an incomplete last record.
+func (r *runReader) decodeRecords(deltas []overlayDelta, records []byte, blocks span) []overlayDelta {
+	for {
 		stamp, stampSize := binary.Uvarint(records)
 		if stampSize <= 0 {
-			return nil, false
+			return deltas
 		}
-		block, rest, err := delta.ParseBlock(records[stampSize:])
-		if err != nil {
-			return nil, false
-		}
-		if index := slot(block.Index); index >= blocks.end {
-			break
+		block, rest, isComplete := delta.SplitBlock(records[stampSize:])
+		if index := slot(block.Index); !isComplete || index >= blocks.end {
+			return deltas
 		} else if index >= blocks.first {
 			deltas = append(deltas, overlayDelta{block, index, stamp})
 		}
 		records = rest
 	}
-	return deltas, true
 }

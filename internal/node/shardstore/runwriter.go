@@ -20,18 +20,14 @@ type runWriter struct {
 	pace  pacer
 	file  *shardFile
 	index runIndex
-	// buffer holds the bytes from bufferOffset on. The last openChunkSize of them have no checksum yet.
-	buffer        []byte
-	bufferOffset  int64
-	openChunkSize int
+	// buffer holds the pages from bufferOffset on, without their checksums.
+	buffer       []byte
+	bufferOffset int64
 }
 
 // appendDelta adds the delta of a slot above all earlier ones.
 func (w *runWriter) appendDelta(change *overlayDelta) error {
 	index := &w.index
-	if w.openChunkSize == 0 {
-		index.chunkSlots, index.chunkOffsets = append(index.chunkSlots, change.slot), append(index.chunkOffsets, w.getSize())
-	}
 	if first := change.slot - change.slot%windowSize; first >= index.reference.End {
 		index.windows = append(index.windows, runWindow{first: first})
 	}
@@ -42,59 +38,63 @@ func (w *runWriter) appendDelta(change *overlayDelta) error {
 	start, block := len(w.buffer), change.Block
 	block.Index = uint64(change.slot)
 	w.buffer = delta.AppendBlock(binary.AppendUvarint(w.buffer, change.stamp), block)
-	if w.openChunkSize += len(w.buffer) - start; w.openChunkSize < minChunkSize {
+	for pageStart := (start + runPageSize - 1) / runPageSize * runPageSize; pageStart < len(w.buffer); pageStart += runPageSize {
+		var pageHeader [pageHeaderSize]byte
+		if pageStart > start {
+			binary.LittleEndian.PutUint16(pageHeader[pageChecksumSize:], uint16(min(len(w.buffer)-pageStart, runPageSize-pageHeaderSize)))
+		}
+		w.buffer, index.pageSlots = slices.Insert(w.buffer, pageStart, pageHeader[:]...), append(index.pageSlots, change.slot)
+	}
+	if len(w.buffer) < sequentialIOSize {
 		return nil
 	}
-	if w.finishChunk(); len(w.buffer) < sequentialIOSize {
-		return nil
-	}
-	return w.writeBuffer()
+	w.setChecksums(sequentialIOSize)
+	return w.writeBuffer(sequentialIOSize)
 }
 
 func (w *runWriter) getSize() int64 { return w.bufferOffset + int64(len(w.buffer)) }
 
-func (w *runWriter) finishChunk() {
-	if w.openChunkSize > 0 {
-		records := w.buffer[len(w.buffer)-w.openChunkSize:]
-		checksum := computeChunkChecksum(records, w.path, w.getSize()-int64(len(records)))
-		w.buffer, w.openChunkSize = binary.LittleEndian.AppendUint64(w.buffer, checksum), 0
+// setChecksums completes the pages in the first size bytes of the buffer.
+func (w *runWriter) setChecksums(size int) {
+	for start := 0; start < size; start += runPageSize {
+		page := w.buffer[start:min(start+runPageSize, size)]
+		binary.LittleEndian.PutUint64(page, computePageChecksum(page, w.path, w.bufferOffset+int64(start)))
 	}
 }
 
-func (w *runWriter) writeBuffer() (err error) {
+// writeBuffer writes and removes the first size bytes of the buffer.
+func (w *runWriter) writeBuffer(size int) (err error) {
 	if w.file == nil {
 		if w.file, err = w.store.createFile(w.path, 0); err != nil {
 			return err
 		}
 	}
-	if err := w.pace.admitWrite(w.file, len(w.buffer)); err != nil {
+	if err := w.pace.admitWrite(w.file, size); err != nil {
 		return err
 	}
 	// The inputs of a merge keep their space until it ends, and the output can be larger than the whole reserve.
-	if err := w.store.checkSpaceForWrite(uint64(len(w.buffer))); err != nil {
+	if err := w.store.checkSpaceForWrite(uint64(size)); err != nil {
 		return err
 	}
-	w.store.counters.runWrittenBytes.Add(uint64(len(w.buffer)))
-	_, err = w.file.WriteAt(w.buffer, w.bufferOffset)
-	w.buffer, w.bufferOffset = w.buffer[:0], w.getSize()
+	w.store.counters.runWrittenBytes.Add(uint64(size))
+	_, err = w.file.WriteAt(w.buffer[:size], w.bufferOffset)
+	w.buffer, w.bufferOffset = append(w.buffer[:0], w.buffer[size:]...), w.bufferOffset+int64(size)
 	return err
 }
 
 // finishFile makes the file and its name durable. It returns nil if there is no delta, and so no file.
 func (w *runWriter) finishFile() (*runIndex, error) {
-	if w.finishChunk(); w.getSize() == 0 {
+	if w.getSize() == 0 {
 		return nil, nil
 	}
 	// The copies have no unused capacity.
-	index := &runIndex{
-		reference: w.index.reference, chunkSlots: slices.Clone(w.index.chunkSlots),
-		chunkOffsets: slices.Concat(w.index.chunkOffsets, []int64{w.getSize()}), windows: slices.Clone(w.index.windows),
-	}
+	index := &runIndex{reference: w.index.reference, pageSlots: slices.Clone(w.index.pageSlots), windows: slices.Clone(w.index.windows)}
 	start := len(w.buffer)
+	w.setChecksums(start)
 	index.reference.IndexOffset = w.getSize()
 	w.buffer = codec.AppendValue(w.buffer, index)
 	index.reference.Size, index.reference.IndexChecksum = w.getSize(), xxh3.Hash(w.buffer[start:])
-	if err := w.writeBuffer(); err != nil {
+	if err := w.writeBuffer(len(w.buffer)); err != nil {
 		return nil, err
 	}
 	if err := w.pace.flushBurst(w.file); err != nil {

@@ -58,28 +58,35 @@ func AppendBlock(dst []byte, block Block) []byte {
 	return append(dst, block.Ranges...)
 }
 
-// ParseBlock decodes and validates the first block in data. The result aliases data.
-func ParseBlock(data []byte) (block Block, rest []byte, err error) {
+// SplitBlock is ParseBlock for data that was validated before. It returns false unless data starts with a complete block.
+func SplitBlock(data []byte) (block Block, rest []byte, isComplete bool) {
 	index, indexSize := binary.Uvarint(data)
 	if indexSize <= 0 || len(data) < indexSize+checksumSize {
-		return Block{}, nil, fmt.Errorf("%w: no header in %d bytes", ErrMalformed, len(data))
+		return Block{}, nil, false
 	}
 	checksum := binary.LittleEndian.Uint64(data[indexSize:])
 	data = data[indexSize+checksumSize:]
 	rangesSize, prefixSize := binary.Uvarint(data)
 	if prefixSize <= 0 || rangesSize > uint64(len(data)-prefixSize) {
-		return Block{}, nil, fmt.Errorf("%w: block %d has %d bytes of ranges, but %d bytes remain",
-			ErrMalformed, index, rangesSize, len(data))
+		return Block{}, nil, false
 	}
 	data = data[prefixSize:]
-	block = Block{Index: index, Checksum: checksum, Ranges: data[:rangesSize:rangesSize]}
+	return Block{Index: index, Checksum: checksum, Ranges: data[:rangesSize:rangesSize]}, data[rangesSize:], true
+}
+
+// ParseBlock decodes and validates the first block in data. The result aliases data.
+func ParseBlock(data []byte) (block Block, rest []byte, err error) {
+	block, rest, isComplete := SplitBlock(data)
+	if !isComplete {
+		return Block{}, nil, fmt.Errorf("%w: no complete block in %d bytes", ErrMalformed, len(data))
+	}
 	decoder := rangeDecoder{remaining: block.Ranges}
 	for len(decoder.remaining) > 0 {
 		if !decoder.decodeRange() {
-			return Block{}, nil, fmt.Errorf("%w: block %d has an invalid range after offset %d", ErrMalformed, index, decoder.end)
+			return Block{}, nil, fmt.Errorf("%w: block %d has an invalid range after offset %d", ErrMalformed, block.Index, decoder.end)
 		}
 	}
-	return block, data[rangesSize:], nil
+	return block, rest, nil
 }
 
 // Apply writes the ranges into content, which must be one block long.
