@@ -80,6 +80,9 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	}
 	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.hints.GetCounters(), n.repairer.GetCounters())
 	report.StoredGroupCount = uint32(len(n.repairer.ListStoredGroups()))
+	if !n.shards.IsRecovered() {
+		report.StoredGroupCount++ // 0 would say that the node can be removed.
+	}
 	if includesGroups {
 		report.Groups = n.reportGroups(clusterMap)
 	}

@@ -20,6 +20,9 @@ import (
 // RecordCounter is the name of a node's count of commit records.
 const RecordCounter = "appended_records"
 
+// diskstatsSectorSize is the unit of /proc/diskstats on every device.
+const diskstatsSectorSize = 512
+
 // Counters maps names to values.
 type Counters map[string]float64
 
@@ -139,6 +142,9 @@ func sampleMachine() Counters {
 			if _, err := os.Stat(filepath.Join("/sys/block", device.DeviceName, "device")); err == nil {
 				counters["disk_reads"] += float64(device.ReadIOs)
 				counters["disk_writes"] += float64(device.WriteIOs)
+				counters["disk_flushes"] += float64(device.FlushRequestsCompleted)
+				counters["disk_read_bytes"] += float64(device.ReadSectors * diskstatsSectorSize)
+				counters["disk_written_bytes"] += float64(device.WriteSectors * diskstatsSectorSize)
 			}
 		}
 	}
