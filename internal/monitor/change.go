@@ -82,7 +82,7 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
-			if isNewProcess := applyHeartbeat(editor, request); c.recordOldDisk(editor, request) || isNewProcess {
+			if isNewProcess := c.applyHeartbeat(editor, request); c.recordOldDisk(editor, request) || isNewProcess {
 				bootedNodes[request.Report.Node] = true
 			}
 		case *wire.DrainNode:
@@ -110,7 +110,7 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 }
 
 // applyHeartbeat adds or updates the node's row, and reports whether it registers a new process.
-func applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
+func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
 	row := placement.Node{
 		ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, HostLabel: heartbeat.HostLabel, State: placement.NodeLost,
 	}
@@ -121,8 +121,12 @@ func applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
 		editor.SetNode(row)
 		return false
 	}
+	isNewProcess := !row.IsInitialized || row.BootID != heartbeat.Report.BootID
+	if isNewProcess {
+		row.BootVersion, row.PreviousBootVersion = c.base.Version+1, row.BootVersion
+	}
 	editor.SetNode(registerNode(row, heartbeat))
-	return !row.IsInitialized || row.BootID != heartbeat.Report.BootID
+	return isNewProcess
 }
 
 func drainNode(editor *placement.Editor, request *wire.DrainNode) error {

@@ -20,19 +20,21 @@ const (
 // catchUpGroup copies everything that a quorum with this node can have
 // acknowledged before row.Generation, and then makes the node a voter. A source
 // answers only once it has that generation, and so rejects the older ones.
+//
+// With too few sources, a node whose disk is proven complete resumes as the voter that its previous process was.
 func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) error {
-	knowsLeases, err := n.copySources(clusterMap, row, false)
+	generation, knowsLeases, err := n.copySources(clusterMap, row, false)
 	if errors.Is(err, wire.StatusCorrupt) {
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
-		knowsLeases, err = n.copySources(clusterMap, row, true)
+		generation, knowsLeases, err = n.copySources(clusterMap, row, true)
 	}
 	if err == nil {
-		err = n.beginIncarnation(row.Generation)
+		err = n.beginIncarnation(generation)
 	}
 	if err != nil {
 		return err
 	}
-	sequence, err := n.setCatchUpGeneration(row.Index, row.Generation)
+	sequence, err := n.setCatchUpGeneration(row.Index, generation)
 	if err == nil {
 		err = n.locks.WaitDurable(sequence)
 	}
@@ -47,23 +49,27 @@ func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) err
 		g.leases = nil
 		g.AssumeLeases(n.options.Clock() + clusterMap.LeaseDuration)
 	}
-	g.FinishCatchUp(row.Generation, n.options.Clock())
+	g.FinishCatchUp(generation, n.options.Clock())
 	channels.Notify(n.heartbeatRequest)
 	return nil
 }
 
-// copySources copies the databases of enough sources. knowsLeases says that they have reported every valid lease.
-func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (knowsLeases bool, err error) {
+// copySources copies the databases of enough sources. The node then has all that the group
+// has acknowledged before generation. knowsLeases says that the sources have reported every valid lease.
+func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (generation uint64, knowsLeases bool, err error) {
 	request := wire.ListLocks{Group: row.Index, Generation: row.Generation}
 	slots := n.acquireSourceSlot(row)
-	firstPages, err := n.chooseSources(clusterMap, &request, awaitsAll)
+	firstPages, isResuming, err := n.chooseSources(clusterMap, &request, awaitsAll)
 	<-slots
 	if err != nil {
-		return false, err
+		return 0, false, err
+	}
+	if generation = row.Generation; isResuming {
+		generation = n.locks.GetCatchUpGeneration(row.Index)
 	}
 	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
 	err = n.copyDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
-	return countMissingVoters(row, firstPages) == 0, err
+	return generation, !isResuming && countMissingVoters(row, firstPages) == 0, err
 }
 
 // acquireSourceSlot returns the channel in which it has taken a slot. A group with too few sources that are

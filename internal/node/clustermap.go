@@ -95,7 +95,8 @@ func (n *Node) installMap(update *placement.Update) error {
 		return err
 	}
 	n.clusterMap.Store(clusterMap)
-	if self := clusterMap.GetNode(n.options.ID); self != nil && self.BootID == n.bootID {
+	if self := clusterMap.GetNode(n.options.ID); self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
+		n.beginWatermark(self)
 		n.isRegistered.Store(true)
 	}
 	channels.Notify(n.mapChanged)

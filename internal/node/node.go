@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
@@ -41,6 +42,8 @@ type Options struct {
 	Network    transport.Network
 	Clock      clock.Clock
 	Monitors   []transport.Endpoint
+	// WatermarkMemory is the memory that the node's previous process has used, if the machine still has it. It may be nil.
+	WatermarkMemory *WatermarkMemory
 	// Seed determines the boot ID. It must differ between processes, restarts included.
 	Seed uint64
 	// SegmentSize is the size of a log file in bytes. 0 selects the default.
@@ -88,6 +91,9 @@ type Node struct {
 	mapBackup        *placement.Map
 	mapBackupRequest chan struct{}
 
+	// storedWatermark is the one that the disk held at the start.
+	storedWatermark catchup.Watermark
+
 	// isInitialized is wire.NodeReport.IsInitialized.
 	isInitialized atomic.Bool
 	// isRegistered is set once clusterMap is at or above the version that registered bootID.
@@ -115,6 +121,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no monitor is configured")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.WatermarkMemory = cmp.Or(options.WatermarkMemory, new(WatermarkMemory))
 	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
@@ -142,6 +149,9 @@ func Start(options Options) (*Node, error) {
 	}
 	if n.witness.records, err = readWitnessFile(options.FileSystem); err != nil {
 		options.Logger.Warn("ignoring the stored disk positions of other nodes", "error", err)
+	}
+	if n.storedWatermark, err = readWatermarkFile(options.FileSystem); err != nil {
+		options.Logger.Warn("ignoring the stored watermark", "error", err)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.admission.MaxWait, n.admission.StartGoroutine = servertiming.MaxAdmissionWait, n.startTask
@@ -173,6 +183,9 @@ func (n *Node) Close() error {
 	n.mutex.Unlock()
 	n.tasks.Wait()
 	err := n.locks.Close()
+	if err == nil {
+		n.saveWatermark()
+	}
 	if n.shards != nil {
 		err = errors.Join(err, n.shards.Close(), n.hints.Close())
 	}

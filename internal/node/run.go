@@ -61,6 +61,13 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },
 	}
+	memory, unmapMemory, err := mapWatermarkMemory(sharedMemoryDirectory, configuration.DataDirectory, identity{diskFormatVersion, clusterID, options.ID})
+	if err != nil {
+		logger.Warn("no watermark in memory: after a crash, this node cannot prove that its disk is complete", "error", err)
+	} else {
+		options.WatermarkMemory = memory
+		defer func() { err = errors.Join(err, unmapMemory()) }()
+	}
 	n, err := Start(options)
 	if err != nil {
 		return err

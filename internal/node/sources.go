@@ -14,8 +14,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// chooseSources returns the responses to request of enough other members.
-func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) ([]fanout.Response, error) {
+// chooseSources returns the responses to request of enough other members. isResuming says that they suffice only for catchup.Quorum.CanResume.
+func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) (sources []fanout.Response, isResuming bool, err error) {
 	row := clusterMap.Groups[request.Group]
 	quorum := catchup.Quorum{Map: clusterMap, Row: row, Self: n.options.ID, HasOwnCopy: func() bool {
 		return n.locks.GetCatchUpGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
@@ -25,24 +25,28 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	quorum.FollowsAcceptance = n.followsAcceptance(clusterMap, row)
+	quorum.HasProvenCopy = !n.isVoter(row.Index) && n.hasProvenCopy(clusterMap, row)
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(clusterMap, collector)
 		answers = classifyResponses(collector)
 	}
 	selected := quorum.SelectSources(answers)
-	sources := slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool { return !slices.Contains(selected, response.Node) })
 	var awaited []placement.NodeID
-	var err error
-	if requiredCount := quorum.CountRequiredSources(answers); len(sources) < requiredCount {
+	switch requiredCount := quorum.CountRequiredSources(answers); {
+	case len(selected) >= requiredCount:
+		sources = slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool { return !slices.Contains(selected, response.Node) })
+	case quorum.CanResume(answers):
+		sources, isResuming = collector.Successes, true
+	default:
 		awaited = slices.DeleteFunc(candidates, func(node placement.NodeID) bool { return answers[node].HasCopy() })
-		err = &fanout.ShortfallError{SuccessCount: len(sources), RequiredCount: requiredCount, Failures: collector.Failures}
+		err = &fanout.ShortfallError{SuccessCount: len(selected), RequiredCount: requiredCount, Failures: collector.Failures}
 	}
 	g := &n.groups[row.Index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.awaitedNodes = awaited
-	return sources, err
+	return sources, isResuming, err
 }
 
 func classifyResponses(collector *fanout.Collector) catchup.Answers {

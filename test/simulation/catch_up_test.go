@@ -20,7 +20,7 @@ func TestRegressionSilentSourcesDelayNoOtherGroup(t *testing.T) {
 			return simnet.Deliver
 		})
 		time.Sleep(10 * time.Second)
-		restarted.killProcess()
+		restarted.cutPower() // Without a watermark it needs three sources.
 		restarted.startProcess()
 		time.Sleep(2 * time.Second)
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -85,7 +86,7 @@ func listMutations() []mutation {
 
 func TestMutations(t *testing.T) {
 	t.Parallel()
-	for _, removed := range append(listMutations(), listMoveMutations()...) {
+	for _, removed := range slices.Concat(listMutations(), listMoveMutations(), listWatermarkMutations()) {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := buildWorker(t, false, removed.patch).runTests(t.Context(), "^"+removed.test+"$")

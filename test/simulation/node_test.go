@@ -35,6 +35,8 @@ type nodeHost struct {
 	mutex  sync.Mutex
 	random generator
 	disk   *memdisk.FileSystem
+	// memory outlives a process, but not a power loss.
+	memory *node.WatermarkMemory
 	// process is nil while the node is stopped, and node also while it starts.
 	process *process
 	node    *node.Node
@@ -49,7 +51,7 @@ type nodeHost struct {
 
 func newNodeHost(c *cluster, id placement.NodeID, random generator) *nodeHost {
 	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random, diskVersion: 1}
-	h.disk = h.createDisk()
+	h.disk, h.memory = h.createDisk(), new(node.WatermarkMemory)
 	return h
 }
 
@@ -76,6 +78,7 @@ func (h *nodeHost) startProcess() {
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
 		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
 	}
+	options.WatermarkMemory = h.memory
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
 	diskVersion := h.diskVersion
@@ -137,10 +140,17 @@ func (h *nodeHost) stopProcess(replace func(*memdisk.FileSystem) *memdisk.FileSy
 		h.process.killProcess()
 	}
 	h.process, h.node, h.disk = nil, nil, replace(h.disk)
+	h.memory = h.memory.Clone() // The goroutines of a killed process still run for a while.
 }
 
 func (h *nodeHost) killProcess() { h.stopProcess((*memdisk.FileSystem).Kill) }
-func (h *nodeHost) cutPower()    { h.stopProcess((*memdisk.FileSystem).Crash) }
+
+func (h *nodeHost) cutPower() {
+	h.stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
+		h.memory = new(node.WatermarkMemory)
+		return previous.Crash()
+	})
+}
 
 // replaceDisk stops the node and gives it a copy of snapshot, or an empty disk if that is nil.
 func (h *nodeHost) replaceDisk(snapshot *memdisk.FileSystem) {

@@ -211,11 +211,6 @@ func (s *scenario) restoreAtRandom(random generator) {
 	}
 	for _, letter := range startOrder {
 		s.getMember(letter).startProcess()
-		reader := s.startLimitedClient(memberLetters)
-		if opened, err := reader.openSession(s.model, quorum.OpenOptions{}); err == nil {
-			s.requireEqual("state after the restore of "+oldMembers, opened.state, owner.state)
-			_ = opened.verifyContent() // A shard may be unavailable. Wrong bytes fail the run.
-		}
-		reader.killProcess()
+		s.verifyIfAvailable("state after the restore of "+oldMembers, owner)
 	}
 }

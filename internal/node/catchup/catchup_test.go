@@ -118,3 +118,23 @@ func TestCopiesWithoutCorruptOnes(t *testing.T) {
 		require.Equal(t, test.expected, test.copies.IsSufficientWithout(test.corruptIndexes), "%+v", test)
 	}
 }
+
+func TestResumption(t *testing.T) {
+	proveCopy := func(q *Quorum) { q.HasProvenCopy = true }
+	for name, test := range map[string]struct {
+		quorum                  *Quorum
+		answers                 string
+		canResume, awaitsAnswer bool
+	}{
+		"no proof":                {createQuorum(), "VVFF", false, false},
+		"two failures":            {createQuorum(proveCopy), "VRFF", true, false},
+		"one source":              {createQuorum(proveCopy), "VBFF", false, false},
+		"pending node is up":      {createQuorum(proveCopy), "VVF.", true, true},
+		"pending node is down":    {createQuorum(proveCopy, stopNode5), "VVF.", true, false},
+		"third source is unready": {createQuorum(proveCopy), "VVNF", false, false},
+		"accepted disk":           {createQuorum(proveCopy, acceptOldDisk), "VVFF", false, false},
+	} {
+		require.Equal(t, test.canResume, test.quorum.CanResume(parseAnswers(test.answers)), name)
+		require.Equal(t, test.awaitsAnswer, test.quorum.AwaitsAnswer(parseAnswers(test.answers), false), name)
+	}
+}

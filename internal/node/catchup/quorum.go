@@ -40,6 +40,8 @@ type Quorum struct {
 	FollowsAcceptance bool
 	// HasOwnCopy reports whether the disk of Self has a copy that is not known to be old. An answer can change that.
 	HasOwnCopy func() bool
+	// HasProvenCopy says that Self has restarted, and that a Watermark proves that its disk has all that it has acknowledged in Row.
+	HasProvenCopy bool
 }
 
 // ListCandidates returns the nodes to ask, and how many of their copies intersect every quorum although one is old.
@@ -105,7 +107,20 @@ func (q *Quorum) AwaitsAnswer(answers Answers, awaitsAll bool) bool {
 	if pendingCount == 0 || pendingCount <= downCount && len(q.selectCandidates(answers, NotReady)) > 0 {
 		return false
 	}
+	if !awaitsAll && q.CanResume(answers) && CountUpNodes(q.Map, q.selectCandidates(answers, Pending)) == 0 {
+		return false
+	}
 	return awaitsAll || len(q.SelectSources(answers)) < int(q.Row.SourceCount) || q.lacksMember(answers)
+}
+
+// CanResume reports whether Self may vote without the required sources. With a proven copy it equals a process
+// that has only paused, but for its leases. Its own locks and those of the sources include every lease of a majority.
+//
+// A node that is up and not ready will soon allow a catch-up, which also finds out when the leases end.
+func (q *Quorum) CanResume(answers Answers) bool {
+	members := slices.DeleteFunc(ListOtherMembers(q.Row, q.Self), func(node placement.NodeID) bool { return !answers[node].HasCopy() })
+	return q.HasProvenCopy && !q.FollowsAcceptance && CountMissingVoters(q.Row, 1+len(members)) == 0 &&
+		CountUpNodes(q.Map, q.selectCandidates(answers, NotReady)) == 0
 }
 
 // CountRequiredSources returns how many nodes SelectSources must return for the catch-up to proceed.

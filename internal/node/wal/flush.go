@@ -133,6 +133,8 @@ func (l *Log) writePending() (isDeferred bool) {
 	l.flushing = nil
 	if err == nil {
 		l.durableEnd = current.getEnd()
+		l.updateMirrorLocked()
+		l.flushLatencies.AddSample(latency)
 		l.statistics.FlushCount++
 		l.statistics.WrittenBytes += alignUp(uint64(len(current.data)), l.sectorSize)
 		l.statistics.FlushLatency += (latency - l.statistics.FlushLatency) / latencySampleCount

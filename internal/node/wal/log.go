@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
 )
 
 var (
@@ -126,6 +128,8 @@ type Log struct {
 	start, end, durableEnd uint64
 	// position is that of the saved manifest.
 	position Position
+	// mirror is the argument of SetMirror, or nil.
+	mirror *PositionMirror
 	// pending receives appends while flushing, if it is not nil, is being written.
 	pending, flushing *batch
 	freeBatches       []*batch
@@ -151,6 +155,8 @@ type Log struct {
 	cut, liveBytesBeforeCut uint64
 	statistics              Statistics
 	flushTime               time.Time
+
+	flushLatencies latency.Histogram
 }
 
 // IsDamaged reports whether Open found that durable entries may be lost. Later
@@ -179,6 +185,9 @@ func (l *Log) GetStatistics() Statistics {
 	}
 	return statistics
 }
+
+// GetFlushLatencies returns the durations of the flushes since Open.
+func (l *Log) GetFlushLatencies() latency.Distribution { return l.flushLatencies.GetDistribution() }
 
 // Close flushes the log and closes its files. It returns the error that stopped the log, if there was one.
 func (l *Log) Close() error {

@@ -38,6 +38,7 @@ func (l *Log) saveIncarnation(incarnation uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.position = l.manifestPosition
+	l.updateMirrorLocked()
 	return nil
 }
 

@@ -55,6 +55,8 @@ type Node struct {
 	// registered it raised the generation of each of the node's groups.
 	BootID  uint64
 	OldDisk OldDisk
+	// BootVersion is the map version that registered BootID, and PreviousBootVersion that of the registration before, or 0.
+	BootVersion, PreviousBootVersion uint64
 	// HostLabel is the operator's name for the node's host, if any, and MachineID identifies
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
@@ -68,6 +70,8 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeString(c, &n.HostLabel)
 		codec.CodeFixed64(c, &n.MachineID)
 		n.OldDisk.CodeFields(c)
+		codec.CodeInteger(c, &n.BootVersion)
+		codec.CodeInteger(c, &n.PreviousBootVersion)
 	})
 }
 
