@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -12,13 +13,15 @@ import (
 // of wire.Renew and wire.ListLocks check each name themselves.
 func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 	switch request := request.(type) {
+	case *wire.WriteShard:
+		return cmp.Or(authorizeName(peer, request.Name), authorizeName(peer, cmp.Or(request.Part.Source.Name, request.Name)))
 	case interface{ GetRoute() *wire.Route }:
 		return authorizeName(peer, request.GetRoute().Name)
 	case *wire.GetInventory, *wire.RepairGroup:
 		if peer.Role != transport.RoleMonitor {
 			return fmt.Errorf("%w: %T needs a monitor certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}
-	case *wire.ListShards, *wire.ReadChanges, *wire.ReadHint:
+	case *wire.ListShards, *wire.ReadChanges, *wire.ListRelatives, *wire.ReadHint:
 		if peer.Role != transport.RoleAdmin && peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}

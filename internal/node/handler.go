@@ -104,6 +104,10 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.writeHint(request)
 	case *wire.ReadHint:
 		return n.hints.ReadHint(request)
+	case *wire.ListRelatives:
+		return n.shards.ListRelatives(shardstore.Key{Name: request.Name, Shard: request.Shard}), nil
+	case *wire.MeasureSnapshots:
+		return &wire.SnapshotSpace{Size: n.shards.MeasureSnapshots(shardstore.Key{Name: request.Name, Shard: request.Shard})}, nil
 	case *wire.ReadChanges:
 		return n.shards.ReadChanges(request)
 	case *wire.GetInventory:

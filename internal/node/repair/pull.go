@@ -64,7 +64,12 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 }
 
 func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
-	transfer, isComplete := r.store.StartTransfer(key), false
+	transfer, finish, err := r.startTransfer(ctx, key, source)
+	if err != nil {
+		return err
+	}
+	defer finish()
+	isComplete := false
 	storePage := func(page *wire.ChangePage) error {
 		if !acceptsLostBlocks {
 			if err := checkNoLostBlock(page); err != nil {

@@ -72,6 +72,7 @@ type Repairer struct {
 	random *rand.Rand
 	// Full copies have their own workers, so that they cannot delay short repairs.
 	shortQueue, copyQueue *taskQueue
+	families              familyLocks
 
 	// isInspected is set at the end of inspectShards.
 	isInspected atomic.Bool

@@ -40,7 +40,7 @@ func (s *Store) getPointReadFile(shard *shard, mode readMode) *shardFile {
 	file := *cached
 	file.isCachedOnly = mode == readCachedOnly
 	// The first check detects a deletion or a rename over the file, the second a copy into it.
-	if file.IsLinked() && file.verifyHeader(&shard.header) == nil {
+	if file.IsLinked() && file.verifyHeader(shard.header.FileGeneration) == nil {
 		return &file
 	}
 	if mode == readPoint {

@@ -10,7 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// An entry has a manifest, and the later version, only if its shard has run files.
+// An entry has a manifest, and the later version, only if its shard has run files or has taken part in a fork.
 const (
 	entryFormatVersion         = 1
 	manifestEntryFormatVersion = 2
@@ -32,6 +32,9 @@ type header struct {
 	FileExtent slot
 	IsDropped  bool
 	RunFiles   manifest
+	// FileID is part of the name of the shard file, unless it is 0.
+	FileID uint64
+	Image  *image
 }
 
 // entry is the only type of log entry. Each one repeats the whole header, so
@@ -48,7 +51,7 @@ type entry struct {
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
-	if !e.RunFiles.isEmpty() {
+	if !e.RunFiles.isEmpty() || e.FileID != 0 {
 		formatVersion = manifestEntryFormatVersion
 	}
 	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion && formatVersion != manifestEntryFormatVersion {
@@ -68,6 +71,8 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &e.IsDropped)
 	if formatVersion == manifestEntryFormatVersion {
 		e.RunFiles.CodeFields(c)
+		codec.CodeInteger(c, &e.FileID)
+		codeImageReference(c, &e.Image)
 	}
 	codec.CodeInteger(c, &e.Stamp)
 	codec.CodeBytes(c, &e.Deltas)
@@ -84,7 +89,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	if record.FoldedSerial == record.Serial {
 		record.FoldedVersion = record.AppliedLSN
 	}
-	const maxFieldsSize = 192
+	const maxFieldsSize = 352
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
 	location, sequence, err := appendEntry(encoding)
 	for errors.Is(err, wal.ErrOverloaded) {
@@ -102,11 +107,14 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		// Deltas is the last field. Unlike the request's buffer, encoding has no other user.
 		added.deltas = encoding[len(encoding)-len(added.deltas):]
 	}
-	previousFiles := shard.header.RunFiles
+	previousFiles, previousImage := shard.header.RunFiles, shard.header.Image
 	for _, obsolete := range s.publishHeader(shard, record.header, added, location) {
 		s.log.Free(obsolete)
 	}
 	s.removeRunFiles(shard.key, previousFiles, next.RunFiles)
+	if previousImage != next.Image {
+		s.releaseImage(shard.key, previousImage, "")
+	}
 	return nil
 }
 
@@ -127,7 +135,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 			shard.runIndexes[level].Store(nil)
 		}
 	}
-	if next.FileExtent == 0 || next.RunFiles != shard.header.RunFiles {
+	if next.FileExtent == 0 || next.RunFiles != shard.header.RunFiles || next.Image != shard.header.Image {
 		shard.closePointReadFile() // An open file would keep its space after the removal.
 	}
 	next.Name = shard.key.Name

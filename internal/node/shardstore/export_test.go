@@ -20,7 +20,9 @@ func (s *Store) FoldLargeDeltas(key Key) error {
 // GetBlockLocation returns the file of a block, and the offsets of its content and table entry.
 func (s *Store) GetBlockLocation(key Key, block uint64) (path string, blockOffset, tableOffset int64) {
 	index := newShard(key, s.options.Layout).countSlots(block)
-	return s.getFilePath(key), getBlockOffset(index), getTableOffset(index)
+	shard, _ := s.getReadableShard(key)
+	state := shard.getHeader()
+	return s.getPath(state.getOwnFileName(key)), getBlockOffset(index), getTableOffset(index)
 }
 
 // ListRunPaths returns the paths of a shard's run files, oldest first.

@@ -71,7 +71,12 @@ func getFileName(key Key) string {
 
 func (s *Store) getPath(fileName string) string { return s.fileDirectory + "/" + fileName }
 
-func (s *Store) getFilePath(key Key) string { return s.getPath(getFileName(key)) }
+func (h *header) getOwnFileName(key Key) string {
+	if h.FileID == 0 {
+		return getFileName(key)
+	}
+	return fmt.Sprintf("%s.%x", getFileName(key), h.FileID)
+}
 
 func encodeFileHeader(path string, generation uint64) []byte {
 	data := binary.LittleEndian.AppendUint64(make([]byte, 0, fileHeaderSize), fileFormatVersion)
@@ -89,15 +94,20 @@ type shardFile struct {
 	isCachedOnly bool
 	// runFiles are opened and closed with the shard file.
 	runFiles [levelCount]runFile
+	// frozen is nil unless the shard has an image.
+	frozen *imageReader
 }
 
 // openFile opens and identifies the shard file and the run files that expected describes.
 func (s *Store) openFile(shard *shard, expected *header, flags disk.OpenFlags) (*shardFile, error) {
-	file, err := s.openExistingFile(s.getFilePath(shard.key), flags)
+	file, err := s.openExistingFile(s.getPath(expected.getOwnFileName(shard.key)), flags)
 	if err != nil {
 		return nil, err
 	}
-	err = file.verifyHeader(expected)
+	if expected.Image != nil {
+		file.frozen = &imageReader{store: s, image: expected.Image, flags: flags}
+	}
+	err = file.verifyHeader(expected.FileGeneration)
 	for level, reference := range expected.RunFiles {
 		if err == nil && reference.ID != 0 {
 			file.runFiles[level], err = s.openRunFile(shard, level, reference, flags)
@@ -121,13 +131,13 @@ func (s *Store) openExistingFile(path string, flags disk.OpenFlags) (*shardFile,
 }
 
 // verifyHeader reads f.generation.
-func (f *shardFile) verifyHeader(expected *header) error {
+func (f *shardFile) verifyHeader(minGeneration uint64) error {
 	data := make([]byte, fileHeaderSize)
 	f.readOrClear(data, 0)
 	f.generation = binary.LittleEndian.Uint64(data[8:])
-	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < expected.FileGeneration {
+	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < minGeneration {
 		return fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
-			errInvalidFile, f.path, data, fileFormatVersion, expected.FileGeneration)
+			errInvalidFile, f.path, data, fileFormatVersion, minGeneration)
 	}
 	return nil
 }
@@ -180,16 +190,24 @@ func (f *shardFile) writePieces(data []byte, offset int64) error {
 
 // trimSlots frees the slots from extent on.
 func (f *shardFile) trimSlots(extent slot) error {
-	if extent == 0 {
-		return f.Truncate(fileHeaderSize)
+	if size, err := f.GetSize(); err != nil || size <= getFileSize(extent) {
+		return err
 	}
-	return f.Truncate(getBlockOffset(extent-1) + blockSize)
+	return f.Truncate(getFileSize(extent))
+}
+
+func getFileSize(extent slot) int64 {
+	if extent == 0 {
+		return fileHeaderSize
+	}
+	return getBlockOffset(extent-1) + blockSize
 }
 
 // closeFile ignores errors, since every write that matters is followed by a flush. f may be nil.
 func (f *shardFile) closeFile() {
 	if f != nil {
 		_ = f.Close()
+		f.frozen.closeFiles()
 		for _, opened := range f.runFiles {
 			opened.file.closeFile()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -18,13 +19,17 @@ var errNotRetained = errors.New("cannot retain deltas")
 func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
-	mode := s.options.FoldMode
+	mode, fullDiskMode := s.options.FoldMode, FoldInPlace
+	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
+		// One small delta would otherwise copy a whole frozen window.
+		mode, fullDiskMode = FoldToRunFiles, FoldToRunFiles
+	}
 	if s.checkSpace() != nil {
-		mode = FoldInPlace
+		mode = fullDiskMode
 	}
 	err := s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
-	if errors.Is(err, errNotRetained) || mode != FoldInPlace && errors.Is(err, wire.StatusDiskFull) {
-		return s.foldShardLocked(ctx, shard, FoldInPlace, false)
+	if errors.Is(err, errNotRetained) || mode != fullDiskMode && errors.Is(err, wire.StatusDiskFull) {
+		return s.foldShardLocked(ctx, shard, fullDiskMode, false)
 	}
 	return err
 }
@@ -38,6 +43,9 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 	}
 	var retained slotSet
 	plan := planFold(mode, &folded, runs, extent)
+	if isNewFork := folded.Image != nil && folded.FoldedVersion == 0; isNewFork && plan.writesRunFile && folded.RunFiles.getEnd() <= extent {
+		plan.firstLevel = newerLevel // A snapshot never folds again, so its older run file can stay shared.
+	}
 	if retainsSmallDeltas && plan.firstLevel == levelCount {
 		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
 		runs = excludeSlots(runs, retained)
@@ -47,18 +55,19 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 	if err == nil && extent < folded.FileExtent {
 		err = s.truncateFile(shard, &folded, extent)
 	}
+	err = s.finishImage(shard, &folded, extent, err)
 
 	shard.writeLock.acquire()
 	defer shard.writeLock.release()
 	if err != nil {
-		s.removeRunFiles(shard.key, folded.RunFiles, shard.header.RunFiles)
+		s.discardFold(shard, &folded)
 		if errors.Is(err, errInvalidFile) {
 			return s.resetShard(shard, err)
 		}
 		return err
 	}
 	next := shard.header
-	next.RunFiles = folded.RunFiles
+	next.RunFiles, next.FileID, next.Image = folded.RunFiles, folded.FileID, folded.Image
 	next.FoldedSerial, next.FileGeneration, next.FileExtent = folded.Serial, folded.FileGeneration, min(folded.FileExtent, extent)
 	if len(retained) > 0 {
 		err = s.commitRetainedSlots(shard, next, retained)
@@ -68,16 +77,39 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 	}
 	// After any other error the entry may be durable.
 	if errors.Is(err, wal.ErrFull) {
-		s.removeRunFiles(shard.key, folded.RunFiles, shard.header.RunFiles)
+		s.discardFold(shard, &folded)
 	}
 	if err != nil {
 		return err
 	}
 	s.counters.folds.Add(1)
 	if extent == 0 && folded.FileExtent > 0 {
-		return s.removeFile(getFileName(shard.key))
+		return s.removeOwnFile(shard.key, &folded)
 	}
 	return nil
+}
+
+// finishImage cuts folded.Image off at extent, and retains and writes it if it is new. It returns foldErr unless that is nil.
+func (s *Store) finishImage(shard *shard, folded *header, extent slot, foldErr error) error {
+	current := shard.getHeader()
+	if current.Image == nil {
+		return foldErr
+	}
+	if folded.Image = folded.Image.keepWindows(getWindowsBelow(extent)); folded.Image == current.Image {
+		return foldErr
+	}
+	if s.references.retainImage(folded.Image); foldErr != nil {
+		return foldErr
+	}
+	return s.writeImage(shard.key, folded.Image, s.createFileID(&current))
+}
+
+// discardFold removes the new files of a fold that the log does not have. The caller holds writeLock.
+func (s *Store) discardFold(shard *shard, folded *header) {
+	s.removeRunFiles(shard.key, folded.RunFiles, shard.header.RunFiles)
+	if folded.Image != shard.header.Image {
+		s.releaseImage(shard.key, folded.Image, "")
+	}
 }
 
 // commitRetainedSlots ends a fold with one entry, which both drops the folded runs and adds the
@@ -108,7 +140,11 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	var file *shardFile
 	var err error
 	if isNew {
-		file, err = s.createFile(s.getFilePath(shard.key), state.FileGeneration)
+		// The choice is repeatable, so that the next attempt replaces what a failed one has left.
+		for s.references.isFrozen(state.getOwnFileName(shard.key)) {
+			state.FileID++
+		}
+		file, err = s.createFile(s.getPath(state.getOwnFileName(shard.key)), state.FileGeneration)
 	} else {
 		file, err = s.openFile(shard, state, disk.OpenRandom)
 	}
@@ -116,7 +152,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
 	}
 	defer file.closeFile()
-	noteTruncation(shard, file, state)
+	noteTruncation(shard, file, state.getOwnExtent())
 	openedGeneration := file.generation
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
@@ -133,6 +169,9 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	// Only a generation that this call wrote is known to be flushed. A killed process may have written openedGeneration.
 	if file.generation != openedGeneration {
 		state.FileGeneration = file.generation
+	}
+	if state.Image != nil {
+		state.Image = state.Image.keepWindows(new(big.Int).Not(&buffer.copiedWindows))
 	}
 	state.FileExtent = max(state.FileExtent, min(getRunsEnd(runs), end))
 	return nil
@@ -172,17 +211,12 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 
 // writeWindows writes every block below end with a delta that m does not take, and then a new generation. m may be nil.
 func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error {
-	write := func(data []byte, offset int64) error {
-		if err := pace.admitWrite(w.file, len(data)); err != nil {
-			return err
-		}
-		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
-		return w.file.writePieces(data, offset)
-	}
 	isModified, progress := false, s.trackFold(w.overlay)
 	defer progress.setProgress(0, end)
 	for next := w.findNextSlot(0); next < end; next = w.findNextSlot(w.end) {
-		progress.setProgress(next, end)
+		if progress.setProgress(next, end); w.file.findFrozenFile(next) != nil {
+			next -= next % windowSize
+		}
 		w.loadOverlay(getWindowSpan(next, end))
 		w.loadRunFiles()
 		if m != nil {
@@ -194,10 +228,7 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 			continue
 		}
 		isModified = true
-		w.selectBlocks(func(block *windowBlock) bool { return block.isOverlaid })
-		w.addPadding()
-		s.loadContent(w, w.getBuffer())
-		if err := w.storeContent(write); err != nil {
+		if err := s.writeWindow(w, pace); err != nil {
 			return err
 		}
 	}
@@ -216,6 +247,24 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 		return pace.flushBurst(w.file)
 	}
 	return s.checkFlush(w.file.Sync())
+}
+
+// writeWindow writes the blocks with a delta in w.deltas.
+func (s *Store) writeWindow(w *window, pace *pacer) error {
+	w.selectBlocks(func(block *windowBlock) bool { return block.isOverlaid })
+	if w.frozen == nil {
+		w.addPadding()
+	} else if err := w.prepareCopy(pace); err != nil {
+		return err
+	}
+	s.loadContent(w, w.getBuffer())
+	return w.storeContent(func(data []byte, offset int64) error {
+		if err := pace.admitWrite(w.file, len(data)); err != nil {
+			return err
+		}
+		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
+		return w.file.writePieces(data, offset)
+	})
 }
 
 // checkFlush reports a failed flush as fatal: the kernel may have dropped the dirty pages.

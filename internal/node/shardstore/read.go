@@ -181,6 +181,9 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	if err != nil {
 		return nil, err
 	}
+	if len(request.KnownChecksums) > 0 {
+		return s.readDifferences(shard, request)
+	}
 	page := &wire.ChangePage{}
 	next := shard.countSlots(request.FirstBlock)
 	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
@@ -192,8 +195,7 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 			s.loadContent(w, w.getBuffer())
 			blockCount += appendSelectedBlocks(page, w)
 		}
-		page.State, page.NextBlock = shard.header.ShardState, shard.getBlockIndex(next)
-		page.IsLastPage = next >= shard.countSlots(page.State.BlockCount)
+		shard.finishPage(page, next)
 		return nil
 	})
 	if err != nil {

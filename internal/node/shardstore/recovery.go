@@ -100,10 +100,15 @@ func (s *Store) reconcileShards() error {
 		return err
 	}
 	isReferenced := make([]bool, len(fileNames))
-	for _, shard := range s.collectShards(s.listKnownGroups()) {
+	shards := s.collectShards(s.listKnownGroups())
+	causes, err := s.recoverReferences(shards)
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards {
 		state := shard.header
 		shard.extent = shard.countSlots(state.BlockCount)
-		if cause := markReferencedFiles(shard, fileNames, isReferenced); cause != nil {
+		if cause := cmp.Or(causes[shard], markReferencedFiles(shard, fileNames, isReferenced)); cause != nil {
 			if err := s.resetShard(shard, cause); err != nil {
 				return err
 			}
@@ -131,7 +136,7 @@ func markReferencedFiles(shard *shard, fileNames []string, isReferenced []bool) 
 	if shard.header.FileExtent == 0 {
 		return nil
 	}
-	for _, name := range append(shard.header.RunFiles.listFileNames(shard.key, manifest{}), getFileName(shard.key)) {
+	for _, name := range shard.header.listFileNames(shard.key) {
 		fileIndex, isPresent := slices.BinarySearch(fileNames, name)
 		if !isPresent {
 			return fmt.Errorf("%w: %s is missing", errInvalidFile, name)
@@ -147,7 +152,9 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 		return nil
 	}
 	file, err := s.openFile(shard, &shard.header, 0)
-	file.closeFile()
+	if file.closeFile(); err == nil {
+		err = s.inspectFrozenFiles(shard)
+	}
 	if errors.Is(err, errInvalidFile) {
 		return s.resetShard(shard, err)
 	}
@@ -157,11 +164,11 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 // resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
 	next := shard.header
-	next.AppliedLSN, next.FileExtent, next.RunFiles = 0, 0, manifest{}
+	next.AppliedLSN, next.FileExtent, next.RunFiles, next.Image = 0, 0, manifest{}, nil
 	if err := s.lowerVersion(shard, next, cause); err != nil {
 		return err
 	}
-	return s.removeFile(getFileName(shard.key))
+	return s.removeOwnFile(shard.key, &next)
 }
 
 // lowerVersion commits next without the shard's runs, and requests repair. The caller holds writeLock.

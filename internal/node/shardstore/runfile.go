@@ -47,6 +47,16 @@ type runReference struct {
 	IndexChecksum uint64
 	// End is the end of the slots in the file. It is at most the header's FileExtent.
 	End slot
+	// SharedName is set for a file that a fork has taken from another shard. Stamp then replaces its stamps.
+	SharedName string
+	Stamp      uint64
+}
+
+func (r *runReference) getFileName(key Key) string {
+	if r.SharedName != "" {
+		return r.SharedName
+	}
+	return getRunFileName(key, r.ID)
 }
 
 // CodeFields implements codec.Value.
@@ -58,6 +68,9 @@ func (m *manifest) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &reference.IndexOffset)
 		codec.CodeFixed64(c, &reference.IndexChecksum)
 		codec.CodeInteger(c, &reference.End)
+		if codec.CodeString(c, &reference.SharedName); reference.SharedName != "" {
+			codec.CodeInteger(c, &reference.Stamp)
+		}
 	}
 }
 
@@ -69,7 +82,7 @@ func (m *manifest) getEnd() slot { return max(m[olderLevel].End, m[newerLevel].E
 func (m *manifest) listFileNames(key Key, excluded manifest) (names []string) {
 	for _, reference := range m {
 		if reference.ID != 0 && !slices.Contains(excluded[:], reference) {
-			names = append(names, getRunFileName(key, reference.ID))
+			names = append(names, reference.getFileName(key))
 		}
 	}
 	return names
@@ -156,7 +169,7 @@ type runFile struct {
 
 // openRunFile reads the file's index unless the shard has it in memory.
 func (s *Store) openRunFile(shard *shard, level int, reference runReference, flags disk.OpenFlags) (runFile, error) {
-	file, err := s.openExistingFile(s.getPath(getRunFileName(shard.key, reference.ID)), flags)
+	file, err := s.openExistingFile(s.getPath(reference.getFileName(shard.key)), flags)
 	if err != nil {
 		return runFile{}, err
 	}
@@ -185,6 +198,9 @@ func readRunIndex(file *shardFile, reference runReference) (*runIndex, error) {
 	if err := codec.DecodeValue(data, index); err != nil {
 		return nil, fmt.Errorf("decode the index of %s: %w", file.path, err)
 	}
+	for position := range index.windows {
+		index.windows[position].maxStamp = cmp.Or(reference.Stamp, index.windows[position].maxStamp)
+	}
 	return index, nil
 }
 
@@ -195,9 +211,12 @@ func (h *shard) evictRunIndexes() {
 	}
 }
 
-// removeRunFiles removes the files of obsolete that current lacks. The next Open removes any that remain.
+// removeRunFiles removes the files of obsolete that neither current nor another shard has. The next Open removes any that remain.
 func (s *Store) removeRunFiles(key Key, obsolete, current manifest) {
 	for _, name := range obsolete.listFileNames(key, current) {
+		if !s.references.releaseRunFile(name) {
+			continue
+		}
 		if err := s.removeFile(name); err != nil {
 			s.options.Logger.Warn("cannot remove an obsolete run file", "name", name, "error", err)
 		}

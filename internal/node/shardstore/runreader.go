@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -114,7 +115,7 @@ func (r *runReader) decodeRecords(deltas []overlayDelta, records []byte, blocks 
 		if index := slot(block.Index); !isComplete || index >= blocks.end {
 			return deltas
 		} else if index >= blocks.first {
-			deltas = append(deltas, overlayDelta{block, index, stamp})
+			deltas = append(deltas, overlayDelta{block, index, cmp.Or(r.index.reference.Stamp, stamp)})
 		}
 		records = rest
 	}

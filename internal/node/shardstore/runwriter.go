@@ -73,7 +73,7 @@ func (w *runWriter) writeBuffer(size int) (err error) {
 		return err
 	}
 	// The inputs of a merge keep their space until it ends, and the output can be larger than the whole reserve.
-	if err := w.store.checkSpaceForWrite(uint64(size)); err != nil {
+	if err := w.pace.checkSpace(uint64(size)); err != nil {
 		return err
 	}
 	w.store.counters.runWrittenBytes.Add(uint64(size))

@@ -81,6 +81,7 @@ type Store struct {
 	// replayedErasures collects the entries to erase until log is set.
 	replayedErasures []wal.Location
 	pins             pinTable
+	references       *fileReferences
 
 	diskCapacity int64
 	memoryBudget atomic.Int64
@@ -141,6 +142,7 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		diskCapacity:  int64(capacity),
 		fileDirectory: directory + "/files",
 		logDirectory:  directory + "/log",
+		references:    newFileReferences(),
 		foldSignal:    make(chan struct{}, 1),
 		repairSignal:  make(chan struct{}, 1),
 		urgentSignal:  make(chan struct{}, 1),

@@ -30,6 +30,8 @@ type Transfer struct {
 	// source is the peer's state in the first page. Blocks that the peer changes
 	// later are either copied or not, so they only raise MaxWrittenLSN.
 	source *wire.ShardState
+	// hasRelative says that AdoptRelative has filled the replica with the blocks of another shard.
+	hasRelative bool
 }
 
 // StartTransfer begins a transfer at the replica's current version.
@@ -41,6 +43,9 @@ func (s *Store) StartTransfer(key Key) *Transfer {
 // GetRequest returns the request for the next page.
 func (t *Transfer) GetRequest() *wire.ReadChanges {
 	request := t.request
+	if t.hasRelative {
+		request.KnownChecksums = t.listKnownChecksums()
+	}
 	return &request
 }
 
@@ -57,6 +62,9 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		return err
 	}
 	added, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
+	if added != nil && t.hasRelative {
+		added, err = s.reduceToDifferences(shard, added)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,9 +111,8 @@ func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
 
 // lockForPeer is lockShard for a write of blocks from page.
 func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
-	state := &page.State
-	if GetKey(state) != key || state.AppliedLSN > state.MaxWrittenLSN || state.MaxWrittenLSN > maxStamp || state.BlockCount > maxBlockCount {
-		return nil, fmt.Errorf("%w: page for %v has state %+v", wire.StatusInvalid, key, *state)
+	if err := validatePeerState(key, &page.State); err != nil {
+		return nil, err
 	}
 	if err := s.waitForMemory(len(page.Deltas)); err != nil {
 		return nil, err
@@ -114,11 +121,26 @@ func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current := shard.stream; current.nextIndex > 0 && time.Since(current.lastPartTime) < ownerStreamTimeout {
+	if err := shard.checkOwnerIsIdle(); err != nil {
 		shard.writeLock.release()
-		return nil, fmt.Errorf("%w: %v is receiving version %d from its owner", wire.StatusOutOfSequence, key, current.target)
+		return nil, err
 	}
 	return shard, nil
+}
+
+func validatePeerState(key Key, state *wire.ShardState) error {
+	if GetKey(state) != key || state.AppliedLSN > state.MaxWrittenLSN || state.MaxWrittenLSN > maxStamp || state.BlockCount > maxBlockCount {
+		return fmt.Errorf("%w: page for %v has state %+v", wire.StatusInvalid, key, *state)
+	}
+	return nil
+}
+
+// checkOwnerIsIdle refuses repair during an owner's batch. The caller holds writeLock.
+func (h *shard) checkOwnerIsIdle() error {
+	if h.stream.nextIndex > 0 && time.Since(h.stream.lastPartTime) < ownerStreamTimeout {
+		return fmt.Errorf("%w: %v is receiving version %d from its owner", wire.StatusOutOfSequence, h.key, h.header.MaxWrittenLSN)
+	}
+	return nil
 }
 
 // DropShard deletes a replica with its epoch, unless its version is above maxVersion.
@@ -129,7 +151,7 @@ func (s *Store) DropShard(key Key, maxVersion uint64) error {
 		}
 		s.dropPins(key)
 		// The file goes first: once the drop is published, a new replica can create the same path.
-		if err := s.removeFile(getFileName(key)); err != nil {
+		if err := s.removeOwnFile(key, &shard.header); err != nil {
 			return fmt.Errorf("remove the file of %v: %w", key, err)
 		}
 		tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}

@@ -2,10 +2,10 @@ package shardstore
 
 import "errors"
 
-// noteTruncation records that file ends before the blocks that state expects in it. A
+// noteTruncation records that file ends before the slot extent. A
 // write can extend the file again, after which only the checksums reveal the lost blocks.
-func noteTruncation(shard *shard, file *shardFile, state *header) {
-	if size, err := file.GetSize(); state.FileExtent > 0 && (err != nil || size < getBlockOffset(state.FileExtent-1)+blockSize) {
+func noteTruncation(shard *shard, file *shardFile, extent slot) {
+	if size, err := file.GetSize(); extent > 0 && (err != nil || size < getFileSize(extent)) {
 		shard.wasTruncated.Store(true)
 	}
 }
@@ -19,9 +19,10 @@ func (s *Store) InspectFile(key Key) (wasTruncated bool, err error) {
 	}
 	err = s.readSnapshot(shard, span{}, readOnce, func(w *window, _ span) error {
 		if w.file != nil {
-			noteTruncation(shard, w.file, &shard.header)
+			noteTruncation(shard, w.file, shard.header.getOwnExtent())
 		}
-		return nil
+		s.freeUnusedWindows(shard)
+		return s.inspectFrozenFiles(shard)
 	})
 	if errors.Is(err, errInvalidFile) && shard.getHeader().FileExtent == 0 {
 		return false, nil

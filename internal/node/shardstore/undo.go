@@ -109,9 +109,11 @@ func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
 	if err == nil && len(slots) > 0 {
 		err = s.checkSpaceForWrite(uint64(len(slots)) * blockSize)
 	}
-	for len(slots) > 0 && err == nil {
-		count, _ := slices.BinarySearch(slots, getWindowSpan(slots[0], maxBlockCount).end)
-		err, slots = s.saveWindow(shard, slots[:count]), slots[count:]
+	if err == nil {
+		err = s.visitStoredBlocks(shard, slots, func(index slot, block windowBlock, content []byte) error {
+			// A lost block keeps the checksum that it ought to have, and so stays lost.
+			return s.saveBlock(shard, index, block.checksum, content)
+		})
 	}
 	if err != nil {
 		s.options.Logger.Warn("the pins of a shard end early", "database", shard.key.Name, "shard", shard.key.Shard, "cause", err)
@@ -147,27 +149,6 @@ func (s *Store) listUnsavedSlots(shard *shard, next *header, added *run) (slots 
 	return slices.DeleteFunc(slots, func(index slot) bool {
 		return !slices.ContainsFunc(versions, func(version *pinnedVersion) bool { return version.needsSlot(shard, index) })
 	}), nil
-}
-
-// saveWindow saves the current content of ascending slots of one window.
-func (s *Store) saveWindow(shard *shard, slots []slot) error {
-	shard.mutex.RLock()
-	defer shard.mutex.RUnlock()
-	return s.readSnapshotLocked(shard, span{slots[0], slots[len(slots)-1] + 1}, readByPath, func(w *window, blocks span) error {
-		w.loadTable(blocks, func(*windowBlock) bool { return false })
-		for _, index := range slots {
-			w.blocks[index-w.first].isSelected = true
-		}
-		s.loadContent(w, w.getBuffer())
-		for _, index := range slots {
-			// A lost block keeps the checksum that it ought to have, and so stays lost.
-			offset := int(index - w.first)
-			if err := s.saveBlock(shard, index, w.blocks[offset].checksum, getBlockContent(w.buffer, offset)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 func (s *Store) saveBlock(shard *shard, index slot, checksum uint64, content []byte) error {

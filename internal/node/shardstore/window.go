@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"iter"
+	"math/big"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -38,7 +39,12 @@ type window struct {
 	// reportsDamage is false if a block that fails its checksum may be intact on disk.
 	reportsDamage bool
 
+	// copiedWindows has the frozen windows that a fold has written to the shard file.
+	copiedWindows big.Int
+
 	span
+	// frozen is the file that has the span, or nil for the shard file.
+	frozen *frozenFile
 	table  [blockSize]byte
 	blocks [windowSize]windowBlock
 	deltas []overlayDelta
@@ -54,7 +60,7 @@ type windowBlock struct {
 	isWhole bool
 	// isSelected is set by the user of the window to request the block's content.
 	isSelected bool
-	// isPadding requests the block's bytes in the file, unverified, to join two writes.
+	// isPadding requests the block's bytes in the file, unverified, to join two writes or to copy a frozen window.
 	isPadding bool
 	// isLost says that the block is selected and fails its checksum.
 	isLost bool
@@ -72,7 +78,8 @@ func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas
 }
 
 func (s *Store) returnWindow(w *window) {
-	w.shard, w.file, w.overlay = nil, nil, nil
+	w.shard, w.file, w.overlay, w.frozen = nil, nil, nil, nil
+	w.copiedWindows.SetUint64(0)
 	w.excludeLevels(levelCount)
 	clear(w.deltas)
 	s.windows.Put(w)
@@ -130,6 +137,7 @@ func (w *window) loadChanges(blocks span, since uint64) {
 func (w *window) loadOverlay(blocks span) {
 	clear(w.deltas)
 	w.span, w.deltas = blocks, w.overlay.consumeDeltas(w.deltas[:0], blocks.end)
+	w.frozen = w.file.findFrozenFile(blocks.first)
 }
 
 // loadRunFiles inserts the deltas of the run files before w.deltas.
@@ -150,7 +158,7 @@ func (w *window) selectBlocks(predicate func(*windowBlock) bool) {
 		block.isOverlaid, block.isWhole = true, block.isWhole || change.IsWhole()
 	}
 	if slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return !block.isOverlaid }) {
-		w.file.readOrClear(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+		w.readTable()
 	}
 	for index := range w.getSize() {
 		block := &w.blocks[index]
@@ -170,7 +178,7 @@ func selectAll(*windowBlock) bool { return true }
 func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	needsRead := func(block *windowBlock) bool { return block.isSelected && !block.isWhole || block.isPadding }
 	for first, end := range w.findRanges(needsRead) {
-		w.file.readOrClear(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
+		w.readStored(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
 	}
 	for _, change := range w.deltas {
 		if index := int(change.slot - w.first); w.blocks[index].isSelected {
@@ -203,7 +211,7 @@ func (w *window) addPadding() {
 // storeContent writes the selected blocks with their padding, and then the table.
 // A lost block keeps the checksum that it ought to have, and so stays lost.
 func (w *window) storeContent(write func(data []byte, offset int64) error) error {
-	for first, end := range w.findRanges(isSelected) {
+	for first, end := range w.findRanges(func(block *windowBlock) bool { return block.isSelected || block.isPadding }) {
 		if err := write(w.buffer[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))); err != nil {
 			return err
 		}

@@ -42,6 +42,9 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if part.Base == 0 && part.BlockCount > 0 {
 		s.removeDeletedContent(Key{name, index})
 	}
+	if part.Source.Name != "" && part.Index == 0 {
+		return s.forkPart(Key{name, index}, epoch, part)
+	}
 	if err := s.waitForMemory(len(part.Deltas)); err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
 // stream, whose blocks added may overwrite.
 func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount uint64) error {
 	if added != nil {
-		if shard.countSlots(targetBlockCount) > shard.countSlots(shard.header.BlockCount) {
+		if shard.countSlots(targetBlockCount) > shard.countSlots(shard.header.BlockCount) || shard.header.Image != nil {
 			if err := s.checkSpace(); err != nil {
 				return err
 			}
@@ -134,12 +137,13 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 
 // splitBulk separates the blocks that can be written in place at once: those
 // beyond the current version, which a torn write cannot damage, and beyond all
-// deltas in memory or in run files, which would hide them. bulk is nil if there are too few.
+// deltas in memory or in run files, which would hide them, and beyond all frozen windows. bulk is nil if there are too few.
 func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
 	if added == nil || len(added.index) < s.options.BulkBlockCount {
 		return added, nil
 	}
-	tail := added.findElements(max(shard.countSlots(shard.header.BlockCount), getRunsEnd(shard.runs), shard.header.RunFiles.getEnd()))
+	state := &shard.header
+	tail := added.findElements(max(shard.countSlots(state.BlockCount), getRunsEnd(shard.runs), state.RunFiles.getEnd(), state.Image.getEnd()))
 	if len(tail) < s.options.BulkBlockCount {
 		return added, nil
 	}

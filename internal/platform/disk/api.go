@@ -67,6 +67,8 @@ type File interface {
 	Truncate(size int64) error
 	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.
 	Allocate(size int64) error
+	// PunchHole frees the space of a range, which then reads as zeros. It does not change the size.
+	PunchHole(offset, size int64) error
 	// Sync makes the content and the size durable.
 	Sync() error
 }

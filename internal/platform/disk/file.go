@@ -26,6 +26,12 @@ func (f osFile) Allocate(size int64) error {
 	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 }
 
+func (f osFile) PunchHole(offset, size int64) error {
+	return f.callWithDescriptor("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+	})
+}
+
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 func (f osFile) IsLinked() bool {

@@ -42,6 +42,9 @@ type ShardPart struct {
 	BlockCount uint64
 	// Deltas is a sequence of block deltas in ascending block order; see package delta.
 	Deltas []byte
+	// Source, if set, makes the replica start from a pinned version of another shard instead of Base, and share
+	// its files. The first part then has no deltas and is not the last.
+	Source ForkSource
 }
 
 // CodeFields implements codec.Value.
@@ -52,6 +55,7 @@ func (s *ShardPart) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &s.Index)
 	codec.CodeBool(c, &s.IsLast)
 	codec.CodeInteger(c, &s.BlockCount)
+	s.Source.CodeFields(c)
 	codec.CodeBytes(c, &s.Deltas)
 }
 
@@ -187,6 +191,9 @@ type ReadChanges struct {
 	Shard      placement.ShardIndex
 	Since      uint64
 	FirstBlock uint64
+	// KnownChecksums, unless it is empty, has those of the sender's blocks from FirstBlock on, or 0
+	// for none. The page then covers at most these blocks, and holds the ones that differ.
+	KnownChecksums []uint64
 }
 
 // CodeFields implements codec.Value.
@@ -195,6 +202,7 @@ func (r *ReadChanges) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.Shard)
 	codec.CodeInteger(c, &r.Since)
 	codec.CodeInteger(c, &r.FirstBlock)
+	codec.CodeSlice(c, &r.KnownChecksums, codec.CodeFixed64)
 }
 
 // GetType implements Message.

@@ -18,9 +18,13 @@ type page [pageSize]byte
 type content struct {
 	size  int64
 	pages map[int64]*page
+	// holes has the pages below size that take no space.
+	holes map[int64]bool
 }
 
-func (c *content) cloneContent() content { return content{size: c.size, pages: maps.Clone(c.pages)} }
+func (c *content) cloneContent() content {
+	return content{size: c.size, pages: maps.Clone(c.pages), holes: maps.Clone(c.holes)}
+}
 
 func (c *content) getPage(index int64) (result page) {
 	if stored := c.pages[index]; stored != nil {
@@ -70,6 +74,7 @@ func (c *content) setSize(size int64) {
 		maps.DeleteFunc(c.pages, func(index int64, _ *page) bool { return index*pageSize >= size })
 	}
 	c.size = size
+	c.dropHolesBeyondEnd()
 }
 
 func getAllocatedSize(size int64) uint64 { return uint64((size + pageSize - 1) / pageSize * pageSize) }

@@ -55,7 +55,7 @@ func (f *FileSystem) findFileLocked(filePath string) (parent *directory, node *i
 
 func (f *FileSystem) unlinkLocked(node *inode) {
 	node.isLinked = false
-	f.usedBytes -= getAllocatedSize(node.current.size)
+	f.usedBytes -= node.current.getUsedBytes()
 }
 
 // OpenFile implements disk.FileSystem.

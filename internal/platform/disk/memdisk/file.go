@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"syscall"
 	"unsafe"
 )
@@ -65,7 +66,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		if err := f.checkRange(data, offset); err != nil || len(data) == 0 {
 			return err
 		}
-		if err := f.resizeLocked(max(node.current.size, end)); err != nil {
+		if err := f.allocateRangeLocked(offset, end); err != nil {
 			return err
 		}
 		node.current.writeAt(data, offset)
@@ -83,22 +84,6 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
-}
-
-// resizeLocked charges the whole size to the disk: no file is sparse.
-func (f *file) resizeLocked(size int64) error {
-	owner, node := f.fileSystem, f.node
-	oldSize := node.current.size
-	if node.isLinked {
-		usedBytes := owner.usedBytes + getAllocatedSize(size) - getAllocatedSize(oldSize)
-		if usedBytes > max(owner.usedBytes, owner.capacity) {
-			return syscall.ENOSPC
-		}
-		owner.usedBytes = usedBytes
-	}
-	node.current.setSize(size)
-	visitPages(size, oldSize, node.markDirty)
-	return nil
 }
 
 func (f *file) GetSize() (size int64, err error) {
@@ -122,7 +107,7 @@ func (f *file) Sync() error {
 		for index := range node.dirtyPages {
 			node.syncPage(index)
 		}
-		node.durable.size = node.current.size
+		node.durable.size, node.durable.holes = node.current.size, maps.Clone(node.current.holes)
 		return nil
 	})
 }

@@ -162,7 +162,7 @@ func (f *FileSystem) copyDisk(mode survival, stops bool) *FileSystem {
 		for _, node := range result.directories[path].entries {
 			if !isCounted[node] {
 				isCounted[node], node.isLinked = true, true
-				result.usedBytes += getAllocatedSize(node.current.size)
+				result.usedBytes += node.current.getUsedBytes()
 			}
 		}
 	}

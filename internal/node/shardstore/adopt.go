@@ -1,0 +1,166 @@
+package shardstore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// comparedWindowCount is the number of windows whose checksums one request carries.
+const comparedWindowCount = 16
+
+func (h *shard) hasBlocks() bool { return h.countSlots(h.getHeader().BlockCount) > 0 }
+
+// CanAdoptRelative reports whether the replica is empty, and the store has a shard that it might share files with.
+func (t *Transfer) CanAdoptRelative() bool {
+	key := Key{t.request.Name, t.request.Shard}
+	family := slices.DeleteFunc(t.store.listFamily(key), func(other *shard) bool { return !other.hasBlocks() })
+	return len(family) > 0 && !slices.ContainsFunc(family, func(other *shard) bool { return other.key == key })
+}
+
+// AdoptRelative may precede the first page. It forks the first of the peer's relatives that the store has intact,
+// if there is one. The transfer then copies only the blocks that differ, and the others stay shared.
+func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
+	s, key := t.store, Key{t.request.Name, t.request.Shard}
+	index := slices.IndexFunc(peer.Names, func(name string) bool {
+		relative := s.findShard(Key{name, key.Shard})
+		_, isDamaged := s.FindDamage(Key{name, key.Shard}, 0)
+		return relative != nil && relative.hasBlocks() && !isDamaged
+	})
+	if index < 0 {
+		return nil
+	}
+	if err := validatePeerState(key, &peer.State); err != nil {
+		return err
+	}
+	f := &fork{store: s, source: Key{peer.Names[index], key.Shard}, key: key, stamp: peer.State.MaxWrittenLSN, blockCount: peer.State.BlockCount, transfer: t}
+	f.admit = func(shard *shard) error {
+		if shard.hasBlocks() {
+			return fmt.Errorf("%w: %v is no longer empty", wire.StatusOutOfSequence, key)
+		}
+		return cmp.Or(shard.checkOwnerIsIdle(), t.checkPageOrder(shard, &wire.ChangePage{State: peer.State, IsLastPage: true}))
+	}
+	if err := f.copyShard(); err != nil {
+		return err
+	}
+	t.source, t.request.Since, t.hasRelative = new(peer.State), 0, true
+	return f.continueStream(func(shard *shard) error {
+		shard.stream = stream{transfer: t}
+		return nil
+	})
+}
+
+// readStoredWindows calls read with a window on blocks, which may be beyond the replica's BlockCount.
+func (s *Store) readStoredWindows(shard *shard, blocks span, read func(*window) error) (err error) {
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	var file *shardFile
+	if shard.header.FileExtent > 0 {
+		if file, err = s.openFile(shard, &shard.header, disk.OpenRandom); err != nil {
+			return err
+		}
+		defer file.closeFile()
+	}
+	w := s.borrowWindow(shard, file, shard.header.MaxWrittenLSN, newOverlay(shard.runs, blocks))
+	defer s.returnWindow(w)
+	w.reportsDamage = false
+	return read(w)
+}
+
+// visitStoredBlocks calls visit with the current content of each of the ascending slots.
+func (s *Store) visitStoredBlocks(shard *shard, slots []slot, visit func(index slot, block windowBlock, content []byte) error) error {
+	if len(slots) == 0 {
+		return nil
+	}
+	return s.readStoredWindows(shard, span{slots[0], slots[len(slots)-1] + 1}, func(w *window) error {
+		for count := 0; len(slots) > 0; slots = slots[count:] {
+			count, _ = slices.BinarySearch(slots, getWindowSpan(slots[0], maxBlockCount).end)
+			w.deltas = w.overlay.consumeDeltas(w.deltas, slots[0])
+			w.loadTable(span{slots[0], slots[count-1] + 1}, func(*windowBlock) bool { return false })
+			for _, index := range slots[:count] {
+				w.blocks[index-w.first].isSelected = true
+			}
+			s.loadContent(w, w.getBuffer())
+			for _, index := range slots[:count] {
+				if err := visit(index, w.blocks[index-w.first], getBlockContent(w.buffer, int(index-w.first))); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// listKnownChecksums returns wire.ReadChanges.KnownChecksums. After an error they are 0, and the peer sends every block.
+func (t *Transfer) listKnownChecksums() []uint64 {
+	shard := t.store.findShard(Key{t.request.Name, t.request.Shard})
+	if shard == nil {
+		return nil
+	}
+	first := shard.countSlots(t.request.FirstBlock)
+	blocks := span{first, max(min(first+comparedWindowCount*windowSize, shard.countSlots(t.source.BlockCount)), first)}
+	checksums := make([]uint64, blocks.getSize())
+	_ = t.store.readStoredWindows(shard, blocks, func(w *window) error {
+		for next := first; next < blocks.end; next = w.end {
+			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
+			for index, block := range w.blocks[:w.getSize()] {
+				checksums[int(next-first)+index] = block.checksum
+			}
+		}
+		return nil
+	})
+	return checksums
+}
+
+// readDifferences is ReadChanges for a request with KnownChecksums.
+func (s *Store) readDifferences(shard *shard, request *wire.ReadChanges) (*wire.ChangePage, error) {
+	page, first := &wire.ChangePage{}, shard.countSlots(request.FirstBlock)
+	compared := span{first, first + slot(min(len(request.KnownChecksums), comparedWindowCount*windowSize))}
+	err := s.readSnapshot(shard, compared, readByPath, func(w *window, blocks span) error {
+		next, limit := first, s.options.PageBlockCount
+		for blockCount := 0; next < blocks.end && blockCount < limit; next = w.end {
+			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), selectAll)
+			for index, known := range request.KnownChecksums[next-first:][:w.getSize()] {
+				w.blocks[index].isSelected = known == 0 || known != w.blocks[index].checksum
+			}
+			s.loadContent(w, w.getBuffer())
+			blockCount += appendSelectedBlocks(page, w)
+		}
+		shard.finishPage(page, next)
+		return nil
+	})
+	return page, err
+}
+
+// finishPage completes a page that ends before the slot next. The caller holds mutex.
+func (h *shard) finishPage(page *wire.ChangePage, next slot) {
+	page.State, page.NextBlock = h.header.ShardState, h.getBlockIndex(next)
+	page.IsLastPage = next >= h.countSlots(page.State.BlockCount)
+}
+
+// reduceToDifferences replaces whole blocks by their differences from the replica's. As whole
+// blocks, small changes would make a fold copy the shared windows. The caller holds writeLock.
+func (s *Store) reduceToDifferences(shard *shard, added *run) (*run, error) {
+	slots := make([]slot, len(added.index))
+	for index, element := range added.index {
+		slots[index] = element.slot
+	}
+	var deltas []byte
+	var received [blockSize]byte
+	err := s.visitStoredBlocks(shard, slots, func(index slot, stored windowBlock, content []byte) error {
+		if change := added.getBlock(added.findElements(index)[0]); stored.isLost || !change.IsWhole() {
+			deltas = delta.AppendBlock(deltas, change)
+		} else if change.Apply(received[:]); stored.checksum != change.Checksum {
+			deltas = delta.AppendDifference(deltas, change.Index, change.Checksum, content, received[:])
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return shard.parseRun(deltas, added.stamp)
+}

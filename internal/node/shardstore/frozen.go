@@ -1,0 +1,155 @@
+package shardstore
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
+
+// openFrozenFileCount is the number of frozen files that an open shard file keeps open.
+const openFrozenFileCount = 3
+
+// imageReader opens the frozen files of an image on demand.
+type imageReader struct {
+	store *Store
+	image *image
+	flags disk.OpenFlags
+
+	mutex sync.Mutex
+	// opened is in the order of opening. Only point reads share an imageReader, and they tolerate a file that is closed under them.
+	opened   []openFrozenFile
+	isClosed bool
+}
+
+type openFrozenFile struct {
+	reference *frozenFile
+	file      *shardFile
+}
+
+// findFrozenFile returns nil if the slot is in f itself. f may be nil.
+func (f *shardFile) findFrozenFile(index slot) *frozenFile {
+	if f == nil || f.frozen == nil {
+		return nil
+	}
+	return f.frozen.image.findFile(index)
+}
+
+// getFile returns nil instead of opening the file if isCachedOnly.
+func (r *imageReader) getFile(reference *frozenFile, isCachedOnly bool) (*shardFile, error) {
+	r.mutex.Lock()
+	var file *shardFile
+	if index := slices.IndexFunc(r.opened, func(o openFrozenFile) bool { return o.reference == reference }); index >= 0 {
+		file = r.opened[index].file
+	}
+	r.mutex.Unlock()
+	if file != nil || isCachedOnly {
+		return file, nil
+	}
+	file, err := r.store.openFrozenFile(reference, r.flags)
+	if err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		file.closeFile()
+		return nil, fs.ErrClosed
+	}
+	if len(r.opened) == openFrozenFileCount {
+		r.opened[0].file.closeFile()
+		r.opened = slices.Delete(r.opened, 0, 1)
+	}
+	r.opened = append(r.opened, openFrozenFile{reference, file})
+	return file, nil
+}
+
+// closeFiles accepts a nil reader.
+func (r *imageReader) closeFiles() {
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, opened := range r.opened {
+		opened.file.closeFile()
+	}
+	r.opened, r.isClosed = nil, true
+}
+
+func (s *Store) openFrozenFile(reference *frozenFile, flags disk.OpenFlags) (*shardFile, error) {
+	file, err := s.openExistingFile(s.getPath(reference.name), flags)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.verifyHeader(reference.generation); err != nil {
+		file.closeFile()
+		return nil, err
+	}
+	return file, nil
+}
+
+// inspectFrozenFiles identifies each frozen file of the shard, and notes a short one. The caller holds mutex or writeLock.
+func (s *Store) inspectFrozenFiles(shard *shard) error {
+	for _, reference := range shard.header.Image.listFiles() {
+		file, err := s.openFrozenFile(reference, disk.OpenRandom)
+		if err != nil {
+			return err
+		}
+		noteTruncation(shard, file, reference.extent)
+		file.closeFile()
+	}
+	return nil
+}
+
+// readStored is shardFile.readOrClear on the file that has the window.
+func (w *window) readStored(data []byte, offset int64) {
+	if w.frozen == nil {
+		w.file.readOrClear(data, offset)
+	} else if file, _ := w.file.frozen.getFile(w.frozen, w.file.isCachedOnly); file != nil {
+		(&shardFile{File: file.File, isCachedOnly: w.file.isCachedOnly}).readOrClear(data, offset)
+	} else {
+		clear(data)
+	}
+}
+
+// readTable fills w.table with the entries that the window would have in the shard's own file.
+func (w *window) readTable() {
+	table := w.table[:w.getSize()*tableEntrySize]
+	if w.readStored(table, getTableOffset(w.first)); w.frozen == nil {
+		return
+	}
+	for data := range slices.Chunk(table, tableEntrySize) {
+		if stored := decodeTableEntry(data); stored.checksum == 0 || stored.stamp > w.frozen.maxStamp {
+			clear(data)
+		} else if w.frozen.stamp != 0 {
+			tableEntry{stored.checksum, w.frozen.stamp}.encodeEntry(data)
+		}
+	}
+}
+
+// prepareCopy makes a fold write all of a frozen window to the shard's own file.
+func (w *window) prepareCopy(pace *pacer) error {
+	if _, err := w.file.frozen.getFile(w.frozen, false); err != nil {
+		return fmt.Errorf("copy window %d: %w", w.first/windowSize, err)
+	}
+	for index := range w.getSize() {
+		w.blocks[index].isPadding = !w.blocks[index].isSelected
+	}
+	w.copiedWindows.SetBit(&w.copiedWindows, int(w.first/windowSize), 1)
+	return pace.checkSpace(uint64(w.getSize()) * blockSize)
+}
+
+// checkSpace returns an error if a fold must not take size more bytes. A shard with
+// frozen windows has no way to fold without space, so it may use half of the logs' reserve.
+func (p *pacer) checkSpace(size uint64) error {
+	err := p.store.checkSpaceForWrite(size)
+	if err != nil && p.shard.getHeader().Image != nil {
+		if capacity, available, _ := p.store.fileSystem.GetSpace(); available >= disk.GetReservedSpace(capacity)/2+size {
+			return nil
+		}
+	}
+	return err
+}
