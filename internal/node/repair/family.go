@@ -43,7 +43,7 @@ func (l *familyLocks) lockFamily(ctx context.Context, key shardstore.Key) (unloc
 }
 
 // startTransfer begins an empty replica as a fork of a local shard with which it shares files on source. The caller calls finish.
-func (r *Repairer) startTransfer(ctx context.Context, key shardstore.Key, source *placement.Node) (transfer *shardstore.Transfer, finish func(), err error) {
+func (r *Repairer) startTransfer(ctx context.Context, key shardstore.Key, source *placement.Node) (transfer shardstore.Receiver, finish func(), err error) {
 	if state, _ := r.store.GetState(key); state.BlockCount > 0 {
 		return r.store.StartTransfer(key), func() {}, nil
 	}

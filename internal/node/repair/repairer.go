@@ -38,7 +38,7 @@ const (
 type Options struct {
 	NodeID  placement.NodeID
 	Layout  placement.Layout
-	Store   *shardstore.Store
+	Store   shardstore.Interface
 	Hints   *hintstore.Store
 	Network transport.Network
 	// GetMap returns the node's current map, or nil until the monitors have registered this process.
@@ -65,7 +65,7 @@ type Options struct {
 // Repairer repairs the shards of one node.
 type Repairer struct {
 	options     Options
-	store       *shardstore.Store
+	store       shardstore.Interface
 	throttle    *throttle
 	roundSignal chan struct{}
 	// random is used by the rounds only.

@@ -86,7 +86,7 @@ func (r *replica) requireLostBlocks(history *shardtest.History, expected ...uint
 }
 
 // transferFrom applies up to pageCount pages of source.
-func transferFrom(source *shardstore.Store, transfer *shardstore.Transfer, pageCount int) (isDone bool, err error) {
+func transferFrom(source *shardstore.Store, transfer shardstore.Receiver, pageCount int) (isDone bool, err error) {
 	for ; pageCount > 0 && !isDone; pageCount-- {
 		page, err := source.ReadChanges(transfer.GetRequest())
 		if err == nil {

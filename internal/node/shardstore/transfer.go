@@ -35,7 +35,7 @@ type Transfer struct {
 }
 
 // StartTransfer begins a transfer at the replica's current version.
-func (s *Store) StartTransfer(key Key) *Transfer {
+func (s *Store) StartTransfer(key Key) Receiver {
 	state, _ := s.GetState(key)
 	return &Transfer{store: s, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.AppliedLSN}}
 }

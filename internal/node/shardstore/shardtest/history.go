@@ -103,7 +103,7 @@ func (h *History) CreateBatch(base uint64, partBlockCount int) []*wire.ShardPart
 }
 
 // WriteParts writes parts under epoch 1, up to the first error.
-func (h *History) WriteParts(store *shardstore.Store, parts ...*wire.ShardPart) error {
+func (h *History) WriteParts(store shardstore.Interface, parts ...*wire.ShardPart) error {
 	for _, part := range parts {
 		if err := store.WritePart(h.Key.Name, h.Key.Shard, 1, part); err != nil {
 			return err
@@ -113,20 +113,20 @@ func (h *History) WriteParts(store *shardstore.Store, parts ...*wire.ShardPart) 
 }
 
 // WriteBatch takes store from version base to the latest.
-func (h *History) WriteBatch(store *shardstore.Store, base uint64) error {
+func (h *History) WriteBatch(store shardstore.Interface, base uint64) error {
 	return h.WriteParts(store, h.CreateBatch(base, 200)...)
 }
 
 // VerifyReplica reads every block of the replica. It returns an error unless each
 // one is lost or has the content of some LSN in [AppliedLSN, MaxWrittenLSN]. A block that one
 // of those versions lacks can have any content, since every reader overlays it whole.
-func (h *History) VerifyReplica(store *shardstore.Store) (lostBlocks []uint64, err error) {
+func (h *History) VerifyReplica(store shardstore.Interface) (lostBlocks []uint64, err error) {
 	state, _ := store.GetState(h.Key)
 	return h.verifyBlocks(state.BlockCount, store.ReadBlocks)
 }
 
 // VerifyPin returns an error unless the pin has exactly version, with no lost block.
-func (h *History) VerifyPin(store *shardstore.Store, pinID, version uint64) error {
+func (h *History) VerifyPin(store shardstore.Interface, pinID, version uint64) error {
 	return h.requireNoLostBlocks(h.verifyBlocks(uint64(len(h.commits[version].blocks)), func(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 		request.MinVersion, request.MaxVersion = version, version
 		return store.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: *request, PinID: pinID})
@@ -160,7 +160,7 @@ func (h *History) verifyBlocks(blockCount uint64, readBlocks func(*wire.ReadBloc
 }
 
 // VerifyCurrent returns an error unless the replica has exactly the latest version, with no lost block.
-func (h *History) VerifyCurrent(store *shardstore.Store) error {
+func (h *History) VerifyCurrent(store shardstore.Interface) error {
 	if state, _ := store.GetState(h.Key); state.AppliedLSN != h.GetLSN() || state.BlockCount != uint64(h.GetBlockCount()) {
 		return fmt.Errorf("replica has state %+v, expected version %d with %d blocks", state, h.GetLSN(), h.GetBlockCount())
 	}
