@@ -18,7 +18,7 @@ func getPriority(request wire.Message) admission.Priority {
 		return admission.Commit
 	case *wire.ReadLog, *wire.ReadChunk:
 		return admission.Recovery
-	case *wire.ReadBlocks:
+	case *wire.ReadBlocks, *wire.ReadPinnedBlocks:
 		return admission.Read
 	case *wire.WriteShard:
 		return admission.Checkpoint
@@ -35,7 +35,8 @@ func (c *call) IsAbandoned() bool {
 		return false
 	}
 	switch c.request.(type) {
-	case *wire.Acquire, *wire.Renew, *wire.GetMap, *wire.ListLocks, *wire.ReadLog, *wire.ReadChunk, *wire.ReadBlocks, *wire.ReadChanges:
+	case *wire.Acquire, *wire.Renew, *wire.GetMap, *wire.ListLocks, *wire.ReadLog, *wire.ReadChunk, *wire.ReadBlocks, *wire.ReadChanges,
+		*wire.ReadPinnedBlocks:
 		return true
 	}
 	return false

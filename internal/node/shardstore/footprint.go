@@ -80,7 +80,7 @@ func (s *Store) MeasureSnapshots(key Key) (size uint64) {
 		}
 		snapshots = append(snapshots, shard)
 		shard.mutex.RLock()
-		size += uint64(getRunsMemorySize(shard.runs))
+		size += uint64(shard.pendingSize)
 		shard.mutex.RUnlock()
 	}
 	return size + getFootprint(snapshots...).measureSize(getFootprint(others...))

@@ -124,7 +124,7 @@ func (s *Store) foldBeforeFork(key Key) error {
 		return nil
 	}
 	source.mutex.RLock()
-	unfoldedSize, shardSize := getRunsMemorySize(source.runs), int64(source.extent)*blockSize
+	unfoldedSize, shardSize := source.pendingSize, int64(source.extent)*blockSize
 	source.mutex.RUnlock()
 	if unfoldedSize <= min(max(shardSize/copiedShareDivisor, minCopiedSize), maxCopiedSize) {
 		return nil
@@ -274,19 +274,14 @@ func (f *fork) writeDeltas(deltas []byte, isLast bool) ([]byte, error) {
 
 // copyRuns writes one delta for each slot below end that the source's unfolded runs change.
 func (f *fork) copyRuns(end slot) (err error) {
-	var union delta.Union
-	var changes []overlayDelta
+	if len(f.runs) == 0 {
+		return nil
+	}
+	merged := new(coalescer).coalesceRuns(f.runs)
 	var deltas []byte
-	for remaining := newOverlay(f.runs, span{0, end}); remaining.getNextSlot() < end; {
-		changes = remaining.consumeDeltas(changes[:0], getWindowSpan(remaining.getNextSlot(), end).end)
-		slices.SortStableFunc(changes, func(a, b overlayDelta) int { return cmp.Compare(a.slot, b.slot) })
-		for index, change := range changes {
-			if union.AddBlock(change.Block); index+1 < len(changes) && changes[index+1].slot == change.slot {
-				continue
-			}
-			if deltas, err = f.writeDeltas(union.Flush(deltas), false); err != nil {
-				return err
-			}
+	for _, element := range merged.index[:len(merged.index)-len(merged.findElements(end))] {
+		if deltas, err = f.writeDeltas(delta.AppendBlock(deltas, merged.getBlock(element)), false); err != nil {
+			return err
 		}
 	}
 	_, err = f.writeDeltas(deltas, true)
