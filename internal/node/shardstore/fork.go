@@ -136,6 +136,9 @@ func (s *Store) foldBeforeFork(key Key) error {
 
 func (f *fork) captureSource(source *shard) error {
 	s := f.store
+	if err := s.resetIfInvalid(source); err != nil {
+		return err
+	}
 	if err := s.freezeFile(source); err != nil {
 		return err
 	}
