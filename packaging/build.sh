@@ -26,7 +26,7 @@ print_dependency_licenses() {
 
 install_files() {
     local documentation_directory=$prefix/share/doc/picket
-    MAKEFLAGS="" make build BIN_DIRECTORY="$prefix/bin" BUILD_FLAGS="-trimpath -ldflags '-s -X main.version=$version'"
+    MAKEFLAGS="" make build BIN_DIRECTORY="$prefix/bin" BUILD_FLAGS="-trimpath -ldflags '-s -X github.com/pumice-fleetworks/picket/internal/platform/release.version=$version'"
     install -D -m 644 -t "$prefix/lib" "$prefix/bin/libpicket.so"
     rm -f "$prefix"/bin/libpicket.*
     install -D -m 644 -t "$prefix/lib/systemd/system" deploy/*.service

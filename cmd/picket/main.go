@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(flags),
 		newMonitorCommand(flags),
 		newStatusCommand(flags),
+		newTopCommand(flags),
 		newDatabaseCommand(flags),
 		newBenchCommand(flags),
 		newVersionCommand(),

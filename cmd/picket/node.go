@@ -47,7 +47,8 @@ func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) er
 	// The report comes over the network, so that the health check covers the listener and the certificate.
 	endpoint := transport.Endpoint{Address: settings.ListenAddress, ServerName: transport.GetNodeName(settings.ID)}
 	collectMetrics := func(ctx context.Context) ([]metrics.Sample, error) {
-		report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.ClassControl, &wire.GetNodeReport{IncludesGroups: true})
+		request := &wire.GetNodeReport{IncludesGroups: true, Activity: wire.ActivityQuery{IncludesLatencies: true}}
+		report, err := transport.Fetch[*wire.NodeReport](ctx, network, endpoint, transport.ClassControl, request)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -65,6 +66,7 @@ func formatSummary(cluster *status.Cluster) string {
 	}
 	addLine("Nodes", "%s", formatCounts(nodeCounts...))
 	addLine("Monitors", "%s", formatMonitors(cluster.Monitors))
+	addLine("Versions", "%s", formatVersions(cluster))
 	groups := cluster.Groups
 	addLine("Groups", "%s", formatCounts(
 		labeledCount{"healthy", groups.Healthy}, labeledCount{"rebalancing", groups.Rebalancing},
@@ -84,6 +86,10 @@ func formatSummary(cluster *status.Cluster) string {
 		}
 		if node.IsReachable && node.IsUnreachableByPeer {
 			addLine("Warning", "another node cannot reach %s at %s", describeNode(node.ID), node.Address)
+		}
+		if node.IsReachable && node.IsSlowForClients() {
+			addLine("Warning", "%d of %d client processes find %s at %s slow: an append takes %s; see `picket top`",
+				node.SlowClientCount, node.ClientCount, describeNode(node.ID), node.Address, formatLatency(node.ClientLatency))
 		}
 		if node.HasOldDisk {
 			addLine("Warning", "the disk of %s is older than what the node has reported; if groups wait for it, see `picket node accept-old-disk --help`",
@@ -134,8 +140,30 @@ func formatMonitors(monitors []status.Monitor) string {
 	return fmt.Sprintf("%d of %d up, %s%s", upCount, len(monitors), leader, problems)
 }
 
+// formatVersions lists the monitors one by one if the versions differ. The table has those of the nodes.
+func formatVersions(cluster *status.Cluster) string {
+	serverCounts := map[string]int{}
+	var items, monitorItems []string
+	for _, node := range cluster.Nodes {
+		serverCounts[node.Version]++
+	}
+	for _, monitor := range cluster.Monitors {
+		if serverCounts[monitor.Version]++; monitor.IsReachable {
+			monitorItems = append(monitorItems, fmt.Sprintf("monitor %s has %s", monitor.Address, monitor.Version))
+		}
+	}
+	delete(serverCounts, "")
+	for _, version := range slices.Sorted(maps.Keys(serverCounts)) {
+		items = append(items, fmt.Sprintf("%s on %d servers", version, serverCounts[version]))
+	}
+	if len(items) > 1 {
+		items = append(items, monitorItems...)
+	}
+	return strings.Join(items, "; ")
+}
+
 func formatNodes(cluster *status.Cluster) []string {
-	rows := []string{"NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE"}
+	rows := []string{"NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE\tVERSION"}
 	for _, node := range cluster.Nodes {
 		measurements := "-\t-\t-"
 		if node.IsReachable {
@@ -145,8 +173,8 @@ func formatNodes(cluster *status.Cluster) []string {
 			}
 			measurements = fmt.Sprintf("%d\t%s\t%s", node.StaleShardCount, flushLatency, humanize.IBytes(node.DiskAvailable))
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s", node.ID.GetName(), node.ID, node.Address, cmp.Or(node.Rack, "-"),
-			node.State, node.MemberCount, node.ReplicaCount, measurements))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s", node.ID.GetName(), node.ID, node.Address, cmp.Or(node.Rack, "-"),
+			node.State, node.MemberCount, node.ReplicaCount, measurements, cmp.Or(node.Version, "-")))
 	}
 	return rows
 }

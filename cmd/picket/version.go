@@ -3,23 +3,16 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/release"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// version is set for a release with -ldflags "-X main.version=VERSION".
-var version string
-
 func describeVersion() string {
-	release := version
-	if info, hasInfo := debug.ReadBuildInfo(); release == "" && hasInfo {
-		release = info.Main.Version
-	}
-	return fmt.Sprintf("picket %s (protocol %s, %s)", release, strings.Join(wire.ListProtocols(), " or "), runtime.Version())
+	return fmt.Sprintf("picket %s (protocol %s, %s)", release.GetVersion(), strings.Join(wire.ListProtocols(), " or "), runtime.Version())
 }
 
 func newVersionCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
@@ -21,11 +22,13 @@ type call struct {
 	body    wire.Message
 	// mapVersion, if set, replaces the node's current one in the reply.
 	mapVersion uint64
+	// startUptime is the node's uptime when the handler got the request.
+	startUptime time.Duration
 }
 
 // HandleRequest implements transport.Handler.
 func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
-	c := &call{node: n, responder: responder, request: request}
+	c := &call{node: n, responder: responder, request: request, startUptime: time.Since(n.startTime)}
 	if n.counters.receivedRequests.Add(1); c.IsAbandoned() {
 		c.dropRequest()
 		return
@@ -35,7 +38,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		return
 	}
 	if request, isReport := request.(*wire.GetNodeReport); isReport {
-		c.replyInBackground(func() (wire.Message, error) { return new(n.GetReport(request.IncludesGroups)), nil })
+		c.replyInBackground(func() (wire.Message, error) { return n.answerReportRequest(peer, request), nil })
 		return
 	}
 	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && (!isGetMap || n.mapBackup == nil) {
@@ -67,6 +70,8 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(n.renewLeases(peer, request), nil)
 	case *wire.Probe:
 		c.queueReply(n.probeLock(request))
+	case *wire.ReportActivity:
+		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.GetMap:
 		c.queueReply(&wire.MapUpdate{Update: n.getNewestMap().CreateUpdate(request.Since)}, nil)
 	case *wire.ListShards:
@@ -138,6 +143,7 @@ func (c *call) queueReply(body wire.Message, err error) {
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
 	reply.IsDiskFull = n.locks.IsDiskFull()
+	n.requestLatencies[classifyRequest(c.request)].AddSample(time.Since(n.startTime) - c.startUptime)
 	c.responder.QueueReply(&reply)
 }
 

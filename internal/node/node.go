@@ -17,12 +17,14 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
+	"github.com/pumice-fleetworks/picket/internal/node/clientreports"
 	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -34,6 +36,7 @@ type Options struct {
 	ID placement.NodeID
 	// ClusterID is stored with ID on the disk, so that no other node uses that disk.
 	ClusterID  string
+	Version    string
 	Address    string
 	Rack       string
 	HostLabel  string
@@ -75,7 +78,11 @@ type Node struct {
 	diskCheck  diskCheck
 	witness    witness
 	pointReads pointReadBatch
-	admission  admission.Queue
+
+	// requestLatencies is indexed by wire.Operation.
+	requestLatencies [wire.OperationFlush]latency.Histogram
+	clientReports    clientreports.Table
+	admission        admission.Queue
 
 	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]

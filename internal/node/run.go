@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/platform/release"
 	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -52,7 +53,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 	var server atomic.Pointer[transport.Server]
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
-		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger),
+		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		MemorySize:         sysmemory.ReadStatus().TotalSize,
 		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20))},

@@ -15,17 +15,17 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/panics", "platform/prefetch", "platform/sysmemory", "client/spillfile", "client/timing"},
+	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/panics", "platform/release", "platform/prefetch", "platform/sysmemory", "client/spillfile", "client/timing"},
 	{"protocol/servertiming", "platform/disk", "protocol/placement", "admin/sqlitefile"},
 	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "transport"},
-	{"monitor/audit", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
+	{"monitor/audit", "node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
-	{"client/lease", "node/repair"},
+	{"client/activity", "client/lease", "node/repair"},
 	{"client/logreader", "client/shardclient"},
 	{"client/logwriter"},
 	{"admin/deployment", "node", "client/quorum", "admin/status"},
-	{"admin/localcluster", "platform/metrics", "monitor", "client/volume"},
+	{"admin/localcluster", "admin/top", "platform/metrics", "monitor", "client/volume"},
 	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/sqlitevfs"},
 	{"monitor/daemon", "client/sqlitevfs/linked"},
 	{"admin/bench"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Health is the state of a group, or the worst state in a cluster.
@@ -100,6 +101,8 @@ type Monitor struct {
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// IsMapObsolete says that the nodes hold a newer map than the leader.
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
+	// Version is the release of a reachable monitor.
+	Version string `json:"version,omitempty"`
 }
 
 // Node is the status of one storage node.
@@ -133,6 +136,20 @@ type Node struct {
 	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
 	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
 	HasMissedAudit bool `json:"has_missed_audit"`
+	ClientView
+	// Version, BootID and Activity are from the report of a reachable node.
+	Version  string            `json:"version,omitempty"`
+	BootID   uint64            `json:"-"`
+	Activity wire.NodeActivity `json:"-"`
+}
+
+// ClientView is what the client processes that have recently sent commits to a node have measured.
+type ClientView struct {
+	ClientCount int `json:"client_count"`
+	// SlowClientCount counts the processes for which the node is far slower than their other nodes.
+	SlowClientCount int `json:"slow_client_count"`
+	// ClientLatency is the mean of the processes' median latencies of an append, the network included.
+	ClientLatency time.Duration `json:"client_latency_nanoseconds"`
 }
 
 // AreMonitorsHealthy reports whether every monitor has joined and one of them leads.

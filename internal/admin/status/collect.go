@@ -24,7 +24,7 @@ const (
 // Collect asks every node and monitor for its state. It needs no monitor, since the nodes hold the map,
 // but without the audit of a leader the cluster is not healthy.
 func Collect(ctx context.Context, network transport.Network, client *config.Client) (*Cluster, error) {
-	collector := &collector{network: network, reports: Reports{}}
+	collector := &collector{network: network, reports: Reports{}, query: wire.ActivityQuery{IncludesObservations: true}}
 	monitorEndpoints := client.ListMonitorEndpoints()
 	monitors := make([]Monitor, len(monitorEndpoints))
 	var requests sync.WaitGroup
@@ -43,13 +43,7 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 	if err != nil {
 		return nil, err
 	}
-	if collector.newestVersion > m.Version {
-		if newest, err := fetchMap(ctx, network, []transport.Endpoint{collector.newestEndpoint}); err == nil {
-			// Silent nodes may have delayed this by requestTimeout. In reports of that age, several new members of a group would not vote.
-			collector.queryNodes(ctx, collector.listOutdatedNodes(m, newest))
-			m = newest
-		}
-	}
+	m = collector.advanceMap(ctx, m)
 	for index, monitor := range monitors {
 		// The leader may have answered before it published m.
 		if monitor.IsLeader && monitor.MapVersion < m.Version {
@@ -64,6 +58,33 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 		cluster.Health = Degraded
 	}
 	return cluster, ctx.Err()
+}
+
+// CollectActivity asks only the nodes, and so starts no audit: the health and the monitors of its result are unknown.
+// m is the map of the previous call, or nil.
+func CollectActivity(ctx context.Context, network transport.Network, client *config.Client, m *placement.Map, query wire.ActivityQuery) (_ *Cluster, err error) {
+	if m == nil {
+		if m, err = fetchMap(ctx, network, append(client.ListNodeEndpoints(), client.ListMonitorEndpoints()...)); err != nil {
+			return nil, err
+		}
+	}
+	collector := &collector{network: network, reports: Reports{}, query: query}
+	collector.queryNodes(ctx, m.Nodes)
+	return Evaluate(collector.advanceMap(ctx, m), collector.reports, nil), ctx.Err()
+}
+
+// advanceMap returns the newest map that a server has named, and updates the reports to match. It returns m if that fails.
+func (c *collector) advanceMap(ctx context.Context, m *placement.Map) *placement.Map {
+	if c.newestVersion <= m.Version {
+		return m
+	}
+	newest, err := fetchMap(ctx, c.network, []transport.Endpoint{c.newestEndpoint})
+	if err != nil {
+		return m
+	}
+	// Silent nodes may have delayed this by requestTimeout. In reports of that age, several new members of a group would not vote.
+	c.queryNodes(ctx, c.listOutdatedNodes(m, newest))
+	return newest
 }
 
 // fetchMap returns the first map that one of endpoints sends.
@@ -104,6 +125,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 
 type collector struct {
 	network transport.Network
+	query   wire.ActivityQuery
 
 	mutex          sync.Mutex
 	reports        Reports
@@ -148,7 +170,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	c.recordMapVersion(endpoint, report.MapVersion)
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
-		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion,
+		IsLeader: report.IsLeader, HasMap: report.HasMap, MapVersion: report.MapVersion, Version: report.Version,
 	}
 }
 
@@ -172,7 +194,7 @@ func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
 		}
 		requests.Go(func() {
 			endpoint := transport.GetNodeEndpoint(&node)
-			body := c.queryServer(ctx, endpoint, &wire.GetNodeReport{IncludesGroups: true})
+			body := c.queryServer(ctx, endpoint, &wire.GetNodeReport{IncludesGroups: true, Activity: c.query})
 			if report, isReachable := body.(*wire.NodeReport); isReachable && report.Node == node.ID {
 				c.recordMapVersion(endpoint, report.MapVersion)
 				c.mutex.Lock()

@@ -4,14 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-)
-
-// A node is slow if its flushes take minSlowLatency, and slowFactor times the median.
-const (
-	minSlowLatency = 10 * time.Millisecond
-	slowFactor     = 5
 )
 
 // Evaluate returns the status of the nodes and groups of m. A node without a report is unreachable.
@@ -29,6 +24,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 		cluster.Nodes[index].Host = cluster.hosts.GetHostName(m, row.ID)
 	}
 	cluster.addAudit(audit)
+	cluster.addObservations(reports)
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}
@@ -62,6 +58,7 @@ func describeNode(row *placement.Node, report Report) Node {
 	if node.IsReachable {
 		node.Uptime, node.FlushLatency, node.StoredCount = report.Uptime, report.FlushLatency, int(report.StoredGroupCount)
 		node.DiskCapacity, node.DiskAvailable, node.IsDiskFull = report.DiskCapacity, report.DiskAvailable, report.IsDiskFull()
+		node.Version, node.BootID, node.Activity = report.Version, report.BootID, report.Activity
 		node.Counters = make(map[string]uint64, len(report.Counters))
 		for _, counter := range report.Counters {
 			node.Counters[counter.Name] = counter.Value
@@ -170,11 +167,7 @@ func computeSlowLatency(nodes []Node) time.Duration {
 			latencies = append(latencies, node.FlushLatency)
 		}
 	}
-	if len(latencies) == 0 {
-		return minSlowLatency
-	}
-	slices.Sort(latencies)
-	return max(minSlowLatency, slowFactor*latencies[(len(latencies)-1)/2])
+	return latency.ComputeSlowThreshold(latencies)
 }
 
 func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
@@ -189,7 +182,7 @@ func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatenc
 		return NodeDown
 	case node.CatchUpCount > 0 || node.StaleShardCount > 0:
 		return NodeCatchingUp
-	case node.FlushLatency >= slowLatency:
+	case node.FlushLatency >= slowLatency || node.IsSlowForClients():
 		return NodeSlow
 	}
 	return NodeUp

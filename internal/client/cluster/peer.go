@@ -3,6 +3,7 @@ package cluster
 import (
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -28,6 +29,8 @@ type Peer struct {
 	MissesBatches atomic.Bool
 	// readAvoidanceEnd is the client time until which reads prefer other replicas.
 	readAvoidanceEnd atomic.Int64
+	// AppendLatencies has each acknowledgement of a small frame, also one that came too late for its quorum.
+	AppendLatencies latency.Histogram
 }
 
 // GetRank returns Rank, or 0 for a preferred node.

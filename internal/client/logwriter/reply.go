@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // handleRefusals passes the refusals in reply to their writers, and returns those that an acknowledgement lists.
@@ -68,6 +69,9 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 	switch wire.GetStatus(err) {
 	case wire.StatusOK:
+		if c.round.class == transport.ClassCommit {
+			c.peer.AppendLatencies.AddSample(latency)
+		}
 		c.round.recordLatencyLocked(c, latency)
 		if latency < timing.TwoCopyTimeout {
 			cluster.SetFlag(&c.peer.MissesAppends, false)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 
+	"github.com/pumice-fleetworks/picket/internal/client/activity"
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
@@ -42,6 +43,7 @@ type Client struct {
 	leases       *lease.Manager
 	streams      *logwriter.Streams
 	logLoader    *logreader.Loader
+	tracker      *activity.Tracker
 	closeNetwork func()
 }
 
@@ -51,8 +53,12 @@ func NewClient(options Options) *Client {
 	c.logLoader = logreader.NewLoader(c.cluster)
 	c.streams = logwriter.NewStreams(c.cluster)
 	c.leases = lease.NewManager(c.cluster, c.streams.GetSelector())
+	c.tracker = activity.NewTracker(c.cluster)
 	return c
 }
+
+// GetTracker returns the tracker of the client's databases.
+func (c *Client) GetTracker() *activity.Tracker { return c.tracker }
 
 // Close stops renewing leases. Sessions that are still open fail, without releasing their leases.
 func (c *Client) Close() {

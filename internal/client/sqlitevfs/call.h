@@ -66,7 +66,7 @@ typedef struct {
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
-enum { TEXT_CAPACITY = 4096, MAX_GAP_NANOSECONDS = 200000 };
+enum { TEXT_CAPACITY = 4096, PRAGMA_CAPACITY = 16384, MAX_GAP_NANOSECONDS = 200000 };
 
 // A call in progress, on the stack of its thread.
 typedef struct picket_request {

@@ -134,11 +134,16 @@ static int handle_pragma(picket_file *file, char **arguments) {
     if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
         return ABI_NOTFOUND;
     }
-    char text[TEXT_CAPACITY] = "";
-    int code = CALL_FILE(file, OP_RUN_PRAGMA, .data = name, .output = text, .size = sizeof text);
+    char *text = calloc(1, PRAGMA_CAPACITY); // The host's thread may have a small stack.
+    if (text == NULL) {
+        return ABI_IOERR_NOMEM;
+    }
+    int code =
+        CALL_FILE(file, OP_RUN_PRAGMA, .data = name, .output = text, .size = PRAGMA_CAPACITY);
     if (code == ABI_OK || text[0] != '\0') {
         arguments[0] = file->vfs->sqlite.mprintf("%s", text);
     }
+    free(text);
     return code;
 }
 

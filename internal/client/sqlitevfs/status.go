@@ -10,7 +10,7 @@ import (
 )
 
 // maxPragmaResultSize is the size in bytes at which the C glue truncates the result of a PRAGMA.
-const maxPragmaResultSize = C.TEXT_CAPACITY - 1
+const maxPragmaResultSize = C.PRAGMA_CAPACITY - 1
 
 // encodeStatus shortens status.CheckpointError, which can have a cause for each shard and node, until the JSON fits.
 func encodeStatus(status volume.Status) (string, error) {

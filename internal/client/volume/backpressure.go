@@ -31,6 +31,7 @@ func (c *checkpointer) waitForCapacity(isInline bool) error {
 			return fmt.Errorf("%w: the backlog is full: %w", quorum.ErrUnavailable, lastError)
 		case timeout == nil:
 			c.counters.throttledCommits.Add(1)
+			defer c.meter.StartBackpressure().FinishWait()
 			ctx, cancel := c.manager.progress.withStallDeadline(context.Background())
 			defer cancel()
 			timeout, stalled = time.After(timing.BackPressureTimeout), ctx.Done()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/client/activity"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -19,6 +20,7 @@ type database struct {
 	ctx      context.Context
 	isClosed atomic.Bool
 	counters counters
+	meter    activity.Meter
 }
 
 func (d *database) checkOpen() error {

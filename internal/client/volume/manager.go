@@ -126,7 +126,11 @@ func (m *Manager) Open(ctx context.Context, name string, options quorum.OpenOpti
 	if err != nil {
 		return nil, err
 	}
-	return m.openSession(ctx, quorumSession{opened}, recovery)
+	v, err := m.openSession(ctx, quorumSession{opened}, recovery)
+	if err == nil {
+		m.client.GetTracker().AddDatabase(v.ctx, v.readSample)
+	}
+	return v, err
 }
 
 // GetDefaultLockTimeout is that of the manager's client.

@@ -219,6 +219,7 @@ func (r *readAhead) waitForBlock(block uint64) bool {
 	request := r.findRequestLocked(block)
 	r.mutex.Unlock()
 	if request != nil {
+		defer r.meter.StartRead().FinishWait()
 		<-request.done
 	}
 	return request != nil

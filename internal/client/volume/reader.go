@@ -83,6 +83,7 @@ func (r *reader) readCached(part segment) bool {
 
 // readMissing fills the segments of consecutive blocks that one request can fetch.
 func (r *reader) readMissing(parts []segment, mode fetchMode) error {
+	defer r.meter.StartRead().FinishFetch()
 	missed := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
 	blocks := missed
 	if mode != fetchUncached {

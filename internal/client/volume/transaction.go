@@ -173,6 +173,15 @@ func (t *Transaction) commitBlocks() error {
 	if isInline && len(payload) == 0 && t.size == c.state.getSize() {
 		return nil
 	}
+	wait := c.meter.StartCommit()
+	err = t.storePayload(payload, isInline)
+	wait.FinishCommit(err)
+	return err
+}
+
+// storePayload makes the result of encodeDeltas durable.
+func (t *Transaction) storePayload(payload []byte, isInline bool) (err error) {
+	c := t.committer
 	if err := c.checkpointer.waitForCapacity(isInline); err != nil {
 		return err
 	}

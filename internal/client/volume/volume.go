@@ -27,6 +27,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -61,6 +62,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	if err := v.state.recoverState(&v.database, recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
+	v.meter.Origin = time.Now()
 	v.checksumSeed = delta.GetSeed(placement.GetShardName(v.name, recovery.GetOrigin()))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)

@@ -18,6 +18,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
+	"github.com/pumice-fleetworks/picket/internal/platform/release"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -152,11 +153,12 @@ func (*daemon) FinishBatch(transport.TrafficClass) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
-		return &wire.MonitorReport{HasMap: !d.isBlank.Load()}, nil
+		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), Version: release.GetVersion()}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	report := running.monitor.GetReport()
+	report.Version = release.GetVersion()
 	var err error
 	report.HasMap, err = running.store.HasMap(ctx)
 	return &report, err

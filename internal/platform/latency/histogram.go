@@ -91,3 +91,13 @@ func (d *Distribution) EstimateQuantile(quantile float64) time.Duration {
 	}
 	return 0
 }
+
+// ListCumulativeCounts yields each bound in seconds that is a power of two nanoseconds, and the number of samples up to it.
+func (d *Distribution) ListCumulativeCounts(yield func(seconds float64, count uint64) bool) {
+	var cumulativeCount uint64
+	for index, count := range d.Counts {
+		if cumulativeCount += count; index%2 == 0 && !yield(GetUpperBound(index).Seconds(), cumulativeCount) {
+			return
+		}
+	}
+}

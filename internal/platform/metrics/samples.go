@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -28,6 +29,7 @@ func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
 	for _, counter := range report.Counters {
 		samples = append(samples, Sample{Name: counter.Name, Value: float64(counter.Value)})
 	}
+	samples = append(samples, listLatencySamples(report.Activity.Latencies)...)
 	if !report.IsInitialized {
 		return samples, errors.New("the node has not reached a monitor")
 	}
@@ -35,6 +37,20 @@ func ListNodeSamples(report *wire.NodeReport) ([]Sample, error) {
 		return samples, fmt.Errorf("the node does not vote in %v groups", catchUpCount)
 	}
 	return samples, nil
+}
+
+var requestNames = [wire.OperationFlush]string{
+	wire.OperationOther: "other", wire.OperationAppend: "append", wire.OperationReadBlocks: "read_blocks",
+	wire.OperationWriteChunk: "write_chunk", wire.OperationWriteShard: "write_shard", wire.OperationAcquire: "acquire",
+}
+
+// listLatencySamples takes wire.NodeActivity.Latencies.
+func listLatencySamples(latencies []latency.Distribution) []Sample {
+	samples := []Sample{{Name: "flush_duration_seconds", Distribution: &latencies[wire.OperationFlush]}}
+	for operation, name := range requestNames {
+		samples = append(samples, Sample{Name: "request_duration_seconds", Labels: prometheus.Labels{"operation": name}, Distribution: &latencies[operation]})
+	}
+	return samples
 }
 
 // ListClusterSamples returns the samples of a monitor. cluster is nil unless it leads.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -13,6 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
+	"github.com/pumice-fleetworks/picket/internal/platform/release"
 )
 
 // requestTimeout bounds reading a request's header, and a Source call.
@@ -24,6 +28,8 @@ type Sample struct {
 	Name   string
 	Labels prometheus.Labels
 	Value  float64
+	// Distribution replaces Value in a histogram.
+	Distribution *latency.Distribution
 }
 
 // Source returns the current samples, and an error if the process is not healthy.
@@ -87,18 +93,29 @@ func (*collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	samples, err := c.readSamples()
-	samples = append(samples, Sample{Name: "healthy", Value: convertBool(err == nil)})
+	samples = append(samples, Sample{Name: "healthy", Value: convertBool(err == nil)},
+		Sample{Name: "build_info", Labels: prometheus.Labels{"version": release.GetVersion()}, Value: 1})
 	if certificate, err := c.options.TLSConfig.GetCertificate(nil); err == nil {
 		samples = append(samples, Sample{Name: "certificate_expiry_timestamp_seconds", Value: float64(certificate.Leaf.NotAfter.Unix())})
 	}
 	for _, sample := range samples {
-		description := prometheus.NewDesc(prometheus.BuildFQName("picket", c.options.Subsystem, sample.Name), "", nil, sample.Labels)
-		metric, err := prometheus.NewConstMetric(description, prometheus.UntypedValue, sample.Value)
-		if err != nil {
-			metric = prometheus.NewInvalidMetric(description, err)
-		}
-		metrics <- metric
+		metrics <- sample.buildMetric(c.options.Subsystem)
 	}
+}
+
+func (s *Sample) buildMetric(subsystem string) (metric prometheus.Metric) {
+	defined := findDefinition(s.Name)
+	description := prometheus.NewDesc(prometheus.BuildFQName("picket", subsystem, s.Name), defined.help, nil, s.Labels)
+	var err error
+	if d := s.Distribution; d != nil {
+		metric, err = prometheus.NewConstHistogram(description, d.CountSamples(), d.Sum.Seconds(), maps.Collect(d.ListCumulativeCounts))
+	} else {
+		metric, err = prometheus.NewConstMetric(description, defined.valueType, s.Value)
+	}
+	if err != nil {
+		return prometheus.NewInvalidMetric(description, err)
+	}
+	return metric
 }
 
 func convertBool(value bool) float64 {

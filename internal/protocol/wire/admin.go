@@ -21,6 +21,8 @@ type MonitorReport struct {
 	HasMap bool
 	// MapVersion is set by the leader only.
 	MapVersion uint64
+	// Version is the release of the program.
+	Version string
 }
 
 // CodeFields implements codec.Value.
@@ -28,6 +30,7 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &m.IsLeader)
 	codec.CodeBool(c, &m.HasMap)
 	codec.CodeInteger(c, &m.MapVersion)
+	codec.CodeString(c, &m.Version)
 }
 
 // GetType implements Message.

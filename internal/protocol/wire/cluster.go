@@ -106,6 +106,9 @@ type NodeReport struct {
 	FlushLatency time.Duration
 	Groups       []GroupReport
 	Counters     []Counter
+	// Version is the release of the program. It and Activity are empty in a heartbeat.
+	Version  string
+	Activity NodeActivity
 }
 
 // CodeFields implements codec.Value.
@@ -121,6 +124,8 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &n.FlushLatency)
 	codec.CodeValues(c, &n.Groups)
 	codec.CodeValues(c, &n.Counters)
+	codec.CodeString(c, &n.Version)
+	n.Activity.CodeFields(c)
 }
 
 // GetType implements Message.
@@ -158,11 +163,13 @@ func (*Heartbeat) GetType() Type { return 4 }
 type GetNodeReport struct {
 	// IncludesGroups asks for NodeReport.Groups.
 	IncludesGroups bool
+	Activity       ActivityQuery
 }
 
 // CodeFields implements codec.Value.
 func (g *GetNodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &g.IncludesGroups)
+	g.Activity.CodeFields(c)
 }
 
 // GetType implements Message.

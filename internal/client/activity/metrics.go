@@ -1,0 +1,77 @@
+package activity
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/latency"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const metricPrefix = "picket_client_"
+
+var counterDefinitions = [len(wire.ActivityCounts{})]struct{ name, help string }{
+	wire.ActivityCommits:                 {"commits_total", "Acknowledged commits."},
+	wire.ActivityFailedCommits:           {"failed_commits_total", "Commits that returned an error."},
+	wire.ActivityThrottledCommits:        {"throttled_commits_total", "Commits that waited for a checkpoint."},
+	wire.ActivityHedges:                  {"hedges_total", "Late copies of a write that were also sent to another node."},
+	wire.ActivityLogBytes:                {"log_bytes_total", "Payload bytes of commit records and chunks, without replication."},
+	wire.ActivityCheckpointBytes:         {"checkpoint_bytes_total", "Bytes written to stripes, without replication."},
+	wire.ActivityFetchedBytes:            {"fetched_bytes_total", "Bytes requested from stripes, read-ahead included."},
+	wire.ActivityCacheHits:               {"cache_hits_total", "Block reads that the cache served."},
+	wire.ActivityCacheMisses:             {"cache_misses_total", "Block reads that the cache did not serve."},
+	wire.ActivityCommitNanoseconds:       {"commit_wait_seconds_total", "Time in commits, unfinished ones and backpressure included."},
+	wire.ActivityBackpressureNanoseconds: {"backpressure_wait_seconds_total", "Time that commits waited for checkpoints."},
+	wire.ActivityReadNanoseconds:         {"read_wait_seconds_total", "Time that reads waited for uncached blocks."},
+}
+
+// Metrics are the measurements of a process, summed by Tracker.AddMetrics. They name no database and no node.
+type Metrics struct {
+	totals                       Totals
+	backlogBytes                 uint64
+	databaseCount, slowNodeCount int
+}
+
+// FormatText returns the Prometheus text format 0.0.4. The Prometheus library would add net/http and Protocol Buffers to every application.
+func (m *Metrics) FormatText() string {
+	var text exposition
+	for index, definition := range counterDefinitions {
+		var value any = m.totals.Counts[index]
+		if strings.HasSuffix(definition.name, "_seconds_total") {
+			value = time.Duration(m.totals.Counts[index]).Seconds()
+		}
+		text.addMetric(definition.name, "counter", definition.help, value)
+	}
+	text.addMetric("open_databases", "gauge", "Databases that the process owns.", m.databaseCount)
+	text.addMetric("backlog_bytes", "gauge", "Committed bytes that no checkpoint has written to stripes yet.", m.backlogBytes)
+	text.addMetric("slow_nodes", "gauge", "Nodes that the process finds slow.", m.slowNodeCount)
+	text.addHistogram("commit_duration_seconds", "Time from an encoded commit to its result.", &m.totals.CommitLatencies)
+	text.addHistogram("read_duration_seconds", "Time of a read that missed the cache.", &m.totals.ReadLatencies)
+	return text.String()
+}
+
+type exposition struct{ strings.Builder }
+
+func (e *exposition) addHeader(name, metricType, help string) {
+	fmt.Fprintf(&e.Builder, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", metricPrefix+name, help, metricType)
+}
+
+func (e *exposition) addSample(name string, value any) {
+	fmt.Fprintln(&e.Builder, metricPrefix+name, value)
+}
+
+func (e *exposition) addMetric(name, metricType, help string, value any) {
+	e.addHeader(name, metricType, help)
+	e.addSample(name, value)
+}
+
+func (e *exposition) addHistogram(name, help string, distribution *latency.Distribution) {
+	e.addHeader(name, "histogram", help)
+	for seconds, count := range distribution.ListCumulativeCounts {
+		e.addSample(fmt.Sprintf(`%s_bucket{le="%v"}`, name, seconds), count)
+	}
+	e.addSample(name+`_bucket{le="+Inf"}`, distribution.CountSamples())
+	e.addSample(name+"_sum", distribution.Sum.Seconds())
+	e.addSample(name+"_count", distribution.CountSamples())
+}
