@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,8 +26,10 @@ func TestTopShowsACommitThatStillWaits(t *testing.T) {
 		owner := s.openOn(memberLetters)
 		releaseBatches, _ := s.addFilter(simnet.Hold, selectTypes("", &wire.WriteShard{}))
 		wait := startOperation(func() (err error) {
-			for value, end := byte(1), time.Now().Add(wire.ActivityInterval); time.Now().Before(end) && err == nil; value++ {
-				err = owner.fillBlocks(0, 300, value)
+			for end := time.Now().Add(wire.ActivityInterval); time.Now().Before(end) && err == nil; {
+				transaction := owner.beginTransaction()
+				transaction.writeBytes(fmt.Append(nil, s.random.Perm(2000)), 0)
+				err = transaction.commitWrites(nil)
 			}
 			return err
 		})
