@@ -104,23 +104,45 @@ func TestRuleUnprovenDiskDoesNotResume(t *testing.T) {
 	}
 }
 
-// The snapshot has the valid watermark of an orderly stop, but a later process has voted.
+// loseProcessOfC leaves C, D and E stopped. The disk of C has the valid watermark of an orderly
+// stop, but a later process has acknowledged the owner's commits. restoreMonitors makes the map forget that process.
+func (s *scenario) loseProcessOfC() (owner *session, restoreMonitors func()) {
+	s.createStripes()
+	s.blockCheckpoints()
+	s.getMember('C').shutDownMachine()
+	restoreDisk, restoreMonitors := s.copyDisks("C"), s.monitors.store.TakeSnapshot()
+	unblockCatchUp := s.blockMessages(selectTypes("", &wire.ListLocks{}))
+	s.getMember('C').startProcess()
+	time.Sleep(registrationDelay)
+	defer s.blockHeartbeats('C')()
+	unblockCatchUp()
+	owner = s.commitAndCrash("CDE")
+	s.applyToMembers("CDE", (*nodeHost).cutPower)
+	restoreDisk()
+	return owner, restoreMonitors
+}
+
 func TestRuleWatermarkOfEarlierProcessProvesNothing(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		s.blockCheckpoints()
-		s.getMember('C').shutDownMachine()
-		restoreDisk := s.copyDisks("C")
-		unblockCatchUp := s.blockMessages(selectTypes("", &wire.ListLocks{}))
-		s.getMember('C').startProcess()
-		time.Sleep(registrationDelay)
-		unblock := s.blockHeartbeats('C')
-		unblockCatchUp()
-		owner := s.commitAndCrash("CDE")
-		s.applyToMembers("CDE", (*nodeHost).cutPower)
-		restoreDisk()
-		unblock()
+		owner, _ := s.loseProcessOfC()
 		s.requireWaitForD(owner)
+	})
+}
+
+// A and B cannot tell the restored monitors of their later map.
+func TestRuleRestoredMapProvesNothing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		_, restoreMonitors := s.loseProcessOfC()
+		time.Sleep(10 * time.Second)
+		s.blockHeartbeats('A')
+		s.blockHeartbeats('B')
+		startMonitors := s.cutPower(nil)
+		restoreMonitors()
+		startMonitors()
+		s.getMember('C').startProcess()
+		time.Sleep(20 * time.Second)
+		s.requireEqual("C is registered", s.monitors.getMap().GetNode(s.getMember('C').id).BootID, s.getMember('C').getReport().BootID)
+		s.requireFailedOpen("ABC", quorum.ErrUnavailable)
 	})
 }
 
@@ -210,6 +232,9 @@ func listWatermarkMutations() []mutation {
 		{"process check of a watermark", harness.Patch{
 			Path: path, Function: "describesPredecessor", Statement: "return w.BootVersion != 0",
 		}, "TestRuleWatermarkOfEarlierProcessProvesNothing", lostCommits},
+		{"comparison with the sources' maps before a resumption", harness.Patch{
+			Path: "internal/node/sources.go", Function: "hasLaterMap", Statement: "return false",
+		}, "TestRuleRestoredMapProvesNothing", lostCommits},
 		{"first version of a watermark", harness.Patch{
 			Path: path, Function: "FindFirstVersion", Statement: "candidates[0].FirstVersion = 0",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},

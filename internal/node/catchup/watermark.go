@@ -1,6 +1,9 @@
 package catchup
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -36,10 +39,10 @@ func (w *Watermark) isReachedBy(position wire.DiskPosition) bool {
 // FindFirstVersion returns Watermark.FirstVersion for the process that self registers, whose disk is at position.
 // A stored catch-up generation from that version on proves that the disk has all that the node has acknowledged in the group.
 func FindFirstVersion(self *placement.Node, position wire.DiskPosition, candidates ...Watermark) uint64 {
-	for _, candidate := range candidates {
-		if candidate.describesPredecessor(self) && candidate.isReachedBy(position) {
-			return candidate.FirstVersion
-		}
+	// Only restored monitors can name an earlier one as the predecessor.
+	latest := slices.MaxFunc(candidates, func(left, right Watermark) int { return cmp.Compare(left.BootVersion, right.BootVersion) })
+	if latest.describesPredecessor(self) && latest.isReachedBy(position) {
+		return latest.FirstVersion
 	}
 	return self.BootVersion
 }
