@@ -132,7 +132,7 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 	}
 	for _, id := range request.Nodes {
 		row := *editor.GetMap().GetNode(id)
-		row.OldDisk.AcceptedVersion, changedNodes[id] = c.base.Version+1, true
+		row.OldDisk.AcceptedVersion, row.HasLostCommits, changedNodes[id] = c.base.Version+1, true, true
 		editor.SetNode(row)
 	}
 	c.logger.Warn("an operator accepted old disks; commits may be lost", "nodes", placement.JoinNodeNames(request.Nodes))

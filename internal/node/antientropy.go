@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -34,7 +35,7 @@ func (n *Node) runAntiEntropy() {
 	}
 }
 
-// hasOwnerlessLog reports whether a lease in the group has expired, or was released with records above the checkpoint.
+// hasOwnerlessLog reports whether a lease in the group has expired, or was released with records above the checkpoint or without a database.
 func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 	g, now := &n.groups[index], n.options.Clock()
 	g.mutex.Lock()
@@ -42,7 +43,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 	return slices.ContainsFunc(n.locks.ListDatabases(index), func(database *logstore.Database) bool {
 		lock, checkpoint, last := database.GetState()
 		if lock.IsReleased {
-			return checkpoint.LSN < last.LSN
+			return checkpoint.LSN < last.LSN || !last.Exists
 		}
 		return g.peekLease(database).IsExpired(now)
 	})
@@ -50,30 +51,47 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 
 // runAntiEntropyPass is a member's periodic work in a group.
 func (n *Node) runAntiEntropyPass(clusterMap *placement.Map, index placement.GroupIndex) error {
+	pollErr := n.pollCheckpoints(clusterMap, index)
+	lists, copyErr := n.copyOwnerlessLogs(clusterMap, index)
 	return errors.Join(
-		n.pollCheckpoints(clusterMap, index),
-		n.copyOwnerlessLogs(clusterMap, index),
+		pollErr, copyErr, n.purgeTombstones(clusterMap, index, lists),
 		n.forgetEmptyLogs(clusterMap.Layout, index, acceptor.GetRetention(clusterMap.LeaseDuration)),
 	)
 }
 
 // copyOwnerlessLogs copies the databases that have no owner to repair their logs.
 // That restores the copies of a lost member's records, replaces corrupt ones,
-// and trims a log whose last checkpoint this node has missed.
-func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) error {
-	request, isIncomplete := wire.ListLocks{Group: index}, n.takeIncompleteLogs(index)
+// and trims a log whose last checkpoint this node has missed. It returns the lists of the members that have answered.
+func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) ([]*wire.LockList, error) {
+	request, isIncomplete := wire.ListLocks{Group: index, AwaitsFlush: true}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, catchup.ListOtherMembers(clusterMap.Groups[index], n.options.ID))
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	collector.AwaitAll(ctx)
-	return n.copyDatabases(clusterMap, request, collector.Successes, 1, func(state *wire.LockState) bool {
-		var checkpoint wire.Checkpoint
-		if database := n.locks.GetDatabase(state.Name, index); database != nil {
-			_, checkpoint, _ = database.GetState()
-		} else if clusterMap.Layout.GetLockGroup(state.Name) != index {
-			// Members would otherwise copy an empty log back to each other after they forget it.
-			checkpoint = state.Checkpoint
-		}
-		return state.RemainingLease == 0 && checkpoint.LSN < state.Last.LSN || isIncomplete(state.Name)
+	c, err := n.newLogCopier(clusterMap, request, collector.Successes, 1)
+	if err != nil {
+		return nil, err
+	}
+	// A voter lists the database too if it is not purged.
+	c.excludeRemnants(func(state *wire.LockState) bool {
+		return n.getStoredState(index, state.Name).DeniesRank(state.GetRank())
 	})
+	states, _ := commitlog.MergeLockLists(c.lists)
+	return c.lists, c.copyDatabases(slices.DeleteFunc(states, func(state wire.LockState) bool {
+		own := n.getStoredState(index, state.Name)
+		// Members would otherwise copy a tombstone or an empty log back to each other after they drop it.
+		if own.GetRank() == 0 && (!c.isHome(state.Name) || state.IsTombstone() && own.DeniesRank(state.GetRank())) {
+			own.Checkpoint = state.Checkpoint
+		}
+		return (state.RemainingLease > 0 || own.Checkpoint.LSN >= state.Last.LSN) && !isIncomplete(state.Name)
+	}))
+}
+
+// getStoredState returns the node's state of name without its lease.
+func (n *Node) getStoredState(index placement.GroupIndex, name string) *wire.LockState {
+	state := &wire.LockState{Name: name, Floors: n.locks.GetFloors(index)}
+	if database := n.locks.GetDatabase(name, index); database != nil {
+		state.Lock, state.Checkpoint, state.Last = database.GetState()
+	}
+	return state
 }

@@ -68,7 +68,7 @@ func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awai
 		generation = n.locks.GetCatchUpGeneration(row.Index)
 	}
 	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
-	err = n.copyDatabases(clusterMap, request, firstPages, int(row.SourceCount), func(*wire.LockState) bool { return true })
+	err = n.copyGroup(clusterMap, request, firstPages)
 	return generation, !isResuming && countMissingVoters(row, firstPages) == 0, err
 }
 

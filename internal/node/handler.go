@@ -90,7 +90,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message) (wire.Message, error) {
 	switch request := request.(type) {
 	case *wire.ListLocks:
-		return n.listLocks(peer, request)
+		return n.listDurableLocks(peer, request)
 	case *wire.ReadLog:
 		return n.readLog(peer, request)
 	case *wire.WriteChunk:

@@ -48,6 +48,9 @@ func (n *Node) getGroupInventory(
 	for _, database := range n.locks.ListDatabases(index) {
 		log := database.SummarizeLog(listsCopies)
 		log.IsHome = clusterMap.Layout.GetLockGroup(database.GetName()) == index
+		if state := n.getStoredState(index, database.GetName()); log.IsHome && state.Floors.Epoch > 0 {
+			log.IsDeleted = state.IsTombstone() || !state.HasHistory()
+		}
 		list.Logs = append(list.Logs, log)
 		if listsCopies {
 			lastSequence = max(lastSequence, database.GetSequence())

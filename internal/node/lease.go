@@ -79,7 +79,7 @@ func (v *voter) grantLease(l *lease, lock wire.Lock) (wal.Sequence, error) {
 
 // admitOwner returns the lease if claim is current.
 func (v *voter) admitOwner(claim *wire.Claim) (*lease, error) {
-	l, err := v.findOrCreateLease()
+	l, err := v.findOrCreateHomeLease(claim.Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -96,10 +96,7 @@ func (n *Node) probeLock(request *wire.Probe) (*wire.LockState, error) {
 		return nil, err
 	}
 	defer v.mutex.Unlock()
-	if l := v.findLease(); l != nil {
-		return l.getState(v.now), nil
-	}
-	return &wire.LockState{Name: request.Name}, nil
+	return v.getState(v.findLease()), nil
 }
 
 func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequence, error) {
@@ -111,6 +108,12 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 		return nil, 0, err
 	}
 	defer v.mutex.Unlock()
+	// The floor may have risen since the grant that the request repeats.
+	if state := v.getState(v.findLease()); request.Epoch != state.Lock.Epoch {
+		if err := acceptor.CheckFloor(v.name, state.Floors, request.Epoch); err != nil {
+			return nil, 0, err
+		}
+	}
 	l, err := v.findOrCreateLease()
 	if err != nil {
 		return nil, 0, err
@@ -119,7 +122,7 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 		return nil, 0, err
 	}
 	sequence, err := v.grantLease(l, wire.Lock{Epoch: request.Epoch, Owner: request.Owner})
-	return l.getState(v.now), sequence, err
+	return v.getState(l), sequence, err
 }
 
 // renewLeases waits for no disk.

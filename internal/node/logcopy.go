@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,29 +25,70 @@ type logCopier struct {
 	node       *Node
 	groupIndex placement.GroupIndex
 	sources    []transport.Endpoint
-	copies     catchup.Copies
+	// lists has the lock objects of each source.
+	lists []*wire.LockList
+	// remnantSources has, by name, the sources whose log is that of a purged database.
+	remnantSources map[string][]transport.Endpoint
+	copies         catchup.Copies
 	// listTime is the node's clock after the sources reported their remaining leases.
 	listTime time.Duration
 }
 
-// copyDatabases copies each selected database of the members whose responses to request are firstPages.
-func (n *Node) copyDatabases(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response,
-	intactCount int, isSelected func(*wire.LockState) bool,
-) error {
-	states, err := commitlog.ListStates(n.ctx, n.options.Network, clusterMap, request, firstPages)
+// newLogCopier fetches the remaining pages of the members whose responses to request are firstPages.
+func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response, intactCount int) (*logCopier, error) {
+	lists, err := commitlog.FetchLockLists(n.ctx, n.options.Network, clusterMap, request, firstPages)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
-	c := logCopier{node: n, groupIndex: request.Group, copies: copies, listTime: n.options.Clock()}
+	c := &logCopier{node: n, groupIndex: request.Group, lists: lists, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
 		c.sources = append(c.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
-	copiers, ctx := errgroup.WithContext(n.ctx)
-	for _, state := range states {
-		if !isSelected(&state) {
+	return c, nil
+}
+
+// copyGroup is the copying of a catch-up. The floors come last, because they deny the databases that the node lacks.
+func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response) error {
+	row := clusterMap.Groups[request.Group]
+	c, err := n.newLogCopier(clusterMap, request, firstPages, int(row.SourceCount))
+	if err == nil {
+		err = c.excludePurged(clusterMap.Layout, row)
+	}
+	if err != nil {
+		return err
+	}
+	states, floors := commitlog.MergeLockLists(c.lists)
+	if err := c.copyDatabases(states); err != nil {
+		return err
+	}
+	return n.raiseFloors(row.Index, floors)
+}
+
+// excludeRemnants ignores the home states for which isRemnant is true. Only a member that does not vote can have any.
+func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
+	c.lists, c.remnantSources = slices.Clone(c.lists), map[string][]transport.Endpoint{}
+	for index, list := range c.lists {
+		if list.IsVoter {
 			continue
 		}
+		c.lists[index] = new(*list)
+		c.lists[index].Locks = slices.DeleteFunc(slices.Clone(list.Locks), func(state wire.LockState) bool {
+			isExcluded := c.isHome(state.Name) && isRemnant(&state)
+			if isExcluded {
+				c.remnantSources[state.Name] = append(c.remnantSources[state.Name], c.sources[index])
+			}
+			return isExcluded
+		})
+	}
+}
+
+func (c *logCopier) isHome(name string) bool { return c.getRoute(name).Group == placement.HomeGroup }
+
+func (c *logCopier) copyDatabases(states []wire.LockState) error {
+	n := c.node
+	copiers, ctx := errgroup.WithContext(n.ctx)
+	for _, state := range states {
 		n.copySlots <- struct{}{}
 		copiers.Go(func() error {
 			defer func() { <-n.copySlots }()
@@ -64,15 +106,31 @@ func (c *logCopier) getRoute(name string) wire.Route {
 }
 
 func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) error {
-	database := c.node.locks.CreateDatabase(state.Name, c.groupIndex)
-	if err := c.runMutator(0, func(g *group) (wal.Sequence, error) { return c.mergeLockLocked(g, database, state) }); err != nil {
+	var database *logstore.Database
+	err := c.runMutator(0, func(g *group) (wal.Sequence, error) {
+		// No claim may find the lock object before it has its epoch.
+		database = c.node.locks.CreateDatabase(state.Name, c.groupIndex)
+		return c.mergeLockLocked(g, database, state)
+	})
+	if err != nil {
 		return err
+	}
+	if c.isHome(state.Name) && state.IsTombstone() {
+		// The sources may purge it before their logs are read.
+		err := c.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(state.Checkpoint) })
+		if err != nil || state.Lock.IsReleased {
+			c.node.locks.StartFlush()
+			return err
+		}
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
 	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
 	}}
 	for _, endpoint := range c.sources {
+		if slices.Contains(c.remnantSources[state.Name], endpoint) {
+			continue
+		}
 		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 			request.Route = c.getRoute(state.Name)
 			return fetchFromSource[*wire.LogPage](ctx, c.node, endpoint, &request)
@@ -172,10 +230,14 @@ func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint tran
 	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.ClassBulk, request)
 }
 
-// runMutator calls mutator under the group's mutex, waiting for log space if necessary.
 func (c *logCopier) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
-	g := &c.node.groups[c.groupIndex]
-	_, err := c.node.retryMutator(payloadSize, func() (wal.Sequence, error) {
+	return c.node.runMutator(c.groupIndex, payloadSize, mutator)
+}
+
+// runMutator calls mutator under the group's mutex, waiting for log space if necessary.
+func (n *Node) runMutator(index placement.GroupIndex, payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
+	g := &n.groups[index]
+	_, err := n.retryMutator(payloadSize, func() (wal.Sequence, error) {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		return mutator(g)

@@ -91,6 +91,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not caught up in group %d", wire.StatusNotReady, request.Group)
 	}
+	list.Generation, list.Floors = n.clusterMap.Load().Groups[request.Group].Generation, n.locks.GetFloors(request.Group)
 	if peer.Role == transport.RoleNode {
 		list.Disks = n.getDiskEvidence()
 	}

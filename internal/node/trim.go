@@ -9,10 +9,10 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
@@ -51,7 +51,11 @@ func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupI
 	for _, database := range n.listMovedLogs(clusterMap.Layout, index) {
 		if database.HasData() && ctx.Err() == nil {
 			polls.Go(func() error {
-				_, err := database.SetCheckpoint(wire.Checkpoint{Position: n.fetchTrimPosition(ctx, clusterMap, database.GetName())})
+				position := n.fetchTrimPosition(ctx, clusterMap, database.GetName())
+				if position.LSN == 0 {
+					position.LSN = n.fetchPurgedLSN(ctx, clusterMap, database)
+				}
+				_, err := database.SetCheckpoint(wire.Checkpoint{Position: position})
 				return err
 			})
 		}
@@ -62,14 +66,9 @@ func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupI
 // fetchTrimPosition returns the highest checkpoint that a majority of the home group of name has on disk, or the zero position.
 // It reads an empty range of the log, because a wire.Probe also reports a checkpoint that a power loss would undo.
 func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map, name string) wire.Position {
-	home := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
-	pages := fanout.NewCollector(len(home.Members))
+	pages, majority := commitlog.SendToHome(n.options.Network, clusterMap, name, func(route wire.Route) wire.Message { return &wire.ReadLog{Route: route} })
 	pages.Check = fanout.RequireBody[*wire.LogPage]
-	for _, member := range home.Members {
-		request := &wire.ReadLog{Route: wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined}}
-		n.options.Network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.ClassControl, request, pages.AddRequest(member.Node))
-	}
-	if pages.AwaitSuccesses(ctx, home.CountMajority()) != nil {
+	if pages.AwaitSuccesses(ctx, majority) != nil {
 		return wire.Position{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, servertiming.LateProbeTimeout)
@@ -79,7 +78,20 @@ func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map,
 	for index, page := range pages.Successes {
 		checkpoints[index] = page.Reply.Body.(*wire.LogPage).Checkpoint.Position
 	}
-	return acceptor.SelectTrimPosition(checkpoints, home.CountMajority())
+	return acceptor.SelectTrimPosition(checkpoints, majority)
+}
+
+// fetchPurgedLSN returns the highest LSN of a moved log if its home group has purged the database, and otherwise 0.
+func (n *Node) fetchPurgedLSN(ctx context.Context, clusterMap *placement.Map, database *logstore.Database) uint64 {
+	log := database.SummarizeLog(true)
+	for _, chunk := range slices.Concat(log.IntactChunks, log.CorruptChunks) {
+		log.LastLSN = max(log.LastLSN, chunk.LSN)
+	}
+	isDenied := func(home *wire.LockState) bool { return home.DeniesRank(log.LastLSN) }
+	if isPurged, _ := commitlog.ConfirmAtHome(ctx, n.options.Network, clusterMap, database.GetName(), isDenied); isPurged { // The next pass repeats a failure.
+		return log.LastLSN
+	}
+	return 0
 }
 
 // forgetEmptyLogs drops the moved logs in a group that have no data and have not changed for retention.

@@ -47,10 +47,13 @@ type settings struct {
 	DiskLatency         time.Duration
 	NetworkDelay        time.Duration
 	AntiEntropyInterval time.Duration
+	RepairInterval      time.Duration
 	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.
 	HasClockFaults bool
+	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
+	HasPurges bool
 }
 
 // cluster is the processes of one simulation and the model of its databases.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
@@ -29,6 +30,9 @@ type database struct {
 	lastState history.State
 	// lastCommit is the acknowledged commit with the highest LSN.
 	lastCommit committedRecord
+	// isTransient marks a database of settings.HasPurges. No worker opens it before reopenTime.
+	isTransient bool
+	reopenTime  time.Time
 }
 
 func (c *cluster) addDatabase(name string) *database {

@@ -76,7 +76,7 @@ func (h *nodeHost) startProcess() {
 		ID: h.id, Address: h.name, Rack: h.rack, HostLabel: h.hostLabel, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
 		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
-		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{ScrubPause: 15 * time.Second},
+		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},
 	}
 	options.WatermarkMemory = h.memory
 	options.Logger.Info("process starts")

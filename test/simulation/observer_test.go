@@ -71,6 +71,8 @@ type observer struct {
 	checkpointLSNs map[string]map[string]uint64
 	// storedCheckpointLSNs holds each database's highest checkpoint that a majority has reported.
 	storedCheckpointLSNs map[string]uint64
+	// deletedLSNs holds each database's highest checkpoint of a deletion. The members may purge every record up to it.
+	deletedLSNs map[string]uint64
 	// lastPayloads holds the latest record or chunk that each node has accepted.
 	lastPayloads map[string][]byte
 	// batchCopies holds the nodes that have acknowledged the last part of each batch.
@@ -84,7 +86,7 @@ func newObserver(c *cluster) *observer {
 		cluster: c, fences: map[fenceKey]fence{}, entryChecksums: map[entryKey]uint64{},
 		acknowledgements: map[recordKey]map[string]acknowledgement{},
 		sentChunks:       map[recordKey][]wire.ChunkID{}, sentRecords: map[recordKey]wire.GuardedRecord{},
-		checkpointLSNs: map[string]map[string]uint64{}, storedCheckpointLSNs: map[string]uint64{},
+		checkpointLSNs: map[string]map[string]uint64{}, storedCheckpointLSNs: map[string]uint64{}, deletedLSNs: map[string]uint64{},
 		batchCopies: map[batchKey]*batchCopies{},
 		opens:       map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
@@ -148,6 +150,7 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 	case *wire.SetCheckpoint:
 		o.checkFence(message, &request.Claim, lockShard)
 		o.addCheckpoint(message.Server, &request.Route, request.Checkpoint.LSN)
+		o.observeTombstone(request)
 	case *wire.ReadLog:
 		o.addCheckpoint(message.Server, &request.Route, message.Reply.Body.(*wire.LogPage).Checkpoint.LSN)
 	case *wire.Append:

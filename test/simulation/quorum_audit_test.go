@@ -64,7 +64,7 @@ func (c *cluster) fetchLogInventory(name string, record committedRecord) logInve
 		route.Reading = readings[node]
 		return &wire.ReadLog{Route: route, FirstLSN: record.lsn, LastLSN: record.lsn, OmitsPayloads: true}
 	})
-	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn {
+	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn || c.observer.getDeletedLSN(name) >= record.lsn {
 		// The members may have forgotten the log.
 		return logInventory{group: group, isCheckpointed: true}
 	}

@@ -188,6 +188,9 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 			t.Errorf("%d seeds had %d %s, expected at least 1 each", total.passedCount, total.counts[name], name)
 		}
 	}
+	if skipCount := total.counts[skipsName]; skipCount < total.passedCount/2 {
+		t.Errorf("%d seeds had %d %s, expected at least 1 for 2 seeds", total.passedCount, skipCount, skipsName)
+	}
 	if chunkCount := total.counts[auditedChunksName]; chunkCount < total.passedCount {
 		t.Errorf("%d seeds audited %d chunks, expected at least 1 each: does observer.listChunks match the record format?", total.passedCount, chunkCount)
 	}

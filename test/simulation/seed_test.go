@@ -65,6 +65,9 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 	if seed%4 == 3 {
 		createSettings = drawRunFileSettings
 	}
+	if seed%5 == 4 {
+		createSettings = addPurges(createSettings)
+	}
 	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()

@@ -53,6 +53,7 @@ func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoa
 	for index := range databaseCount {
 		c.addDatabase(fmt.Sprintf("db-%d", index))
 	}
+	c.addTransientDatabases()
 	for index := range w.clients {
 		w.restartClient(index)
 	}
@@ -135,6 +136,9 @@ func (w *worker) sleepRandomly(limit time.Duration, halvingCount int) bool {
 
 func (w *worker) runSessions() {
 	for w.sleepRandomly(3*time.Second, 3) {
+		if w.model.isAwaitingPurge() {
+			continue
+		}
 		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8)}
 		if w.random.drawBool(0.5) {
 			options.LockTimeout = new(w.random.drawDuration(2*w.cluster.Lease, 4))
@@ -155,7 +159,8 @@ func (w *worker) runSession(s *session) {
 		}
 		var err error
 		switch choice := w.random.IntN(200); {
-		case choice == 0:
+		case choice == 0, w.model.isTransient && choice >= 180:
+			w.model.delayReopen(w.random.drawDuration(5*w.cluster.Lease, 1))
 			_ = s.deleteDatabase() // The session ends in any case.
 			return
 		case choice < 4:

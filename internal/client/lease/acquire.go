@@ -34,7 +34,7 @@ func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (gr
 			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
 		}
 		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1)
-		if epoch == 1 && !creates {
+		if !creates && l.GetEpoch() == 0 && MergeStates(ListStates(probes.Successes, probes.Failures)).Lock.Epoch == 0 {
 			return cluster.MarkPermanent(ErrNotFound)
 		}
 		l.updateState(func(s *state) { s.epoch, s.isAcquiring = epoch, true })

@@ -34,11 +34,11 @@ func ListStates(responses ...[]fanout.Response) []*wire.LockState {
 	return states
 }
 
-// ChooseEpoch returns an epoch above every one that probes has seen.
+// ChooseEpoch returns an epoch above every one that probes has seen, and above the floors.
 func ChooseEpoch(probes *fanout.Collector) uint64 {
 	var highestEpoch uint64
 	for _, state := range ListStates(probes.Successes, probes.Failures) {
-		highestEpoch = max(highestEpoch, state.Lock.Epoch)
+		highestEpoch = max(highestEpoch, state.Lock.Epoch, state.Floors.Epoch)
 	}
 	return highestEpoch + 1
 }

@@ -65,6 +65,9 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 
 // adoptEpoch switches to the epoch of grant, unless another owner's record follows the owner's.
 func (l *Lease) adoptEpoch(ctx context.Context, grant Grant) error {
+	if failure := l.checkNotPurged(grant); failure != nil {
+		return cluster.MarkPermanent(failure)
+	}
 	states, err := l.log.SealEnd(ctx, grant)
 	if err != nil {
 		return err

@@ -30,9 +30,7 @@ func (w *Writer) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) 
 	if w.isLogGroupDegraded() {
 		w.leaveGroup()
 	}
-	return w.lease.RetryWithLease(ctx, func(ctx context.Context, view *cluster.View) error {
-		return w.SendCheckpoint(ctx, view, checkpoint, false)
-	})
+	return w.storeCheckpoint(ctx, checkpoint)
 }
 
 // SendCheckpoint is one attempt of SetCheckpoint. With releasesLease, the members also release the lease.

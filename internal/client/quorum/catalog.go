@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,23 +58,49 @@ func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wir
 // ListLockStates returns the state of every name that the client's certificate may open, in name order.
 // That includes the names that have been opened, but whose database does not exist.
 func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
-	states, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]wire.LockState, error) {
+	groups, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]groupLocks, error) {
 		request := wire.ListLocks{Group: group.Index}
 		collector := c.cluster.SendToNodes(view, placement.ListNodes(group.Members), &request)
 		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
 			return nil, err
 		}
-		states, err := commitlog.ListStates(ctx, c.cluster.Network, view.Map, request, collector.Successes)
-		for index, state := range states {
-			states[index] = mergeGroupState(wire.LockState{}, state, view.Layout.GetLogGroup(state.Name, group.Index))
-		}
-		return states, err
+		lists, err := commitlog.FetchLockLists(ctx, c.cluster.Network, view.Map, request, collector.Successes)
+		merged := groupLocks{index: group.Index}
+		merged.Locks, merged.Floors = commitlog.MergeLockLists(lists)
+		return []groupLocks{merged}, err
 	})
-	return commitlog.MergeStatesByName(states), err
+	if err != nil {
+		return nil, err
+	}
+	return mergeGroupLocks(c.cluster.GetView().Layout, groups), nil
+}
+
+// groupLocks is the merged list of a majority of one group.
+type groupLocks struct {
+	wire.LockList
+	index placement.GroupIndex
+}
+
+// mergeGroupLocks takes the lists of all groups. It omits the moved logs that a purged database has left.
+func mergeGroupLocks(layout placement.Layout, groups []groupLocks) (states []wire.LockState) {
+	slices.SortFunc(groups, func(a, b groupLocks) int { return cmp.Compare(a.index, b.index) })
+	for _, group := range groups {
+		for _, state := range group.Locks {
+			logGroup, home := layout.GetLogGroup(state.Name, group.index), groups[layout.GetLockGroup(state.Name)].FindState(state.Name)
+			if logGroup == placement.HomeGroup || !home.DeniesRank(state.GetRank()) {
+				states = append(states, mergeGroupState(wire.LockState{}, state, logGroup))
+			}
+		}
+	}
+	return commitlog.MergeStatesByName(states)
 }
 
 // FindHighestLSN asks every group for name, also those to which its log does not lead. It skips the members that do not answer.
+// Such a group has records only after the loss of a move, so it returns 0 at once in a cluster that has never lost commits.
 func (c *Client) FindHighestLSN(ctx context.Context, name string) (uint64, error) {
+	if err := c.cluster.EnsureMap(ctx); err != nil || !slices.ContainsFunc(c.cluster.GetView().Nodes, func(node placement.Node) bool { return node.HasLostCommits }) {
+		return 0, err
+	}
 	lsns, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]uint64, error) {
 		probes := c.cluster.ProbeMembers(view, cluster.LogAddress{Name: name, Group: view.Layout.GetLogGroup(name, group.Index)})
 		if err := probes.AwaitSuccesses(ctx, group.CountMajority()); errors.Is(err, wire.StatusStaleGeneration) {

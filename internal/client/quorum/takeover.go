@@ -22,6 +22,9 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 	if err == nil {
 		err = recovery.CheckEnd(options.KnownLSN)
 	}
+	if err == nil {
+		err = s.writer.SkipPurgedLSNs(ctx, recovery)
+	}
 	if options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
 		recovery = s.writer.ReplaceBrokenLog(grant)
 	} else if err != nil {

@@ -86,19 +86,25 @@ func acceptsTwoCopies(group *placement.Group) bool {
 func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) []logRequirement {
 	lastLSNs := map[wire.NameHash][]uint64{}
 	requirementsByDatabase := map[wire.NameHash]logRequirement{}
+	tombstoneCounts := map[wire.NameHash]int{}
 	for _, list := range lists {
 		for _, log := range list.Logs {
 			required := logRequirement{database: log.Database, isHome: log.IsHome}
 			if !log.IsHome {
 				required.movedTrimLSN = max(log.TrimLSN, requirementsByDatabase[log.Database].movedTrimLSN)
 			}
-			requirementsByDatabase[log.Database] = required
+			if requirementsByDatabase[log.Database] = required; log.IsDeleted {
+				tombstoneCounts[log.Database]++
+			}
 			lastLSNs[log.Database] = append(lastLSNs[log.Database], log.LastLSN)
 		}
 	}
 	var requirements []logRequirement
 	for _, database := range slices.Sorted(maps.Keys(lastLSNs)) {
 		lsns := lastLSNs[database]
+		if tombstoneCounts[database] == len(lsns) {
+			continue
+		}
 		slices.Sort(lsns)
 		lsn := lsns[len(lsns)-1]
 		if index := len(lsns) - countCommitCopies(group); lsn > 0 && (index < 0 || lsns[index] < lsn) {

@@ -20,7 +20,7 @@ type recordMove struct {
 
 // compactCommitSegment copies the live entries up to segment to the end of the commit log.
 func (s *Store) compactCommitSegment(segment uint64) error {
-	if err := s.compactCatchUpGenerations(segment); err != nil {
+	if err := s.compactGroupStates(segment); err != nil {
 		return err
 	}
 	var moves []recordMove
@@ -56,11 +56,17 @@ func isInSegments(location wal.Location, lastSegment uint64) bool {
 	return location != wal.Location{} && location.Segment <= lastSegment
 }
 
-func (s *Store) compactCatchUpGenerations(segment uint64) error {
+func (s *Store) compactGroupStates(segment uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
-		if state := s.groups[group]; isInSegments(state.catchUpLocation, segment) {
+		state := s.groups[group]
+		if isInSegments(state.floorsLocation, segment) {
+			if _, err := s.writeFloorsLocked(group, state.floors, s.commitLog.AppendCopy); err != nil {
+				return err
+			}
+		}
+		if isInSegments(state.catchUpLocation, segment) {
 			if _, err := s.writeCatchUpLocked(group, state.catchUpGeneration, s.commitLog.AppendCopy); err != nil {
 				return err
 			}

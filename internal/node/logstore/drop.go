@@ -6,9 +6,10 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// DropGroup durably removes the databases and the catch-up generation of group.
+// DropGroup durably removes the databases, the floors and the catch-up generation of group.
 // The mutators of a removed Database fail with wire.StatusNotFound.
 func (s *Store) DropGroup(group placement.GroupIndex) error {
 	sequence, databases, err := s.appendDropGroup(group)
@@ -55,6 +56,7 @@ func (s *Store) appendDropGroup(group placement.GroupIndex) (wal.Sequence, []*Da
 func (s *Store) removeGroupLocked(group placement.GroupIndex, free freeFunc) {
 	state := s.ensureGroupLocked(group)
 	state.setCatchUp(0, wal.Location{}, free)
+	state.setFloors(wire.Floors{}, wal.Location{}, free)
 	for _, database := range state.databases {
 		s.removeDatabaseLocked(database, free)
 	}
@@ -71,20 +73,32 @@ func (s *Store) removeDatabaseLocked(database *Database, free freeFunc) {
 }
 
 // DropIfEmpty is a mutator that removes the database from its group, unless it has a record or a chunk.
-func (d *Database) DropIfEmpty() (isDropped bool, err error) {
+func (d *Database) DropIfEmpty() (isDropped bool, err error) { return d.dropDatabase(false) }
+
+// Drop is a mutator that removes the database from its group, with its records and chunks.
+func (d *Database) Drop() error {
+	_, err := d.dropDatabase(true)
+	return err
+}
+
+func (d *Database) dropDatabase(dropsData bool) (isDropped bool, err error) {
 	s := d.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isDropped || d.hasDataLocked() {
+	if d.isDropped || d.hasDataLocked() && !dropsData {
 		return d.isDropped, nil
 	}
-	location, _, err := s.appendEntry(entry{kind: kindDropDatabase, group: d.group, name: d.name}, s.commitLog.AppendReserved)
+	location, sequence, err := s.appendEntry(entry{kind: kindDropDatabase, group: d.group, name: d.name}, s.commitLog.AppendReserved)
 	if err != nil {
 		return false, fmt.Errorf("drop database %q from group %d: %w", d.name, d.group, err)
 	}
 	s.commitLog.Free(location)
 	s.removeDatabaseLocked(d, s.commitLog.Free)
+	s.commitLog.EraseDeadEntries()
+	if d.hasDataLocked() {
+		s.commitLog.AddWaiter(sequence, d.trimChunksLocked(math.MaxUint64))
+	}
 	return true, nil
 }

@@ -34,6 +34,8 @@ const (
 	kindChunk
 	// kindDropDatabase cancels all earlier entries of a name in a group.
 	kindDropDatabase
+	// kindFloors holds the floors of a group. The last one wins.
+	kindFloors
 )
 
 type entry struct {
@@ -46,6 +48,7 @@ type entry struct {
 	checkpoint wire.Checkpoint
 	logEntry   wire.LogEntry
 	generation uint64
+	floors     wire.Floors
 	chunkID    wire.ChunkID
 	chunk      []byte
 }
@@ -72,6 +75,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindCatchUp:
 		codec.CodeInteger(c, &e.generation)
+	case kindFloors:
+		codec.CodeInteger(c, &e.floors.Epoch)
+		codec.CodeInteger(c, &e.floors.Purged)
 	case kindDropGroup, kindResetCatchUps, kindDropDatabase:
 	case kindChunk:
 		codec.CodeInteger(c, &e.databaseID)

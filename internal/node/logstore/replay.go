@@ -50,6 +50,8 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 		}
 	case kindCatchUp:
 		s.ensureGroupLocked(e.group).setCatchUp(e.generation, location, r.addDeadLocation)
+	case kindFloors:
+		s.ensureGroupLocked(e.group).setFloors(e.floors, location, r.addDeadLocation)
 	case kindDropGroup:
 		s.removeGroupLocked(e.group, r.addDeadLocation)
 		r.addDeadLocation(location)

@@ -41,6 +41,9 @@ type groupState struct {
 	catchUpGeneration uint64
 	// catchUpLocation is zero if the group has no entry of kindCatchUp.
 	catchUpLocation wal.Location
+	floors          wire.Floors
+	// floorsLocation is zero if the group has no entry of kindFloors.
+	floorsLocation wal.Location
 }
 
 // Store is the lock objects of one node. It is safe for concurrent use.

@@ -105,7 +105,10 @@ func (r *Repairer) runWorker(ctx context.Context, queue *taskQueue) {
 			}
 			continue
 		}
-		err := errors.Join(r.repairShard(ctx, &next), r.replayHints(ctx, &next))
+		var err error
+		if !r.isTaskObsolete(ctx, &next) {
+			err = errors.Join(r.repairShard(ctx, &next), r.replayHints(ctx, &next))
+		}
 		if err != nil && ctx.Err() == nil {
 			r.options.Logger.Info("repair is incomplete", "database", next.key.Name, "shard", next.key.Shard, "error", err)
 		}

@@ -74,6 +74,8 @@ type Repairer struct {
 	shortQueue, copyQueue *taskQueue
 	families              familyLocks
 
+	obsolete obsoleteShards
+
 	// isInspected is set at the end of inspectShards.
 	isInspected atomic.Bool
 
@@ -121,6 +123,7 @@ func (r *Repairer) Run(ctx context.Context) {
 		r.inspectShards(ctx)
 		r.runScrubber(ctx)
 	})
+	goroutines.Go(func() { r.runObsoleteChecks(ctx) })
 	for range workersPerQueue {
 		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })

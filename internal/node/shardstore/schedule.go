@@ -209,8 +209,8 @@ func (s *Store) getUrgentSize() int64 {
 	return s.pendingSize.Load() - int64(unpacedLoad*float64(s.memoryBudget.Load()))
 }
 
-// needsTrim reports whether a fold would return much space. The caller holds mutex or writeLock.
+// needsTrim reports whether a fold would return much space, or erase replaced content. The caller holds mutex or writeLock.
 func (h *shard) needsTrim() bool {
 	storedEnd := max(h.header.FileExtent, getRunsEnd(h.runs))
-	return storedEnd >= h.extent+minTrimmedSlotCount || h.extent == 0 && storedEnd > 0
+	return storedEnd >= h.extent+minTrimmedSlotCount || h.extent == 0 && storedEnd > 0 || h.replacedSerial.Load() > 0
 }

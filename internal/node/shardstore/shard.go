@@ -78,8 +78,11 @@ type shard struct {
 	runIndexes [levelCount]atomic.Pointer[runIndex]
 
 	// isScheduled is set from the selection of the shard for a background fold until the end of that.
-	isScheduled   atomic.Bool
-	refusedTarget atomic.Uint64
+	isScheduled atomic.Bool
+	// replacedSerial, unless it is 0, is a run up to which parts have replaced every block. The older
+	// content may be that of a database whose deletion the replica has missed, and is erased. It needs writeLock.
+	replacedSerial atomic.Uint64
+	refusedTarget  atomic.Uint64
 	// wasTruncated is set by noteTruncation.
 	wasTruncated atomic.Bool
 	// damage is sorted and has at most one span per window. Store.mutex guards it.

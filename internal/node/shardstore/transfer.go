@@ -32,6 +32,8 @@ type Transfer struct {
 	source *wire.ShardState
 	// hasRelative says that AdoptRelative has filled the replica with the blocks of another shard.
 	hasRelative bool
+	// blockCount is the number of blocks in the pages so far.
+	blockCount int
 }
 
 // StartTransfer begins a transfer at the replica's current version.
@@ -78,6 +80,7 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		next.AppliedLSN, next.BlockCount = t.source.AppliedLSN, t.source.BlockCount
 	}
 	if added != nil {
+		t.blockCount += len(added.index)
 		// The marks precede the version, so that no one sees the version without the damage.
 		for _, element := range added.index {
 			if len(added.getBlock(element).Ranges) == 0 {
@@ -89,6 +92,9 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		if err := s.applyRun(shard, next, added, t.source.BlockCount); err != nil {
 			return err
 		}
+	}
+	if page.IsLastPage && t.request.Since > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
+		s.noteReplacement(shard)
 	}
 	shard.stream, t.request.FirstBlock = stream{transfer: t}, page.NextBlock
 	return nil
@@ -149,12 +155,27 @@ func (s *Store) DropShard(key Key, maxVersion uint64) error {
 		if version := shard.header.AppliedLSN; version > maxVersion {
 			return fmt.Errorf("%w: %v has version %d, above %d", wire.StatusShardAhead, key, version, maxVersion)
 		}
-		s.dropPins(key)
-		// The file goes first: once the drop is published, a new replica can create the same path.
-		if err := s.removeOwnFile(key, &shard.header); err != nil {
-			return fmt.Errorf("remove the file of %v: %w", key, err)
-		}
-		tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}
-		return s.commitHeader(shard, tombstone, nil, s.log.AppendReserved)
+		return s.dropShardLocked(shard)
 	})
+}
+
+// DropObsoleteShard implements Interface.
+func (s *Store) DropObsoleteShard(obsolete wire.ShardState) error {
+	return s.modifyShard(GetKey(&obsolete), func(shard *shard) error {
+		if shard.header.Epoch > obsolete.Epoch || shard.header.MaxWrittenLSN > obsolete.MaxWrittenLSN {
+			return nil
+		}
+		return s.dropShardLocked(shard)
+	})
+}
+
+func (s *Store) dropShardLocked(shard *shard) error {
+	key := shard.key
+	s.dropPins(key)
+	// The file goes first: once the drop is published, a new replica can create the same path.
+	if err := s.removeOwnFile(key, &shard.header); err != nil {
+		return fmt.Errorf("remove the file of %v: %w", key, err)
+	}
+	tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}
+	return s.commitHeader(shard, tombstone, nil, s.log.AppendReserved)
 }

@@ -39,9 +39,6 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 		return fmt.Errorf("%w: part of %d bytes from version %d to %d with %d blocks",
 			wire.StatusInvalid, len(part.Deltas), part.Base, part.Target, part.BlockCount)
 	}
-	if part.Base == 0 && part.BlockCount > 0 {
-		s.removeDeletedContent(Key{name, index})
-	}
 	if part.Source.Name != "" && part.Index == 0 {
 		return s.forkPart(Key{name, index}, epoch, part)
 	}
@@ -63,7 +60,7 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if isApplied, err := s.checkPartOrder(shard, part); isApplied || err != nil {
 		return err
 	}
-	next := shard.header
+	next, hadContent := shard.header, shard.countSlots(shard.header.BlockCount) > 0 || shard.replacedSerial.Load() > 0
 	next.MaxWrittenLSN = part.Target
 	if part.IsLast {
 		next.AppliedLSN, next.BlockCount = part.Target, part.BlockCount
@@ -73,6 +70,8 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	}
 	if !part.IsLast {
 		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: part.Index + 1, lastPartTime: time.Now()}
+	} else if part.Base == 0 && hadContent {
+		s.noteReplacement(shard)
 	}
 	return nil
 }

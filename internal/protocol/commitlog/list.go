@@ -11,26 +11,38 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// ListStates returns the merged lock objects of a group in name order.
-// firstPages holds the members' successful responses to request.
-func ListStates(ctx context.Context, network transport.Network, clusterMap *placement.Map,
+// FetchLockLists returns one list with all pages for each of firstPages, the members' successful responses to request.
+func FetchLockLists(ctx context.Context, network transport.Network, clusterMap *placement.Map,
 	request wire.ListLocks, firstPages []fanout.Response,
-) ([]wire.LockState, error) {
-	var states []wire.LockState
-	for _, response := range firstPages {
+) ([]*wire.LockList, error) {
+	lists := make([]*wire.LockList, len(firstPages))
+	for index, response := range firstPages {
 		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(response.Node))
 		page, err := wire.GetBody[*wire.LockList](&response.Reply)
-		for err == nil && !page.IsLastPage && len(page.Locks) > 0 {
-			states = append(states, page.Locks...)
-			request.AfterName = page.Locks[len(page.Locks)-1].Name
-			page, err = transport.Fetch[*wire.LockList](ctx, network, endpoint, transport.ClassControl, &request)
-		}
 		if err != nil {
 			return nil, err
 		}
-		states = append(states, page.Locks...)
+		list := *page
+		for !page.IsLastPage && len(page.Locks) > 0 {
+			request.AfterName = page.Locks[len(page.Locks)-1].Name
+			if page, err = transport.Fetch[*wire.LockList](ctx, network, endpoint, transport.ClassControl, &request); err != nil {
+				return nil, err
+			}
+			// The latest floors cover the names that the member has purged between the pages.
+			list.Locks, list.Floors, list.Generation = append(list.Locks, page.Locks...), page.Floors, page.Generation
+			list.IsVoter = list.IsVoter && page.IsVoter
+		}
+		lists[index] = &list
 	}
-	return MergeStatesByName(states), nil
+	return lists, nil
+}
+
+// MergeLockLists returns the merged lock objects of a group in name order, and its highest floors.
+func MergeLockLists(lists []*wire.LockList) (states []wire.LockState, floors wire.Floors) {
+	for _, list := range lists {
+		states, floors = append(states, list.Locks...), wire.MergeFloors(floors, list.Floors)
+	}
+	return MergeStatesByName(states), floors
 }
 
 // MergeStatesByName returns one state for each name, in name order. It reuses the memory of states.

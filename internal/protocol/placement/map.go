@@ -61,6 +61,8 @@ type Node struct {
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
 	MachineID uint64
+	// HasLostCommits is set for good once an operator has abandoned a disk of the node, or accepted an old one.
+	HasLostCommits bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -72,6 +74,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		n.OldDisk.CodeFields(c)
 		codec.CodeInteger(c, &n.BootVersion)
 		codec.CodeInteger(c, &n.PreviousBootVersion)
+		codec.CodeBool(c, &n.HasLostCommits)
 	})
 }
 

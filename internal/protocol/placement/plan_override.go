@@ -32,5 +32,12 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 			overridden = append(overridden, group.Index)
 		}
 	}
+	for _, id := range nodes {
+		if row := editor.GetMap().GetNode(id); row != nil && len(overridden) > 0 {
+			abandoned := *row
+			abandoned.HasLostCommits = true
+			editor.SetNode(abandoned)
+		}
+	}
 	return overridden
 }

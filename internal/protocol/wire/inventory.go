@@ -90,6 +90,8 @@ func (s *CheckpointSummary) CodeFields(c *codec.Codec) {
 type LogSummary struct {
 	Database NameHash
 	IsHome   bool
+	// IsDeleted says that a home member has nothing but a tombstone, which other members may have purged.
+	IsDeleted bool
 	// The member has discarded the records up to TrimLSN, because the stripes hold them. LastLSN is at least TrimLSN.
 	TrimLSN, LastLSN uint64
 	// Ranges holds the intact records in ascending order.
@@ -101,6 +103,7 @@ type LogSummary struct {
 func (s *LogSummary) CodeFields(c *codec.Codec) {
 	s.Database.CodeFields(c)
 	codec.CodeBool(c, &s.IsHome)
+	codec.CodeBool(c, &s.IsDeleted)
 	codec.CodeInteger(c, &s.TrimLSN)
 	codec.CodeInteger(c, &s.LastLSN)
 	codec.CodeValues(c, &s.Ranges)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
@@ -49,6 +51,8 @@ type LockState struct {
 	RemainingLease time.Duration
 	// RenewalCount counts the renewals that this process of the member has accepted.
 	RenewalCount uint64
+	// Floors is set by a home member that has no database of that name, except in a LockList.
+	Floors Floors
 }
 
 // CodeFields implements codec.Value.
@@ -59,6 +63,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	l.Last.CodeFields(c)
 	codec.CodeInteger(c, &l.RemainingLease)
 	codec.CodeInteger(c, &l.RenewalCount)
+	l.Floors.CodeFields(c)
 }
 
 // GetType implements Message.
@@ -199,6 +204,8 @@ type ListLocks struct {
 	Generation uint64
 	// AfterName is the last name of the previous page.
 	AfterName string
+	// AwaitsFlush delays the reply until all that it lists is durable.
+	AwaitsFlush bool
 }
 
 // CodeFields implements codec.Value.
@@ -206,6 +213,7 @@ func (l *ListLocks) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.Group)
 	codec.CodeInteger(c, &l.Generation)
 	codec.CodeString(c, &l.AfterName)
+	codec.CodeBool(c, &l.AwaitsFlush)
 }
 
 // GetType implements Message.
@@ -219,6 +227,19 @@ type LockList struct {
 	IsVoter bool
 	// Disks is set in the answer to a node.
 	Disks DiskEvidence
+	// Generation is that of the group in the member's map.
+	Generation uint64
+	Floors     Floors
+}
+
+// FindState returns the member's state of name, with its floors. The list must have all pages.
+func (l *LockList) FindState(name string) LockState {
+	state := LockState{Name: name}
+	if index, isFound := slices.BinarySearchFunc(l.Locks, name, func(listed LockState, name string) int { return strings.Compare(listed.Name, name) }); isFound {
+		state = l.Locks[index]
+	}
+	state.Floors = l.Floors
+	return state
 }
 
 // CodeFields implements codec.Value.
@@ -227,6 +248,8 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &l.IsLastPage)
 	codec.CodeBool(c, &l.IsVoter)
 	l.Disks.CodeFields(c)
+	codec.CodeInteger(c, &l.Generation)
+	l.Floors.CodeFields(c)
 }
 
 // GetType implements Message.

@@ -20,6 +20,8 @@ const (
 	RecordBulkLoadCommit RecordKind = 4
 	// RecordOrigin is followed by the new Checkpoint.Origin. Its database is empty, and has no blocks in any shard.
 	RecordOrigin RecordKind = 5
+	// RecordSkip is the whole payload. No record follows it, but a checkpoint at a higher LSN. Only a name without a database has one.
+	RecordSkip RecordKind = 15
 	// RecordUnknown stands for every other payload. It is never stored.
 	RecordUnknown RecordKind = 255
 )
@@ -31,7 +33,7 @@ func GetRecordKind(payload []byte) RecordKind {
 	}
 	switch kind := RecordKind(payload[0]); {
 	case kind == RecordDeltas, kind == RecordChunkIndex, kind == RecordOrigin && len(payload) > 1,
-		DecodeBulkLoadIntent(payload) > 0, kind == RecordBulkLoadCommit && len(payload) == 1:
+		DecodeBulkLoadIntent(payload) > 0, (kind == RecordBulkLoadCommit || kind == RecordSkip) && len(payload) == 1:
 		return kind
 	default:
 		return RecordUnknown

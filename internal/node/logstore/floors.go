@@ -1,0 +1,43 @@
+package logstore
+
+import (
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// GetFloors returns the highest values of RaiseFloors.
+func (s *Store) GetFloors(group placement.GroupIndex) wire.Floors {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if state := s.groups[group]; state != nil {
+		return state.floors
+	}
+	return wire.Floors{}
+}
+
+// RaiseFloors is a mutator. It becomes durable after all earlier mutations, and before all later ones.
+func (s *Store) RaiseFloors(group placement.GroupIndex, floors wire.Floors) (wal.Sequence, error) {
+	if current := s.GetFloors(group); wire.MergeFloors(current, floors) == current {
+		return 0, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeFloorsLocked(group, wire.MergeFloors(s.ensureGroupLocked(group).floors, floors), s.commitLog.AppendReserved)
+}
+
+func (s *Store) writeFloorsLocked(group placement.GroupIndex, floors wire.Floors, appendBytes appendFunc) (wal.Sequence, error) {
+	location, sequence, err := s.appendEntry(entry{kind: kindFloors, group: group, floors: floors}, appendBytes)
+	if err != nil {
+		return 0, fmt.Errorf("store floors %+v of group %d: %w", floors, group, err)
+	}
+	s.groups[group].setFloors(floors, location, s.commitLog.Free)
+	return sequence, nil
+}
+
+func (g *groupState) setFloors(floors wire.Floors, location wal.Location, free freeFunc) {
+	g.floors = floors
+	replaceLocation(&g.floorsLocation, location, free)
+}

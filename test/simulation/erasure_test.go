@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// erasureDeadline is the promise of docs/guarantees.md, with the default intervals.
+const erasureDeadline = 2 * time.Minute
+
+func TestPromiseDeletedBytesLeaveFiles(t *testing.T) {
+	doNothing := func(*scenario) {}
+	for name, test := range map[string]struct {
+		usesRunFiles              bool
+		beforeDelete, afterDelete func(*scenario)
+	}{
+		"idle":         {false, doNothing, doNothing},
+		"run files":    {true, doNothing, doNothing},
+		"drained node": {false, func(s *scenario) { s.drainMember('A') }, doNothing},
+		"new database": {true, doNothing, func(s *scenario) { s.recreateOn(memberLetters, 6) }},
+		"power loss":   {false, doNothing, func(s *scenario) { s.cutPower(s.nodes[:s.NodeCount])() }},
+		"stopped node": {false, func(s *scenario) {
+			s.getMember('A').killProcess()
+			s.recreateOn(memberLetters, 8)
+			s.createSecrets()
+		}, func(s *scenario) { s.getMember('A').startProcess() }},
+		"busy": {false, doNothing, func(s *scenario) {
+			other := s.startLimitedClient(memberLetters).requireSession(s.addDatabase("busy"))
+			for index := range 220 {
+				s.requireSuccess("commit", other.fillBlocks(index%8, 1, byte(index%100)))
+				time.Sleep(500 * time.Millisecond)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) {
+				if changed.Layout.GroupCount = moveGroupCount; test.usesRunFiles {
+					changed.FoldMode, changed.ShardMemoryBudget = shardstore.FoldToRunFiles, 1
+				}
+			}, func(s *scenario) {
+				// The records of a dead owner keep the oldest segments in the logs.
+				ownerless := s.startLimitedClient(memberLetters).requireSession(s.addDatabase("ownerless"))
+				ownerless.requireCommit(0, "in the shard log")
+				time.Sleep(checkpointDelay)
+				ownerless.requireCommit(0, "in the commit log")
+				ownerless.client.killProcess()
+
+				s.clientOptions.ChooseLogGroup = func(_ string, current placement.GroupIndex) placement.GroupIndex {
+					return (current + 1) % moveGroupCount
+				}
+				s.createSecrets()
+				s.requireEqual("files have the rows", len(s.findSecrets()) > 0, true)
+				test.beforeDelete(s)
+				s.deleteOn(memberLetters)
+				deadline := time.Now().Add(erasureDeadline)
+				test.afterDelete(s)
+				time.Sleep(time.Until(deadline))
+				s.requireSuccess("files with deleted bytes", s.checkErasure())
+				s.model = ownerless.model
+				s.verifyOn(memberLetters, ownerless)
+			})
+		})
+	}
+}
