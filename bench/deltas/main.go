@@ -48,7 +48,7 @@ func main() {
 	for _, format := range []struct {
 		name   string
 		encode func([]byte, []pageWrite) []byte
-	}{{"whole blocks", appendWholeBlocks}, {"deltas", appendDeltas}} {
+	}{{"whole blocks", appendWholeBlocks}, {"deltas", appendDeltas}, {"copies", appendDeltasWithCopies}} {
 		measureEncoding(format.name, commits, format.encode)
 		measureEncoding(format.name+", s2", commits, func(dst []byte, commit []pageWrite) []byte {
 			scratch = format.encode(scratch[:0], commit)
@@ -131,11 +131,19 @@ func appendWholeBlocks(dst []byte, commit []pageWrite) []byte {
 }
 
 func appendDeltas(dst []byte, commit []pageWrite) []byte {
+	return appendDifferences(dst, commit, delta.AppendDifference)
+}
+
+func appendDeltasWithCopies(dst []byte, commit []pageWrite) []byte {
+	return appendDifferences(dst, commit, delta.AppendDifferenceWithCopies)
+}
+
+func appendDifferences(dst []byte, commit []pageWrite, appendDifference func(dst []byte, index, checksum uint64, previous, content []byte) []byte) []byte {
 	for _, page := range commit {
 		if page.previous == nil {
 			dst = appendWholeBlocks(dst, []pageWrite{page})
 		} else {
-			dst = delta.AppendDifference(dst, page.index, delta.ComputeChecksum(0, page.index, page.content), page.previous, page.content)
+			dst = appendDifference(dst, page.index, delta.ComputeChecksum(0, page.index, page.content), page.previous, page.content)
 		}
 	}
 	return dst

@@ -264,7 +264,12 @@ func (w *worker) changeRandomly(t *transaction) {
 	case choice < 34:
 		t.verifyRange(offset, 1+random.drawSkewed(4*blockSize, 4))
 	default:
-		t.writeBytes(w.createBytes(1+random.drawSkewed(2*blockSize, 8)), offset)
+		data := w.createBytes(1 + random.drawSkewed(2*blockSize, 8))
+		if choice < 54 {
+			// The record encodes shifted bytes as a copy.
+			copy(data[min(2, len(data)):], t.content[min(offset, len(t.content)):])
+		}
+		t.writeBytes(data, offset)
 	}
 }
 

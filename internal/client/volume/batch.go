@@ -153,12 +153,16 @@ func (w *batchWriter) writeBatch(ctx context.Context, plan *batchPlan) (err erro
 	shardBatch := w.session.StartBatch(plan.shard, plan.base, plan.target)
 	var union delta.Union
 	var changes history
+	var unresolved []unresolvedBlock
 	for {
 		if changes, err = w.takeNextBlock(ctx, plan, changes[:0]); err != nil {
 			return err
 		}
 		isLast := len(changes) == 0
-		if isLast || len(part) >= manager.limits.TransferBlockCount*blockSize {
+		if isLast || len(part)+len(unresolved)*blockSize >= manager.limits.TransferBlockCount*blockSize {
+			if part, err = w.insertResolvedBlocks(ctx, plan, part, unresolved); err != nil {
+				return err
+			}
 			w.counters.checkpointBytes.Add(uint64(len(part)))
 			if err := shardBatch.WritePart(ctx, part, isLast); err != nil {
 				return err
@@ -168,18 +172,32 @@ func (w *batchWriter) writeBatch(ctx context.Context, plan *batchPlan) (err erro
 			if isLast {
 				return nil
 			}
-			part = part[:0]
+			part, unresolved = part[:0], nil
 		}
 		part = growForBlock(part)
-		if len(changes) == 1 {
-			part = delta.AppendBlock(part, changes[0].Block)
-			continue
+		switch hasCopies := changes.hasCopies(); {
+		case hasCopies && !changes.isComplete():
+			unresolved = append(unresolved, unresolvedBlock{len(part), slices.Clone(changes)})
+		case hasCopies:
+			// It needs no read, and may alias a chunk that the cursor replaces.
+			if part, err = w.appendResolvedBlock(ctx, plan, part, changes); err != nil {
+				return err
+			}
+		default:
+			part = changes.appendUnion(part, &union)
 		}
-		for _, added := range slices.Backward(changes) {
-			union.AddBlock(added.Block)
-		}
-		part = union.Flush(part)
 	}
+}
+
+// appendUnion appends one delta with the effect of h, which has no copies.
+func (h history) appendUnion(part []byte, union *delta.Union) []byte {
+	if len(h) == 1 {
+		return delta.AppendBlock(part, h[0].Block)
+	}
+	for _, added := range slices.Backward(h) {
+		union.AddBlock(added.Block)
+	}
+	return union.Flush(part)
 }
 
 // acquireBatchSlot lets the batches of a closing volume pass the queue, in which each failing batch takes 10 s or more.

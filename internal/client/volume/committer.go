@@ -27,6 +27,8 @@ type committer struct {
 	dirtyBlocks    dirtyBlocks
 	encoder        inlineEncoder
 	decodedChanges []change
+	// finalRanges holds the results of applyToCachedBlock for one record.
+	finalRanges []byte
 }
 
 func newCommitter(d *database, state *committedState, reader *reader, checkpointer *checkpointer) *committer {
@@ -101,6 +103,9 @@ func (c *committer) updateCacheLocked(content commit) {
 	for index := range content.changes {
 		c.cacheChange(&content.changes[index])
 	}
+	if c.finalRanges = c.finalRanges[:0]; cap(c.finalRanges) > maxRetainedBufferSize {
+		c.finalRanges = nil
+	}
 }
 
 func (c *committer) cacheChange(changed *change) {
@@ -109,7 +114,7 @@ func (c *committer) cacheChange(changed *change) {
 		var content [blockSize]byte
 		changed.Apply(content[:])
 		c.state.cache.Put(key, content[:], blockcache.Written)
-	} else if !c.state.cache.Update(key, changed.Apply) {
+	} else if !c.state.cache.Update(key, func(content []byte) { c.applyToCachedBlock(changed, content) }) {
 		c.replaceCachedBlock(changed.Index, blockcache.Written)
 	}
 }

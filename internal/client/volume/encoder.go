@@ -125,7 +125,7 @@ func (e *inlineEncoder) appendDelta(dst []byte, index uint64, content []byte) []
 	if index < e.state.countBlocks() {
 		isCached = e.state.cache.Inspect(e.state.getKey(index), func(previous []byte) {
 			if !bytes.Equal(previous, content) {
-				dst = delta.AppendDifference(dst, index, 0, previous, content)
+				dst = delta.AppendDifferenceWithCopies(dst, index, 0, previous, content)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,7 +65,7 @@ func (f *fetch) readBlocks(firstBlock uint64) error {
 	if err := f.readMemtable(firstBlock); err != nil || len(f.pending) == 0 {
 		return err
 	}
-	return f.readReplicas()
+	return f.readReplicas(f.reader.ctx, f.checkpoint.GetShardVersion(f.reader.layout.GetShard(firstBlock)))
 }
 
 // readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
@@ -95,19 +96,19 @@ func (f *fetch) readMemtable(firstBlock uint64) error {
 }
 
 // readReplicas completes the pending blocks, each from any replica that has a valid copy.
-func (f *fetch) readReplicas() error {
+func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	r := f.reader
 	first := f.pending[0].index
 	read := quorum.BlockRead{
 		FirstBlock: first,
 		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
-		MinVersion: f.checkpoint.GetShardVersion(r.layout.GetShard(first)),
+		MinVersion: minVersion,
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
 	}
 	r.counters.fetches.Add(1)
 	r.counters.fetchedBlocks.Add(uint64(read.BlockCount))
-	err := r.session.ReadBlocks(r.ctx, read, func(reply *wire.BlockRange) error {
+	err := r.session.ReadBlocks(ctx, read, func(reply *wire.BlockRange) error {
 		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
 			offset := block.index - first
 			return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
@@ -131,8 +132,8 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	r := f.reader
 	if len(block.history) > 0 {
 		copy(f.scratch, content)
+		block.history.omitAppliedChanges(checksum).applyChanges(f.scratch)
 		content, checksum = f.scratch, block.history[0].Checksum
-		block.history.applyChanges(content)
 	}
 	if delta.ComputeChecksum(r.checksumSeed, block.index, content) != checksum {
 		return false

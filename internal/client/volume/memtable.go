@@ -11,10 +11,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// Estimates in bytes of the memory that the memtable uses beside the payloads.
+// Estimates in bytes of the memory that the memtable uses beside the ranges.
 const (
 	recordOverhead = 64
-	changeOverhead = 96
+	changeOverhead = 108
 )
 
 // layer holds consecutive records: either any number with inline deltas, or one with chunks.
@@ -83,13 +83,13 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 	if o.activeLayer == nil {
 		o.activeLayer = &layer{initialSize: o.head.Size, maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
 	}
-	active := o.activeLayer
+	active, memorySize := o.activeLayer, int64(recordOverhead)
 	for index := range content.changes {
 		added := &active.changes.copyElements(&o.pools.changes, changeSlabCapacity, content.changes[index])[0]
 		added.Ranges = active.ranges.copyElements(&o.pools.ranges, rangeSlabCapacity, added.Ranges...)
 		added.lsn = position.LSN
+		memorySize += int64(changeOverhead + len(added.Ranges))
 	}
-	memorySize := int64(recordOverhead + content.payloadSize + changeOverhead*len(content.changes))
 	active.memorySize += memorySize
 	o.memorySize += memorySize
 	active.maxSize = max(active.maxSize, position.Size, content.bulkLoadSize)

@@ -141,7 +141,7 @@ func resizeBytes(content []byte, size int) []byte {
 	return append(content[:min(size, len(content))], make([]byte, max(size-len(content), 0))...)
 }
 
-// generateData returns zeros, random bytes, or the bytes of an earlier version with few changes.
+// generateData returns zeros, random bytes, or the bytes of an earlier version with few changes, which may be shifted.
 func (r *modelRun) generateData(offset, length int) []byte {
 	data := make([]byte, length)
 	switch r.random.IntN(4) {
@@ -150,7 +150,7 @@ func (r *modelRun) generateData(offset, length int) []byte {
 		data = generateBytes(r.random.Uint64(), length)
 	default:
 		earlier := r.versions[max(r.committedIndex-r.random.IntN(3), 0)]
-		copy(data, earlier[min(offset, len(earlier)):])
+		copy(data, earlier[min(offset+2*r.random.IntN(2), len(earlier)):])
 		for range r.random.IntN(4) {
 			data[r.random.IntN(length)]++
 		}

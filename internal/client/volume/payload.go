@@ -53,8 +53,6 @@ type commit struct {
 	bulkLoadSize uint64
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
 	spill *spillfile.File
-	// payloadSize is the number of bytes in changes.
-	payloadSize int
 }
 
 // decodePayload decodes the payload of a record. The result aliases payload, and reuses the memory of scratch.
@@ -67,7 +65,6 @@ func decodePayload(payload []byte, layout placement.Layout, scratch []change) (c
 	case wire.RecordChunkIndex:
 		content.chunks, err = decodeChunkIndex(payload[1:], layout)
 	default:
-		content.payloadSize = len(payload)
 		content.changes, err = decodeDeltas(payload, scratch)
 	}
 	return content, err

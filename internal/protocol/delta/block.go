@@ -1,11 +1,13 @@
 // Package delta encodes changes to fixed-size blocks as byte ranges.
 //
 // A range holds final values, never differences, so applying a delta twice has
-// the same result as applying it once. The containers of deltas (commit records,
-// wire messages and log entries) carry the format version.
+// the same result as applying it once. The exception is a copy, which takes bytes from the previous content
+// and occurs only in commit records. The containers of deltas carry the format version.
 //
 //	block: index (uvarint) | checksum (8 bytes, little-endian) | size of ranges (uvarint) | range...
+//	       or, in the place of those ranges: copyMarker | (range or copy)...
 //	range: gap since the previous range (uvarint) | length<<1 + isZero (uvarint) | bytes, unless isZero
+//	copy:  gap since the previous range (uvarint) | 0 | length (uvarint) | offset of the source (uvarint)
 //
 // checksum is ComputeChecksum of the whole block after the ranges are applied.
 package delta
@@ -80,7 +82,7 @@ func ParseBlock(data []byte) (block Block, rest []byte, err error) {
 	if !isComplete {
 		return Block{}, nil, fmt.Errorf("%w: no complete block in %d bytes", ErrMalformed, len(data))
 	}
-	decoder := rangeDecoder{remaining: block.Ranges}
+	decoder := block.newDecoder()
 	for len(decoder.remaining) > 0 {
 		if !decoder.decodeRange() {
 			return Block{}, nil, fmt.Errorf("%w: block %d has an invalid range after offset %d", ErrMalformed, block.Index, decoder.end)
@@ -91,7 +93,11 @@ func ParseBlock(data []byte) (block Block, rest []byte, err error) {
 
 // Apply writes the ranges into content, which must be one block long.
 func (b Block) Apply(content []byte) {
-	for decoder := (rangeDecoder{remaining: b.Ranges}); decoder.decodeRange(); {
+	if b.HasCopies() {
+		b.applyWithCopies(content)
+		return
+	}
+	for decoder := b.newDecoder(); decoder.decodeRange(); {
 		decoder.applyRange(content)
 	}
 }
@@ -99,12 +105,12 @@ func (b Block) Apply(content []byte) {
 // IsWhole reports whether the ranges cover the block, so that the result of
 // Apply does not depend on the previous content.
 func (b Block) IsWhole() bool {
-	decoder := rangeDecoder{remaining: b.Ranges}
+	decoder := b.newDecoder()
 	coveredSize := 0
 	for decoder.decodeRange() && decoder.start == coveredSize {
 		coveredSize = decoder.end
 	}
-	return coveredSize == blockSize
+	return coveredSize == blockSize && !b.HasCopies()
 }
 
 // rangeDecoder iterates over encoded ranges.
@@ -113,7 +119,19 @@ type rangeDecoder struct {
 	start, end int
 	// data is nil for a range of zeros.
 	data []byte
+	// source is the offset that a copy reads, and negative for any other range.
+	source       int
+	allowsCopies bool
 }
+
+func (b Block) newDecoder() rangeDecoder {
+	if b.HasCopies() {
+		return rangeDecoder{remaining: b.Ranges[len(copyMarker):], allowsCopies: true}
+	}
+	return rangeDecoder{remaining: b.Ranges}
+}
+
+func (d *rangeDecoder) isCopy() bool { return d.source >= 0 }
 
 // decodeRange advances to the next range. It returns false if there is no valid one.
 func (d *rangeDecoder) decodeRange() bool {
@@ -122,12 +140,15 @@ func (d *rangeDecoder) decodeRange() bool {
 		return false
 	}
 	tag, tagSize := binary.Uvarint(d.remaining[gapSize:])
+	if tag == 0 && tagSize > 0 && d.allowsCopies {
+		return d.decodeCopy(d.end+int(gap), d.remaining[gapSize+tagSize:])
+	}
 	length := tag >> 1
 	if tagSize <= 0 || length == 0 || uint64(d.end)+gap+length > blockSize {
 		return false
 	}
 	rest := d.remaining[gapSize+tagSize:]
-	d.data = nil
+	d.data, d.source = nil, -1
 	if tag&1 == 0 {
 		if length > uint64(len(rest)) {
 			return false

@@ -108,11 +108,16 @@ func TestChecksumDependsOnSeedIndexAndContent(t *testing.T) {
 
 func TestParseBlockRejectsInvalidRanges(t *testing.T) {
 	for name, ranges := range map[string][]byte{
-		"empty range":     {0, 0},
-		"missing length":  {0},
-		"missing bytes":   {0, 4, 'a'},
-		"beyond the end":  {0xff, 31, 5},
-		"overflowing gap": {0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1, 3},
+		"empty range":             {0, 0},
+		"copy without the marker": {0, 0, 1, 0},
+		"empty copy":              {0, 1, 0, 0, 0, 0},
+		"missing source":          {0, 1, 0, 0, 1},
+		"source beyond the end":   {0, 1, 0, 0, 2, 0xff, 31},
+		"copy beyond the end":     {0, 1, 0xff, 31, 0, 2, 0},
+		"missing length":          {0},
+		"missing bytes":           {0, 4, 'a'},
+		"beyond the end":          {0xff, 31, 5},
+		"overflowing gap":         {0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1, 3},
 	} {
 		if _, _, err := ParseBlock(AppendBlock(nil, Block{Ranges: ranges})); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
@@ -125,6 +130,7 @@ func FuzzParseBlock(f *testing.F) {
 	content := mutateBlock(rand.New(rand.NewPCG(3, 3)), zeros)
 	f.Add(AppendWholeBlock(nil, 1, 2, content))
 	f.Add(AppendDifference(nil, 1, 2, zeros, content))
+	f.Add(AppendDifferenceWithCopies(nil, 1, 2, content, slices.Concat(content[2:], content[:2])))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		block, _, err := ParseBlock(data)
 		if err != nil {
@@ -133,7 +139,7 @@ func FuzzParseBlock(f *testing.F) {
 		expected := slices.Clone(content)
 		block.Apply(expected)
 		var union Union
-		union.AddBlock(block)
+		union.AddBlock(Block{Ranges: block.AppendFinalRanges(nil, expected)})
 		checkResult(t, parseOnlyBlock(t, union.Flush(nil)), content, expected)
 	})
 }

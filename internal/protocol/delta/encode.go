@@ -26,8 +26,12 @@ func AppendWholeBlock(dst []byte, index, checksum uint64, content []byte) []byte
 // AppendDifference appends a delta that changes the block at index from
 // previous to content. Differences in adjacent 8-byte words share one range.
 func AppendDifference(dst []byte, index, checksum uint64, previous, content []byte) []byte {
-	previous, content = previous[:blockSize], content[:blockSize]
 	encoder := startBlock(dst, index, checksum)
+	return encoder.appendDifference(previous, content)
+}
+
+func (e *blockEncoder) appendDifference(previous, content []byte) []byte {
+	previous, content = previous[:blockSize], content[:blockSize]
 	for offset := 0; offset < blockSize; {
 		if offset%compareSize == 0 && bytes.Equal(previous[offset:offset+compareSize], content[offset:offset+compareSize]) {
 			offset += compareSize
@@ -46,9 +50,10 @@ func AppendDifference(dst []byte, index, checksum uint64, previous, content []by
 			}
 			difference = next
 		}
-		encoder.appendRange(content, start, offset-bits.LeadingZeros64(difference)/8)
+		end := offset - bits.LeadingZeros64(difference)/8
+		e.appendRange(content, e.appendCopies(content, start, end), end)
 	}
-	return encoder.finishBlock()
+	return e.finishBlock()
 }
 
 // SetChecksum replaces the checksum of the first block in encoded.
@@ -67,6 +72,8 @@ type blockEncoder struct {
 	// rangesOffset is the position of the first range in buffer.
 	rangesOffset int
 	previousEnd  int
+	// copySource is the previous content, or nil if the delta must have no copies.
+	copySource []byte
 }
 
 func startBlock(dst []byte, index, checksum uint64) blockEncoder {

@@ -13,7 +13,7 @@ type Union struct {
 	index, checksum uint64
 }
 
-// AddBlock adds a delta that follows those added before.
+// AddBlock adds a delta without copies that follows those added before.
 func (u *Union) AddBlock(block Block) {
 	u.index, u.checksum = block.Index, block.Checksum
 	for decoder := (rangeDecoder{remaining: block.Ranges}); decoder.decodeRange(); {
