@@ -47,11 +47,14 @@ func (m *merger) divertDeltas(w *window) error {
 	isDense := m.mergeDeltas(w) >= getWriteBackSize(w.span)
 	// A delta in the file that stays would apply on top of the newer block.
 	shadowed := m.unmerged.getWindow(w.first)
+	// Large deltas wait for a merge of both files, where they share table writes and flushes. In a frozen window one would copy all blocks.
+	writesLargeDeltas := m.unmerged == nil && w.file.findFrozenFile(w.first) == nil
 	clear(w.deltas)
 	w.deltas = w.deltas[:0]
 	for index := range m.merged {
 		change := &m.merged[index]
-		if (isDense || change.slot >= m.fileExtent) && !shadowed.hasSlot(change.slot) {
+		isDue := isDense || change.slot >= m.fileExtent || writesLargeDeltas && len(change.Ranges) >= largeDeltaSize
+		if isDue && !shadowed.hasSlot(change.slot) {
 			w.deltas = append(w.deltas, *change)
 		} else if err := m.output.appendDelta(change); err != nil {
 			return err

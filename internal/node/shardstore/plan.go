@@ -20,6 +20,8 @@ const (
 	// one scattered block's read and write, and of the creation and removal of a file.
 	blockWriteCost = 16 << 10
 	runFileCost    = 256 << 10
+	// largeDeltaSize is the size from which one block write costs less than the merges that would copy the delta.
+	largeDeltaSize = blockSize / 2
 	// olderRunShare is the mean size of an older run file in the steady state, relative to its shard.
 	olderRunShare = 0.1
 	// maxLevelRatio keeps one unusually small fold from rewriting a large older run file.
