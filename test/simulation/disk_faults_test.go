@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
@@ -218,8 +219,10 @@ func (in *injector) corruptFile(fileSystem *memdisk.FileSystem, path string, isO
 	case choice == 2:
 		holeSize := min(size-offset, int64(1+in.random.drawSkewed(32<<10, 6)))
 		in.logger.Info("zeroing a range of "+path, "offset", offset, "size", holeSize)
-		_, err := file.WriteAt(make([]byte, holeSize), offset)
-		return err
+		// On a full disk the range may include a hole of the file, or lie beyond a concurrent truncation.
+		if _, err := file.WriteAt(make([]byte, holeSize), offset); !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
 	}
 	in.logger.Info("flipping a bit of "+path, "offset", offset)
 	return ignoreRemovedFile(fileSystem.FlipBit(path, offset))
