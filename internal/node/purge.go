@@ -26,7 +26,8 @@ func (v *voter) getState(l *lease) *wire.LockState {
 
 // findOrCreateHomeLease is findOrCreateLease for a claim of epoch, which may be that of a purged database.
 func (v *voter) findOrCreateHomeLease(epoch uint64) (*lease, error) {
-	if l := v.findLease(); l != nil {
+	// A lock object has no epoch if its first grant has failed.
+	if l := v.findLease(); l != nil && (l.IsGranted() || l.database.GetLock().Epoch > 0) {
 		return l, nil
 	}
 	if err := acceptor.CheckFloor(v.name, v.node.locks.GetFloors(v.groupIndex), epoch); err != nil {

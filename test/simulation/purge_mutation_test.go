@@ -7,6 +7,9 @@ func listPurgeMutations() []mutation {
 		{"answer of every member before a purge", harness.Patch{
 			Path: "internal/node/purge.go", Function: "isListedByAllMembers", Statement: "return len(lists) > 0",
 		}, "TestRulePurgeNeedsTombstoneOnEveryMember", "open on CDE"},
+		{"comparison of the members' tombstones", harness.Patch{
+			Path: "internal/node/acceptor/floor.go", Function: "CanPurge", Statement: "others = nil",
+		}, "TestRulePurgeNeedsTombstoneOnEveryMember", "open on CDE"},
 		{"floor of epochs", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CheckFloor", Statement: "return nil",
 		}, "TestRulePurgeKeepsOwnerFenced", "after it granted epoch"},

@@ -15,6 +15,9 @@ func CheckFloor(name string, floors wire.Floors, epoch uint64) error {
 	return nil
 }
 
+// IsGranted reports whether the holder of the lease is known. The lock then has an epoch, and CheckFloor does not apply to a claim.
+func (l *Lease) IsGranted() bool { return l.holderToken != 0 }
+
 // RaiseFloors returns the floors of a member whose highest tombstone has rank. others has those of all other members.
 func RaiseFloors(own wire.Floors, others []wire.Floors, rank uint64) wire.Floors {
 	own.Epoch = max(own.Epoch, rank)

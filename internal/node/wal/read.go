@@ -65,7 +65,7 @@ func (l *Log) Read(location Location) ([]byte, error) {
 func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for remaining := locations; len(remaining) > 0; {
-			count, size := l.measureSpan(remaining)
+			count, size := l.measureSpan(remaining, maxSpanGapSize)
 			span, spanErr := l.readBytes(remaining[0], size)
 			for _, location := range remaining[:count] {
 				var entry []byte
@@ -85,7 +85,7 @@ func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
 }
 
 // measureSpan returns how many of the first locations one read should cover, and the size of that read.
-func (l *Log) measureSpan(locations []Location) (count int, size uint64) {
+func (l *Log) measureSpan(locations []Location, maxGapSize uint64) (count int, size uint64) {
 	l.mutex.Lock()
 	durableEnd := l.durableEnd
 	l.mutex.Unlock()
@@ -94,7 +94,7 @@ func (l *Log) measureSpan(locations []Location) (count int, size uint64) {
 	for count = 1; count < len(locations); count++ {
 		nextStart := l.getPosition(locations[count])
 		nextEnd := nextStart + headerSize + uint64(locations[count].Size)
-		if nextStart < end || nextStart > end+maxSpanGapSize || nextEnd > min(start+maxSpanSize, durableEnd) {
+		if nextStart < end || nextStart > end+maxGapSize || nextEnd > min(start+maxSpanSize, durableEnd) {
 			break
 		}
 		end = nextEnd
