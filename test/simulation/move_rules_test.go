@@ -139,10 +139,10 @@ func TestRuleTrimNeedsCheckpointOnMajority(t *testing.T) {
 		unblock := s.blockMessages(selectTypes("CDE", &wire.SetCheckpoint{}))
 		s.openMovedOwner(memberLetters)
 		time.Sleep(checkpointDelay)
-		s.requireEqual("records remain after a checkpoint on two members", s.hasRecords(firstOffset), true)
+		s.requireEqual("records remain after a checkpoint on two members", s.hasMovedRecords(), true)
 		unblock()
 		time.Sleep(checkpointDelay)
-		s.requireEqual("records remain after a checkpoint on all members", s.hasRecords(firstOffset), false)
+		s.requireEqual("records remain after a checkpoint on all members", s.hasMovedRecords(), false)
 	})
 }
 
@@ -172,7 +172,7 @@ func (s *moveScenario) requireTakeoverAfterLateCheckpoint(beforeSeal func()) {
 		return &wire.SetCheckpoint{Guard: wire.Guard{Claim: claim, Deadline: deadline}, Checkpoint: checkpoint}
 	})
 	time.Sleep(3 * s.AntiEntropyInterval)
-	s.requireEqual("records remain after the checkpoint", s.hasRecords(firstOffset), false)
+	s.requireEqual("records remain after the checkpoint", s.hasMovedRecords(), false)
 	beforeSeal()
 	release()
 	s.requireSuccess("open", waitForOpen())

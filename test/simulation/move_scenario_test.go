@@ -112,8 +112,8 @@ func (s *moveScenario) hasEpoch(offset uint32) bool {
 	return slices.ContainsFunc(s.listStates(offset), func(state *wire.LockState) bool { return state.Lock.Epoch > 0 })
 }
 
-func (s *moveScenario) hasRecords(offset uint32) bool {
-	return slices.ContainsFunc(s.listStates(offset), func(state *wire.LockState) bool { return state.Last.LSN > state.Checkpoint.LSN })
+func (s *moveScenario) hasMovedRecords() bool {
+	return slices.ContainsFunc(s.listStates(firstOffset), func(state *wire.LockState) bool { return state.Last.LSN > state.Checkpoint.LSN })
 }
 
 // forceReacquisition gives a contender a higher epoch on E alone, and waits until owner has outbid it.

@@ -312,7 +312,7 @@ func TestRuleMovedLogOfPurgedDatabaseIsTrimmed(t *testing.T) {
 		})
 		s.deleteOn(memberLetters)
 		s.requireSuccess("purge", s.waitUntil(func() error { return checkEqual(s.hasEpoch(homeOffset), false) }))
-		s.requireEqual("the moved log has records", s.hasRecords(firstOffset), true)
+		s.requireEqual("the moved log has records", s.hasMovedRecords(), true)
 		lister := s.startLimitedClient(memberLetters)
 		summaries, _, err := catalog.New(lister.quorumClient, lister.manager).ListDatabases(s.ctx, "")
 		s.requireSuccess("list", err)
