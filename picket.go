@@ -22,12 +22,16 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/mattn/go-sqlite3"
 
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs"
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
+
+// settlementTimeout is how long the pool waits to learn whether a connection has survived an outage.
+const settlementTimeout = time.Second
 
 func init() {
 	sql.Register("picket", &Driver{})
@@ -172,7 +176,12 @@ func (c *Conn) IsValid() bool {
 }
 
 // ResetSession implements driver.SessionResetter, so that the pool replaces a connection that failed while idle.
-func (c *Conn) ResetSession(context.Context) error {
+func (c *Conn) ResetSession(ctx context.Context) error {
+	if c.database != nil && c.database.HasUnsettledCommit() {
+		ctx, cancel := context.WithTimeout(ctx, settlementTimeout)
+		defer cancel()
+		_ = c.database.SettleCommit(ctx) // The statement waits for the rest of the attempt, and reports its error.
+	}
 	if !c.IsValid() {
 		return driver.ErrBadConn
 	}

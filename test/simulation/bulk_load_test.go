@@ -112,7 +112,7 @@ func TestRuleUnknownBulkLoadIsWholeOrAbsent(t *testing.T) {
 			owner := s.openOn(memberLetters)
 			commit := owner.requireBulkLoad()
 			s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
-			s.requireError("commit on one member", commit(), quorum.ErrFailed)
+			s.requireError("commit on one member", commit(), quorum.ErrUnknownOutcome)
 			_ = owner.closeSession() // It must not remove the blocks.
 			successor := s.openOn(members)
 			s.requireEqual("the bulk load is present on "+members, len(successor.content) > 0, members == "ABC")

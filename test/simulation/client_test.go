@@ -84,7 +84,7 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 		return nil
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
-	isAllowed := slices.ContainsFunc([]error{quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, wire.StatusShardAhead},
+	isAllowed := slices.ContainsFunc([]error{quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead},
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {
@@ -102,6 +102,8 @@ type session struct {
 	// state and content are those of the last acknowledged commit. content is immutable.
 	state   history.State
 	content []byte
+	// unsettled is the commit whose outcome the session can still learn, or nil.
+	unsettled *unsettledCommit
 }
 
 // openSession also reads the state of the database. If that fails it closes the volume again.

@@ -83,7 +83,7 @@ func TestRuleTakeoverSealsEachGroup(t *testing.T) {
 		})
 		time.Sleep(100 * time.Millisecond)
 		time.AfterFunc(100*time.Millisecond, release)
-		s.requireError("commit after the seal", owner.fillBlocks(1, 1, 's'), quorum.ErrFailed)
+		s.requireError("commit after the seal", owner.fillBlocks(1, 1, 's'), quorum.ErrUnknownOutcome)
 		s.requireSuccess("open", waitForOpen())
 	})
 }
@@ -211,7 +211,7 @@ func TestRuleForgottenEpochAdmitsNoStaleOwner(t *testing.T) {
 		stale := s.openStoppedOwner()
 		s.requireSuccess("close", s.openOn(memberLetters).closeSession())
 		s.requireSuccess("forget the epoch", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset), false) }))
-		s.requireError("commit of the stale owner", stale.fillBlocks(1, 1, 's'), quorum.ErrFailed)
+		s.requireError("commit of the stale owner", stale.fillBlocks(1, 1, 's'), quorum.ErrUnknownOutcome)
 	})
 }
 
@@ -220,7 +220,7 @@ func TestPromiseLogGroupRejectsLapsedLease(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
 		owner := s.openStoppedOwner()
 		time.Sleep(s.Lease)
-		s.requireError("commit after the lease", owner.fillBlocks(1, 1, 'l'), quorum.ErrFailed)
+		s.requireError("commit after the lease", owner.fillBlocks(1, 1, 'l'), quorum.ErrUnknownOutcome)
 	})
 }
 

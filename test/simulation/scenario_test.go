@@ -163,7 +163,7 @@ func (s *scenario) createStripes() {
 // commitOnlyOnA makes a commit whose outcome is unknown. The client then crashes.
 func (s *scenario) commitOnlyOnA(owner *session) {
 	s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
-	s.requireError("commit on one member", owner.fillBlocks(1, 1, 'p'), quorum.ErrFailed)
+	s.requireError("commit on one member", owner.fillBlocks(1, 1, 'p'), quorum.ErrUnknownOutcome)
 	owner.client.killProcess()
 }
 

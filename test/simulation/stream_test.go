@@ -87,7 +87,7 @@ func TestRefusedRecordDelaysNoOther(t *testing.T) {
 		waitForFirst := startOperation(func() error { return sessions[0].beginTransaction().commitWrites(nil) })
 		time.Sleep(time.Microsecond)
 		errs, durations := commitTogether(sessions[1:])
-		s.requireError("commit of the fenced database", errs[0], quorum.ErrFailed)
+		s.requireError("commit of the fenced database", errs[0], quorum.ErrUnknownOutcome)
 		s.requireSuccess("the other commits", errors.Join(append(errs[1:], waitForFirst())...))
 		s.requireAtMost("microseconds of the other commits", slices.Max(durations[1:]).Microseconds(), 2000)
 		s.requireEqual("a shared frame had a refusal", s.counts["refusals in shared frames"] > 0, true)

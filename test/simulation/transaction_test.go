@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -79,16 +81,10 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 	switch {
 	case err == nil:
 		commit.Outcome = history.Acknowledged
-		if s.state != s.record.Initial && s.state != history.Empty {
-			s.model.removeState(s.state)
-		}
-		s.state, s.content = state, content
-		lsn := s.volume.GetStatus().LSN
-		s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
-		c.addCount("commits", 1)
-		key := recordKey{s.client.name, s.model.name, lsn}
-		c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
-		s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key), c.observer.getLogGroup(key)})
+		s.adoptState(state, content)
+	case errors.Is(err, quorum.ErrUnknownOutcome):
+		s.unsettled = cmp.Or(s.unsettled, &unsettledCommit{len(s.record.Commits), content})
+		c.addCount("unknown commits", 1)
 	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
 		commit.Outcome = history.Rejected
 		c.addCount("rejected commits", 1)
@@ -97,4 +93,46 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 	}
 	s.record.Commits = append(s.record.Commits, commit)
 	return err
+}
+
+// adoptState follows the volume's statement that the commit of state is stored, and checks its copies.
+func (s *session) adoptState(state history.State, content []byte) {
+	c := s.client.cluster
+	if s.state != s.record.Initial && s.state != history.Empty {
+		s.model.removeState(s.state)
+	}
+	s.state, s.content = state, content
+	lsn := s.volume.GetStatus().LSN
+	s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
+	c.addCount("commits", 1)
+	key := recordKey{s.client.name, s.model.name, lsn}
+	c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
+	s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key), c.observer.getLogGroup(key)})
+}
+
+type unsettledCommit struct {
+	// index is in the session's history.
+	index   int
+	content []byte
+}
+
+// settleCommit holds the volume to its answer as strictly as to the result of a commit.
+func (s *session) settleCommit() (isStored bool, err error) {
+	if s.unsettled == nil {
+		return false, nil
+	}
+	if err := s.runOperation("settle", func() (err error) {
+		isStored, err = s.volume.SettleCommit()
+		return err
+	}); err != nil {
+		return false, err
+	}
+	commit := &s.record.Commits[s.unsettled.index]
+	if commit.Outcome = history.Rejected; isStored {
+		commit.Outcome = history.Acknowledged
+		s.adoptState(commit.State, s.unsettled.content)
+	}
+	s.client.cluster.addCount(fmt.Sprintf("settled commits (stored: %t)", isStored), 1)
+	s.unsettled = nil
+	return isStored, nil
 }

@@ -159,6 +159,8 @@ func (w *worker) runSession(s *session) {
 		}
 		var err error
 		switch choice := w.random.IntN(200); {
+		case s.unsettled != nil && choice%4 != 0:
+			_, err = s.settleCommit()
 		case choice == 0, w.model.isTransient && choice >= 180:
 			w.model.delayReopen(w.random.drawDuration(5*w.cluster.Lease, 1))
 			_ = s.deleteDatabase() // The session ends in any case.
@@ -190,7 +192,10 @@ func (w *worker) requireProgress(s *session) {
 	case <-w.client.ctx.Done():
 		return
 	}
-	err := s.verifyContent()
+	_, err := s.settleCommit()
+	if err == nil {
+		err = s.verifyContent()
+	}
 	if err == nil {
 		err = s.beginTransaction().commitWrites(nil)
 	}

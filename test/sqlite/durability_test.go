@@ -85,10 +85,6 @@ func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
 	cluster.Start()
 	for _, writer := range writers {
 		require.Contains(t, writer.MustExecute("PRAGMA picket_last_error"), "database")
-		if _, err := writer.Execute("PRAGMA picket_check_connection"); sqlclient.GetCode(err) != sqlclient.CodeIOError {
-			t.Errorf("picket_check_connection after a failed commit returned %v, expected an I/O error", err)
-		}
-		writer.MustClose()
 		writer.MustExecute(insertItems("item", 1, 1))
 		writer.ExpectOutput("PRAGMA picket_check_connection", "ok")
 		writer.ExpectOutput("PRAGMA integrity_check", "ok")

@@ -43,8 +43,13 @@ func startCluster(t testing.TB) *harness.Cluster {
 // openPool opens database, a name with optional parameters, in this process.
 func openPool(t testing.TB, cluster *harness.Cluster, database string) *sql.DB {
 	t.Helper()
+	return openPoolWithConfig(t, cluster.ClientConfigPath, database)
+}
+
+func openPoolWithConfig(t testing.TB, configPath, database string) *sql.DB {
+	t.Helper()
 	name, parameters, _ := strings.Cut(database, "?")
-	pool, err := sql.Open("picket", name+"?config="+url.QueryEscape(cluster.ClientConfigPath)+"&"+parameters)
+	pool, err := sql.Open("picket", name+"?config="+url.QueryEscape(configPath)+"&"+parameters)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = pool.Close() })
 	return pool

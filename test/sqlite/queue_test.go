@@ -1,6 +1,14 @@
 package sqlite_test
 
-import "testing"
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
 
 // In exclusive mode no call reports a rollback, so its frames are still in the write queue. The checkpoint
 // frees the pages that VACUUM retained for the reader, which ends the volume transaction of those frames.
@@ -17,4 +25,30 @@ func TestRolledBackFramesAreNotApplied(t *testing.T) {
 		"PRAGMA wal_checkpoint", "DELETE FROM item WHERE id = 1")
 	writer.close()
 	expectStored(cluster, "orders", "SELECT count(*), sum(value GLOB '*A') FROM item", "499|0")
+}
+
+// A read of a queued frame applies the queue. Its error must end with the transaction, which no call reports in exclusive mode.
+func TestQueueErrorEndsWithItsTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	patch := harness.Patch{
+		Path: "internal/client/sqlitevfs/wal.go", Function: "storeFrame",
+		Statement: `if string(page[len(page)-6:]) == "poison" { return fmt.Errorf("injected") }`,
+	}
+	// The system's SQLite writes the header of a frame first, and the driver's its page.
+	for name, command := range map[string]*exec.Cmd{
+		"driver":    cluster.NewCommand(harness.BuildPatchedProgram(t, harness.ClientPackage, patch), "driver"),
+		"extension": cluster.NewCommand(harness.RequirePython(t), "-c", sqlclient.ExtensionScript, harness.BuildPatchedExtension(t, patch), "extension"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, err := sqlclient.Start(command)
+			require.NoError(t, err)
+			defer client.Kill()
+			writer := executor(client.Execute)
+			writer.expectOutput(t, "", "PRAGMA locking_mode=EXCLUSIVE", "PRAGMA journal_mode=WAL", "PRAGMA cache_size=3", createItems, insertItems("item", 12, 3000))
+			writer.expectOutput(t, "", "BEGIN", "UPDATE item SET value = substr(value, 7) || 'poison'", "PRAGMA shrink_memory")
+			writer.expectCode(t, sqlclient.CodeIOError, "SELECT max(value) FROM item")
+			writer.expectOutput(t, "13|0", "SAVEPOINT cleanup", "ROLLBACK", insertItems("item", 1, 1), "SELECT count(*), sum(value GLOB '*poison') FROM item")
+		})
+	}
 }

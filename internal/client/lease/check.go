@@ -27,7 +27,7 @@ func (l *Lease) RetryTransfer(ctx context.Context, nodes []placement.NodeID, siz
 // After a lapse it waits up to timing.LeaseWaitTimeout for a renewal. If the grant of a
 // contender that has not written prevents that, it waits up to one lease longer.
 func (l *Lease) CheckLease() error {
-	if err := l.GetFailure(); err != nil || l.hasValidTerm() {
+	if err := l.state.Load().getError(); err != nil || l.hasValidTerm() {
 		return err
 	}
 	err := l.awaitLease(timing.LeaseWaitTimeout)
@@ -45,7 +45,7 @@ func (l *Lease) awaitLease(duration time.Duration) error {
 	l.RequestRenewal()
 	for {
 		changed := l.watchState()
-		if err := l.GetFailure(); err != nil || l.hasValidTerm() {
+		if err := l.state.Load().getError(); err != nil || l.hasValidTerm() {
 			return err
 		}
 		select {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -20,6 +22,10 @@ var (
 	ErrNotFound = errors.New("database does not exist")
 	// ErrFailed is wrapped by the failure that ends a lease.
 	ErrFailed = errors.New("database must be reopened")
+	// ErrTakenOver is wrapped by the failure of a lease that another owner has got.
+	ErrTakenOver = errors.New("another owner has taken over")
+	// ErrUnknownOutcome is wrapped by the error of a commit that may be stored.
+	ErrUnknownOutcome = errors.New("the outcome of the commit is unknown")
 )
 
 // Log is what a lease needs from the commit log that it protects.
@@ -29,6 +35,11 @@ type Log interface {
 	// SealEnd seals, at the epoch of grant, each group in which a record can follow the owner's.
 	// It returns the states of those groups and of the home group.
 	SealEnd(ctx context.Context, grant Grant) ([]*wire.LockState, error)
+	// IsForeign reports whether last, the end of a member's log, is a record of another owner that follows the owner's.
+	IsForeign(last wire.Position) bool
+	// SettleEnd follows SealEnd, which has returned states. It calls adoptEpoch, after which the owner writes under
+	// the epoch of grant. If the owner does not know how the log ends, SettleEnd fixes that as a takeover would.
+	SettleEnd(ctx context.Context, grant Grant, states []*wire.LockState, adoptEpoch func()) error
 	// AppendLateBarrier is called after each successful reacquisition.
 	AppendLateBarrier()
 	// CheckGroupHealth prepares a move out of a degraded group. Only the renewal goroutine calls it.
@@ -49,8 +60,10 @@ type Lease struct {
 	awaitsAllStates bool
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
-	// readDeadline is the deadline of the term in state, or 0 after a failure.
+	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.
 	readDeadline atomic.Int64
+	// reacquisitionLock is held for each attempt to take a higher epoch.
+	reacquisitionLock *semaphore.Weighted
 
 	// mutex serializes updateState, and guards changed.
 	mutex sync.Mutex
@@ -66,7 +79,7 @@ func (m *Manager) NewLease(name string, awaitsAllStates bool) *Lease {
 	l := &Lease{
 		Client: client, Name: name, Layout: layout, HomeGroup: layout.GetLockGroup(name),
 		Owner:   wire.Owner{Token: client.GenerateToken(), Host: client.Host, ProcessID: client.ProcessID},
-		manager: m, awaitsAllStates: awaitsAllStates,
+		manager: m, awaitsAllStates: awaitsAllStates, reacquisitionLock: semaphore.NewWeighted(1),
 	}
 	l.state.Store(&state{})
 	return l

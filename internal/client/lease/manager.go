@@ -26,6 +26,8 @@ type Manager struct {
 	renewalRequest chan struct{}
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
+	// reacquisitionCount is the number of leases that are being regained.
+	reacquisitionCount atomic.Int64
 
 	mutex  sync.Mutex
 	leases []*Lease
@@ -40,7 +42,7 @@ func NewManager(client *cluster.Client, selector GroupSelector) *Manager {
 	return m
 }
 
-// CloseLeases closes every lease that is being renewed.
+// CloseLeases closes every lease that is being renewed or is suspended.
 func (m *Manager) CloseLeases() {
 	for _, l := range m.listLeases() {
 		l.Close()
@@ -51,6 +53,13 @@ func (m *Manager) listLeases() []*Lease {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Clone(m.leases)
+}
+
+func (m *Manager) listRenewedLeases() []*Lease {
+	return slices.DeleteFunc(m.listLeases(), func(l *Lease) bool {
+		s := l.state.Load()
+		return s.suspension != nil && !s.isResuming
+	})
 }
 
 func (m *Manager) addLease(l *Lease) {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,19 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
+// unpacedAttemptCount allows for the stale map and the stale clock readings that follow an outage.
+const unpacedAttemptCount = 3
+
 // startReacquisition takes a higher epoch in the background, after a node refused the current one.
 func (l *Lease) startReacquisition() {
-	if l.GetFailure() != nil || l.state.Load().isAcquiring {
+	if s := l.state.Load(); s.getError() != nil || s.isAcquiring {
 		return
 	}
 	if previous := l.updateState(func(s *state) { s.isAcquiring = true }); previous.isAcquiring {
@@ -23,7 +29,7 @@ func (l *Lease) startReacquisition() {
 	}
 	l.Client.StartBackground(func() {
 		defer panics.Recover(l.setFailure)
-		err := l.Client.RetryOperation(l.Client.GetContext(), l.reacquireEpoch)
+		err := l.regainLease(l.Client.GetContext())
 		if l.FinishAcquisition(); err != nil {
 			l.Client.Logger.Warn("cannot regain the lease", "database", l.Name, "error", err)
 			return
@@ -32,11 +38,32 @@ func (l *Lease) startReacquisition() {
 	})
 }
 
+// regainLease repeats reacquireEpoch. The leases of a process share one rate of repetitions, because an outage affects them all.
+func (l *Lease) regainLease(ctx context.Context) error {
+	l.manager.reacquisitionCount.Add(1)
+	defer l.manager.reacquisitionCount.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
+	defer cancel()
+	attemptCount := 0
+	err := l.Client.RetryOperation(ctx, func(attemptCtx context.Context, view *cluster.View) error {
+		if s := l.state.Load(); s.failure != nil || s.suspension != nil && !s.isResuming {
+			return cluster.MarkPermanent(s.getError())
+		}
+		err := l.reacquireEpoch(attemptCtx, view)
+		if attemptCount++; err != nil && attemptCount >= unpacedAttemptCount && l.GetFailure() == nil {
+			_ = clock.Sleep(ctx, l.Client.AddJitter(l.manager.getPollSpacing(l.manager.reacquisitionCount.Load()))) // RetryOperation checks ctx.
+		}
+		return err
+	})
+	return cmp.Or(l.GetFailure(), err)
+}
+
 // reacquireEpoch continues only if no other owner's open has succeeded.
 func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
-	if l.GetFailure() != nil {
-		return nil
+	if err := l.reacquisitionLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for an earlier attempt to regain the lease: %w", err)
 	}
+	defer l.reacquisitionLock.Release(1)
 	probes := l.ProbeLock(view)
 	err := probes.AwaitSuccesses(ctx, view.Groups[l.HomeGroup].CountMajority())
 	if failure := l.checkNoForeignRecord(ListStates(probes.Successes, probes.Failures)); failure != nil {
@@ -44,6 +71,9 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 	}
 	if err != nil {
 		l.noteForeignGrants(probes.Failures)
+		if probes.HasFailure(wire.StatusLeaseHeld) {
+			return cmp.Or(l.checkMovedLog(ctx, view), err)
+		}
 		return err
 	}
 	// A member that refused the current epoch may not be among the first to answer.
@@ -75,11 +105,24 @@ func (l *Lease) adoptEpoch(ctx context.Context, grant Grant) error {
 	if failure := l.checkNoForeignRecord(states); failure != nil {
 		return cluster.MarkPermanent(failure)
 	}
-	l.updateState(func(s *state) {
-		s.epoch = grant.Epoch
-		s.extendTerm(grant.Term)
+	return l.log.SettleEnd(ctx, grant, states, func() {
+		l.updateState(func(s *state) {
+			s.epoch = grant.Epoch
+			s.extendTerm(grant.Term)
+		})
 	})
-	return nil
+}
+
+// checkMovedLog is checkNoForeignRecord for a log outside the home group, which alone has the barrier of an idle successor.
+func (l *Lease) checkMovedLog(ctx context.Context, view *cluster.View) error {
+	committed, _ := l.log.GetPositions()
+	if committed.Next == placement.HomeGroup {
+		return nil
+	}
+	address := cluster.LogAddress{Name: l.Name, Group: committed.Next}
+	probes := l.Client.ProbeMembers(view, address)
+	_ = probes.AwaitSuccesses(ctx, view.GetLogGroup(address).CountMajority()) // A minority can show the record too.
+	return l.checkNoForeignRecord(ListStates(probes.Successes))
 }
 
 // noteForeignGrants makes CheckLease wait for the longest lease in probes.
@@ -95,12 +138,18 @@ func (l *Lease) noteForeignGrants(probes []fanout.Response) {
 
 // checkNoForeignRecord fails the lease if another owner has appended to the log.
 func (l *Lease) checkNoForeignRecord(states []*wire.LockState) error {
-	committed, inFlight := l.log.GetPositions()
 	for _, state := range states {
-		if state.Last.LSN > committed.LSN && state.Last != inFlight {
-			return l.RecordFailure(fmt.Errorf("another owner has taken over and written LSN %d under an epoch above %d",
-				state.Last.LSN, l.GetEpoch()))
+		if err := l.CheckNotForeign(state.Last); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// CheckNotForeign fails the lease if Log.IsForeign reports position.
+func (l *Lease) CheckNotForeign(position wire.Position) error {
+	if !l.log.IsForeign(position) {
+		return nil
+	}
+	return l.RecordFailure(fmt.Errorf("%w and written LSN %d under an epoch above %d", ErrTakenOver, position.LSN, l.GetEpoch()))
 }

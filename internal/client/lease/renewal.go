@@ -59,7 +59,7 @@ func (m *Manager) runRenewals() {
 	var schedule renewalSchedule
 	for {
 		var nextAttempt <-chan time.Time
-		if leases := m.listLeases(); len(leases) > 0 {
+		if leases := m.listRenewedLeases(); len(leases) > 0 {
 			view := m.client.GetView()
 			roundTimeout := view.LeaseDuration / timing.RoundTimeoutsPerLease
 			isRetry := time.Since(schedule.roundTime) < schedule.interval
@@ -77,7 +77,7 @@ func (m *Manager) runRenewals() {
 				schedule.startRound(time.Now(), leases, view.LeaseDuration)
 			}
 			m.renewLeases(view, leases, isRetry)
-			m.selector.UpdateTargets(view, m.listLeases())
+			m.selector.UpdateTargets(view, m.listRenewedLeases())
 			nextAttempt = time.After(view.LeaseDuration / timing.AttemptsPerLease)
 			_ = clock.Sleep(m.client.GetContext(), timing.MinRenewalInterval) // The select below handles the end of the client.
 		}

@@ -16,6 +16,10 @@ type state struct {
 	term  Term
 	// failure wraps ErrFailed once the lease has ended, and never changes after that.
 	failure error
+	// suspension is the error of every use of the lease between Suspend and a successful Resume.
+	suspension error
+	// isResuming is set during Resume. A suspended lease is renewed only then.
+	isResuming bool
 	// isAcquiring is set during a takeover or a reacquisition, and keeps another one from starting.
 	isAcquiring bool
 	// knowsLogEnd is set once the takeover has finished.
@@ -40,6 +44,13 @@ func StartTerm(client *cluster.Client) Term {
 	return Term{now, now + cluster.SubtractDrift(client.GetView().LeaseDuration), client.CopyClockReadings()}
 }
 
+func (s *state) getError() error {
+	if s.failure != nil {
+		return s.failure
+	}
+	return s.suspension
+}
+
 // extendTerm records that a majority has granted the request of term.
 func (s *state) extendTerm(term Term) { s.term, s.needsRenewal = term, false }
 
@@ -58,13 +69,13 @@ func (l *Lease) updateState(change func(*state)) (previous *state) {
 	previous = l.state.Load()
 	next := *previous
 	change(&next)
-	if next.failure == nil {
+	if next.getError() == nil {
 		l.readDeadline.Store(int64(next.term.deadline))
 	} else {
 		l.readDeadline.Store(0)
 	}
 	l.state.Store(&next)
-	if l.changed != nil && (next.failure != nil || next.term.deadline > previous.term.deadline) {
+	if l.changed != nil && (next.getError() != nil || next.term.deadline > previous.term.deadline) {
 		close(l.changed)
 		l.changed = nil
 	}
@@ -89,8 +100,8 @@ func (l *Lease) GetTerm() *Term { return &l.state.Load().term }
 // GetFailure returns the error that has ended the lease, or nil.
 func (l *Lease) GetFailure() error { return l.state.Load().failure }
 
-// IsValid reports whether the lease has neither failed nor lapsed.
-func (l *Lease) IsValid() bool { return l.GetFailure() == nil && l.hasValidTerm() }
+// IsValid reports whether the lease has not failed, lapsed or been suspended.
+func (l *Lease) IsValid() bool { return l.state.Load().getError() == nil && l.hasValidTerm() }
 
 // GetReadDeadline returns the word that holds the time, on the client's clock, until which IsValid is true.
 func (l *Lease) GetReadDeadline() *atomic.Int64 { return &l.readDeadline }

@@ -29,9 +29,12 @@ var (
 	// ErrUnavailable reports that there is no reachable majority or no valid
 	// lease. Nothing was committed, and a later call may succeed.
 	ErrUnavailable = cluster.ErrUnavailable
-	// ErrFailed reports a session that was fenced, or whose last commit has an
-	// unknown outcome. Every later call on it fails too.
+	// ErrFailed reports a session that has ended. Every later call on it fails too. A commit that gets this error may be stored.
 	ErrFailed = lease.ErrFailed
+	// ErrTakenOver accompanies ErrFailed if another owner has got the database.
+	ErrTakenOver = lease.ErrTakenOver
+	// ErrUnknownOutcome reports a commit that may be stored. Later calls give ErrUnavailable until SettleCommit succeeds.
+	ErrUnknownOutcome = lease.ErrUnknownOutcome
 )
 
 // Options configure a Client.

@@ -74,6 +74,11 @@ func (s *Session) GetReadDeadline() *atomic.Int64 { return s.lease.GetReadDeadli
 // Append makes commit the next record, and returns once three members have it on disk.
 func (s *Session) Append(commit Commit) (wire.Position, error) { return s.writer.Append(commit) }
 
+// SettleCommit follows ErrUnknownOutcome. It passes the commit's record to install if that is stored.
+func (s *Session) SettleCommit(ctx context.Context, install func(wire.Record) error) error {
+	return s.writer.SettleCommit(ctx, install)
+}
+
 // WriteChunk stores payload on three members for the next Append to index.
 func (s *Session) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	return s.writer.WriteChunk(payload)

@@ -123,8 +123,8 @@ static bool read_volume(picket_file *file, char *data, int size, int64_t offset)
         }
     }
     record_page_read(&file->state->history, data, size, offset);
-    // After a failure during the copy, the next open may have changed the cached blocks.
-    return !LOAD(file->state->database->is_failed);
+    // After a failure during the copy, the cached blocks may have changed.
+    return picket_is_current(file->state);
 }
 
 // Reports whether no frame from frame_count on has changed a page in the volume. The check follows

@@ -102,7 +102,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return f.close()
 	}),
 	C.OP_READ: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
-		return f.countReadFailure(f.read(r.getOutput(), r.getOffset()))
+		return f.finishRead(f.read(r.getOutput(), r.getOffset()))
 	}),
 	C.OP_WRITE: handleFile(C.ABI_IOERR_WRITE, func(f *file, r *request) error {
 		if isUnjournaled := r.getFlag(); isUnjournaled {
@@ -113,7 +113,10 @@ var handlers = [C.OPERATION_COUNT]handler{
 	C.OP_TRUNCATE: handleFile(C.ABI_IOERR_TRUNCATE, func(f *file, r *request) error { return f.truncate(r.getOffset()) }),
 	C.OP_GET_SIZE: handleFile(C.ABI_IOERR_FSTAT, func(f *file, r *request) error {
 		setOutput(r, f.getSize())
-		return f.database.GetFailure()
+		if f.wal != nil && f.wal.state.is_backfilling {
+			return f.checkFailure() // A checkpoint never waits for the cluster.
+		}
+		return f.continueTransaction()
 	}),
 	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.commit(commitMode(r.call.argument)) }),
 	C.OP_CONFIRM_COMMIT:     handleFile(C.ABI_IOERR_FSYNC, confirmRollbackCommit),
@@ -129,7 +132,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return nil
 	}),
 	C.OP_CHECK_FAILURE:   handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
-	C.OP_CHECK_LEASE:     handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.database.CheckLease() }),
+	C.OP_CHECK_LEASE:     handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.startTransaction() }),
 	C.OP_END_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.reportReads()
@@ -170,7 +173,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return nil
 	}),
 	C.OP_READ_WAL: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
-		return f.countReadFailure(f.readWAL(r.getOutput(), r.getOffset()))
+		return f.finishRead(f.readWAL(r.getOutput(), r.getOffset()))
 	}),
 	C.OP_WRITE_WAL: handleFile(C.ABI_IOERR_WRITE, writeWAL),
 	C.OP_REFUSE_WAL_WRITE: handleFile(C.ABI_IOERR_WRITE, func(_ *file, r *request) error {
@@ -189,7 +192,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		if r.call.argument&C.ABI_SHM_UNLOCK != 0 {
 			return f.wal.unlockIndex(slots)
 		}
-		return f.wal.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)
+		return f.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)
 	}),
 }
 
@@ -214,22 +217,28 @@ func confirmRollbackCommit(f *file, r *request) error {
 	if err := f.checkSynced(); err != nil {
 		return err
 	}
-	err := f.commit(commitNow)
-	if isDeferred := r.getFlag(); err != nil && !isDeferred {
-		r.reportError(f, C.ABI_IOERR_TRUNCATE, err)
-		return nil
+	if isDeferred := r.getFlag(); isDeferred {
+		return f.commit(commitNow)
 	}
-	return err
+	if err := f.commit(commitTruncation); err != nil {
+		r.reportError(f, C.ABI_IOERR_TRUNCATE, err)
+	}
+	return nil
 }
 
 func writeWAL(f *file, r *request) error {
+	if err := f.continueTransaction(); err != nil {
+		f.dropQueue()
+		return err
+	}
+	if r.getOffset() > 0 && r.call.frame_header == nil {
+		return f.rewriteFrame(r.getData(), r.getOffset())
+	}
 	switch err := f.drainQueue(); {
 	case err != nil:
 		return err
 	case r.getOffset() == 0:
 		return f.wal.restartLog(r.getData())
-	case r.call.frame_header == nil:
-		return f.wal.rewriteFrame(r.getData(), r.getOffset())
 	default:
 		return f.wal.appendFrame(getBytes(r.call.frame_header, frameHeaderSize), r.getData(), r.getOffset(), commitMode(r.call.argument))
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
@@ -34,6 +36,9 @@ type Database struct {
 	closeOnce sync.Once
 	// commitMutex orders commits, and closing after them.
 	commitMutex sync.Mutex
+	// unsettledCommit is nil unless the status has statusUnsettled. commitMutex guards it.
+	unsettledCommit *unknownCommit
+	settlements     singleflight.Group
 
 	state databaseState
 	wal   sharedWAL
@@ -77,7 +82,9 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 	if d.openError != nil {
 		return false, nil
 	}
-	err = d.CheckLease()
+	if err = d.SettleCommit(ctx); err == nil {
+		err = d.CheckLease()
+	}
 	if d.GetFailure() != nil {
 		_ = d.closeVolume() // The next open waits for a lease that was not released.
 		return false, nil
@@ -94,7 +101,7 @@ func (d *Database) Release() error {
 	return d.closeVolume()
 }
 
-// closeVolume returns an error only to its first caller, and only if d had not failed before.
+// closeVolume returns an error only to its first caller, and only if d was usable before.
 func (d *Database) closeVolume() (err error) {
 	d.closeOnce.Do(func() {
 		defer processRegistry.removeDatabase(d)
@@ -104,7 +111,7 @@ func (d *Database) closeVolume() (err error) {
 		}
 		d.commitMutex.Lock()
 		defer d.commitMutex.Unlock()
-		if closeError := d.volume.Close(context.Background()); errors.Is(d.GetFailure(), errClosed) {
+		if closeError := d.volume.Close(context.Background()); errors.Is(d.GetFailure(), errClosed) && d.unsettledCommit == nil {
 			err = closeError
 		}
 	})
@@ -120,7 +127,7 @@ func (d *Database) setFailure(err error) {
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)
 	}
-	getAtomic(&d.state.is_failed).Store(1)
+	d.getStatus().Or(statusFailed)
 }
 
 // recordError makes d fail if err is permanent, and returns err with the database's name.
@@ -138,9 +145,9 @@ func (d *Database) GetLastError() error {
 	return loadError(&d.lastError)
 }
 
-// CheckLease returns nil if d is usable now. After a lapse it waits a bounded time for the lease.
+// CheckLease returns nil if d is usable now. After an outage it settles the last commit, or waits a bounded time for the lease.
 func (d *Database) CheckLease() error {
-	if err := d.GetFailure(); err != nil {
+	if err := d.SettleCommit(context.Background()); err != nil {
 		return err
 	}
 	err := d.volume.CheckLease()
@@ -156,7 +163,12 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	if err := d.GetFailure(); err != nil {
 		return err
 	}
-	return transaction.Commit()
+	err := transaction.Commit()
+	if errors.Is(err, quorum.ErrUnknownOutcome) {
+		d.unsettledCommit = &unknownCommit{}
+		d.getStatus().Or(statusUnsettled)
+	}
+	return err
 }
 
 // readPadded reads as xRead does: after a short read it zeroes the rest of data and returns io.EOF.

@@ -30,6 +30,9 @@ var (
 // commitMode is a picket_commit_mode.
 type commitMode int
 
+// commitTruncation is commitNow for the truncation that follows a shrinking commit. SQLite does not learn of its failure.
+const commitTruncation commitMode = -1
+
 // file is one connection's view of a main database file. SQLite serializes its calls.
 //
 // In the rollback modes, writes accumulate in a volume transaction and every
@@ -42,6 +45,8 @@ type file struct {
 	wal         *walHandle          // Nil in the rollback modes.
 	queueError  error               // See applyQueue.
 	prefetcher  btree.Prefetcher
+	// ownCommit is the connection's commit with an unknown outcome, until its next transaction starts.
+	ownCommit *unknownCommit
 
 	lastError     error
 	lastErrorTime time.Time
@@ -55,7 +60,7 @@ func (f *file) checkLease() error {
 	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
 		return errRecentOutage
 	}
-	if err := f.checkFailure(); err != nil {
+	if err := f.continueTransaction(); err != nil {
 		return err
 	}
 	return f.database.CheckLease()
@@ -68,7 +73,10 @@ func (f *file) checkFailure() error {
 			return err
 		}
 	}
-	return f.database.GetFailure()
+	if err := f.database.GetFailure(); err != nil {
+		return err
+	}
+	return f.checkOwnCommit()
 }
 
 func (f *file) close() error {
@@ -77,7 +85,15 @@ func (f *file) close() error {
 }
 
 func (f *file) read(data []byte, offset int64) (err error) {
-	if err := f.checkLease(); err != nil {
+	switch {
+	case offset == 0 && f.isExclusiveWALRollback():
+		err = errRecentOutage
+	case offset == changeCounterOffset && f.wal == nil && f.isInterrupted():
+		err = f.startTransaction()
+	default:
+		err = f.checkLease()
+	}
+	if err != nil {
 		return err
 	}
 	if f.wal == nil {
@@ -114,6 +130,9 @@ func (f *file) readWAL(data []byte, offset int64) error {
 	if bool(f.wal.state.is_backfilling) || !f.wal.isPageOffset(offset) {
 		return f.wal.read(data, offset)
 	}
+	if f.ownCommit != nil && f.wal.isFirstPageFrame(offset) && f.isExclusiveWALRollback() {
+		return errRecentOutage
+	}
 	if err := f.checkLease(); err != nil {
 		return err
 	}
@@ -123,8 +142,11 @@ func (f *file) readWAL(data []byte, offset int64) error {
 	return err
 }
 
-// countReadFailure returns err. The count reveals the errors that sqlite3_serialize ignores.
-func (f *file) countReadFailure(err error) error {
+// finishRead returns the result of a read that has ended with err. The count of failures reveals those that sqlite3_serialize ignores.
+func (f *file) finishRead(err error) error {
+	if (err == nil || isShortRead(err)) && f.isInterrupted() {
+		err = errInterrupted // The data may be from a commit that was settled during the read.
+	}
 	if err != nil && !isShortRead(err) {
 		f.readFailureCount++
 	}
@@ -146,6 +168,9 @@ func (f *file) getSize() int64 {
 }
 
 func (f *file) write(data []byte, offset int64) error {
+	if f.wal != nil && f.isInterrupted() {
+		return errInterrupted
+	}
 	if f.wal != nil {
 		return f.wal.backfillPage(data, offset)
 	}
@@ -221,7 +246,11 @@ func (f *file) commit(mode commitMode) error {
 	f.transaction = nil
 	f.database.commitMutex.Lock()
 	defer f.database.commitMutex.Unlock()
-	return f.database.commitLocked(transaction)
+	err := f.database.commitLocked(transaction)
+	if err != nil && mode != commitTruncation {
+		f.ownCommit = f.database.interruptTransactionsLocked(err)
+	}
+	return err
 }
 
 // discardOnError returns err. SQLite abandons its transaction after a failed

@@ -190,4 +190,9 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 #define COMPARE_AND_SWAP(word, expected, value)                                                    \
     __atomic_compare_exchange_n(&(word), expected, value, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)
 
+// Reports whether the database's status has no flag, and has not changed during the transaction.
+static inline bool picket_is_current(const picket_file_state *state) {
+    return LOAD(state->database->status) == state->generation;
+}
+
 #endif

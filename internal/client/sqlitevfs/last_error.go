@@ -6,6 +6,8 @@ import "C"
 import (
 	"errors"
 	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 )
 
 var errLiteralURI = errors.New("SQLite has taken a name with vfs=picket for the path of a local file: start it with file:, and enable URIs " +
@@ -28,7 +30,11 @@ func GetLastError() error {
 	return last.err
 }
 
+// setLastError also logs err, because most hosts show only SQLite's result code. An owned or missing database is an ordinary answer.
 func setLastError(err error) error {
+	if !errors.Is(err, quorum.ErrLocked) && !errors.Is(err, quorum.ErrNotFound) {
+		getLogger().Warn("operation failed", "error", err)
+	}
 	lastProcessError.Store(processError{err, C.picket_get_literal_uri_count()})
 	return err
 }

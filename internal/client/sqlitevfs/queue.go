@@ -24,6 +24,9 @@ func (f *file) listQueuedWrites(yield func(queuedWrite) bool) {
 // applyQueue performs the writes that queue.c has acknowledged. SQLite may ignore the failure of
 // a read, so an error is repeated until dropQueue, which needs the end of the transaction.
 func (f *file) applyQueue() error {
+	if f.state.queue_size == 0 {
+		f.queueError = nil // The glue has dropped the frames that SQLite has rolled back.
+	}
 	for write := range f.listQueuedWrites {
 		switch {
 		case f.queueError != nil:
@@ -37,6 +40,22 @@ func (f *file) applyQueue() error {
 		f.dropQueue()
 	}
 	return f.queueError
+}
+
+// rewriteFrame replaces the page of an uncommitted frame, in the queue if that has the frame. It does not apply the queue: from SQLite
+// 3.55 on, this call can also be the first of a transaction, and the queue then has frames that are rolled back.
+func (f *file) rewriteFrame(page []byte, offset int64) error {
+	isQueued := false
+	for write := range f.listQueuedWrites {
+		if write.offset == offset && len(write.data) == len(page) {
+			copy(write.data, page)
+			isQueued = true
+		}
+	}
+	if isQueued {
+		return nil
+	}
+	return f.wal.rewriteFrame(page, offset)
 }
 
 // drainQueue is applyQueue for a call whose failure makes SQLite abandon the transaction.

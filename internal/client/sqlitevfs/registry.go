@@ -10,9 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +59,7 @@ func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
 	return database, nil
 }
 
-// GetFailureCount returns the number of databases that have failed in the process.
+// GetFailureCount returns a number that rises whenever a database or a connection of the process may have failed.
 func GetFailureCount() uint64 {
 	return processRegistry.failureCount.Load()
 }
@@ -146,22 +144,13 @@ func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, 
 	if err != nil {
 		return nil, err
 	}
-	logger := createLogger()
+	logger := getLogger()
 	client, err := quorum.ConnectForCallers(clientConfig, logger, !isHandoffEnabled())
 	if err != nil {
 		return nil, err
 	}
 	r.memoryBudget.Add(budget)
 	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
-}
-
-// createLogger logs to stderr only if $PICKET_LOG names a level, because the streams belong to the host.
-func createLogger() *slog.Logger {
-	var level slog.Level
-	if level.UnmarshalText([]byte(getHostVariable("PICKET_LOG"))) != nil {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 }
 
 func (r *registry) addReference(key databaseKey, hasLockTimeout bool) (database *Database, isNew bool) {

@@ -26,12 +26,22 @@ const (
 	opensAllowed = C.OPENS_ALLOWED
 	opensBlocked = C.OPENS_BLOCKED
 	opensWaiting = C.OPENS_WAITING
+
+	statusFailed    uint32 = C.STATUS_FAILED
+	statusUnsettled uint32 = C.STATUS_UNSETTLED
+	generationUnit  uint32 = C.STATUS_GENERATION_UNIT
 )
 
 // reportsPerWindow is the number of times that the glue reports its reads while a scan passes one read-ahead window.
 const reportsPerWindow = 16
 
 func getAtomic(word *C.uint32_t) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(word)) }
+
+func (d *Database) getStatus() *atomic.Uint32 { return getAtomic(&d.state.status) }
+
+func (d *Database) getGeneration() C.uint32_t {
+	return C.uint32_t(d.getStatus().Load() &^ (generationUnit - 1))
+}
 
 func (d *Database) publishVolume() {
 	*(*volume.SharedState)(unsafe.Pointer(&d.state.volume)) = d.volume.GetSharedState()
@@ -40,6 +50,7 @@ func (d *Database) publishVolume() {
 // pinState returns the address of f.state, which the glue may use until f is closed.
 func (f *file) pinState(handle uintptr) uintptr {
 	f.state.handle, f.state.database = C.uintptr_t(handle), &f.database.state
+	f.state.generation = f.database.getGeneration()
 	f.pinner.Pin(f)
 	f.pinner.Pin(f.database)
 	f.pinner.Pin(f.database.volume)
@@ -52,6 +63,9 @@ func (f *file) publishState(hasFailed bool) {
 	hasUnfinishedCommit := false
 	if f.wal != nil {
 		hasUnfinishedCommit = f.wal.hasDeferred || f.wal.commitError != nil
+		if f.wal.unknownCommit != nil {
+			f.ownCommit, f.wal.unknownCommit = f.wal.unknownCommit, nil
+		}
 		if !f.wal.state.has_written {
 			f.dropQueue() // SQLite has rolled its frames back.
 		}
@@ -85,10 +99,10 @@ func (w *sharedWAL) retractFramesLocked() {
 	}
 }
 
-// publishLockRulesLocked follows each change of deferred or isCheckpointStale.
+// publishLockRulesLocked follows each change of deferred, isCheckpointStale or isIndexStale.
 func (w *sharedWAL) publishLockRulesLocked() {
 	var locksNeedGo uint32
-	if w.deferred != nil || w.isCheckpointStale {
+	if w.deferred != nil || w.isCheckpointStale || w.isIndexStale {
 		locksNeedGo = 1
 	}
 	getAtomic(&w.shared.locks_need_go).Store(locksNeedGo)

@@ -55,10 +55,14 @@ typedef struct {
     int64_t *lease_deadline; // In nanoseconds of CLOCK_BOOTTIME. Reads are current until then.
 } picket_volume_state;
 
+// The parts of picket_database_state.status. The bits from STATUS_GENERATION_UNIT on count the
+// commits with an unknown outcome; see settle.go.
+enum { STATUS_FAILED = 1, STATUS_UNSETTLED = 2, STATUS_GENERATION_UNIT = 8 };
+
 // Of a Database. The words that change are atomic.
 typedef struct {
     picket_volume_state volume;
-    uint32_t is_failed;
+    uint32_t status;
     uint32_t locks; // See locks.c.
 } picket_database_state;
 
@@ -115,6 +119,7 @@ typedef struct {
     picket_database_state *database;
     uintptr_t handle;     // In openFiles.
     int level;            // Of its lock.
+    uint32_t generation;  // The database's status, without flags, at the start of the transaction.
     bool needs_go;        // Go must see the next call, for example after an error.
     bool has_transaction; // In a rollback mode, there are uncommitted writes, queued or not.
     // This lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an error or

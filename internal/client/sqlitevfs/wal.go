@@ -32,6 +32,8 @@ type sharedWAL struct {
 	deferred    *deferredCommit
 	// isCheckpointStale is set if the running checkpoint may have read the index header of a revoked commit.
 	isCheckpointStale bool
+	// isIndexStale is set while the index header lacks a commit that SQLite has rolled back.
+	isIndexStale bool
 
 	// The fields below change only while the connection that changes them excludes other writers.
 	pageSize       int64
@@ -57,6 +59,8 @@ type walHandle struct {
 	firstPage   []byte
 	hasDeferred bool  // The deferred commit is this handle's.
 	commitError error // Of the last commit, if SQLite has not received it yet.
+	// unknownCommit is the handle's commit with an unknown outcome, until the end of that call.
+	unknownCommit *unknownCommit
 }
 
 func (w *sharedWAL) openHandle() *walHandle {
@@ -86,7 +90,8 @@ func (h *walHandle) close() {
 	if h.handleCount == 0 {
 		h.resetLocked()
 		h.index.releaseRegions()
-		h.framePages = nil
+		h.framePages, h.isIndexStale = nil, false
+		h.publishLockRulesLocked()
 	}
 }
 

@@ -29,6 +29,9 @@ func (h *walHandle) commit(size int64) error {
 		}
 	}
 	if err := h.database.commitLocked(transaction); err != nil {
+		if h.unknownCommit = h.database.interruptTransactionsLocked(err); h.unknownCommit != nil {
+			h.unknownCommit.walSize, h.unknownCommit.isExclusiveWAL = size, h.state.held_slots&writeSlot == 0
+		}
 		return err
 	}
 	h.mutex.Lock()
@@ -159,7 +162,7 @@ func (h *walHandle) finishBackfill() error {
 	h.mutex.Lock()
 	isFolded, size := h.tryFoldLocked(), h.latestSize
 	h.mutex.Unlock()
-	if !isFolded || h.database.GetFailure() != nil || h.database.volume.GetSize() <= size {
+	if !isFolded || h.database.GetFailure() != nil || h.database.unsettledCommit != nil || h.database.volume.GetSize() <= size {
 		return nil
 	}
 	transaction := h.database.volume.Begin()

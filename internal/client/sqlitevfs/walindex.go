@@ -86,23 +86,32 @@ func (w *sharedWAL) mapIndex(regionIndex, size int) *byte {
 	return &w.index.regions[regionIndex][0]
 }
 
-// lockIndex checks the lease for a shared lock, which starts a read transaction.
-func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
-	if err := h.checkConfirmed(); err != nil {
+// lockIndex checks the lease for a shared lock, which starts a read transaction. After
+// it has taken its first lock of any kind, SQLite compares the index header with its own copy.
+func (f *file) lockIndex(slots slotSet, isExclusive bool) (err error) {
+	switch isFirstLock := f.wal.state.held_slots == 0; {
+	case f.wal.checkConfirmed() != nil:
+		err = errAbandonedCommit
+	case f.isInterrupted() && !isFirstLock:
+		err = errInterrupted
+	case !isFirstLock && isExclusive:
+	case !isExclusive || f.isInterrupted():
+		err = f.startTransaction()
+	}
+	if err != nil {
 		return err
 	}
-	if !isExclusive {
-		if slots == checkpointSlot { // SQLite shares this lock only to open a saved snapshot.
-			return errSnapshot
-		}
-		if err := h.database.CheckLease(); err != nil {
-			return err
-		}
+	return f.wal.lockIndex(slots, isExclusive)
+}
+
+func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
+	if !isExclusive && slots == checkpointSlot { // SQLite shares this lock only to open a saved snapshot.
+		return errSnapshot
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.waitForDeferredCommitLocked()
-	if h.isCheckpointStale && h.state.held_slots&checkpointSlot != 0 {
+	if h.isCheckpointStale && h.state.held_slots&checkpointSlot != 0 || !h.refreshIndexLocked() {
 		return errBusy
 	}
 	if h.state.held_slots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.

@@ -18,6 +18,7 @@ type session interface {
 	CheckLease() error
 	GetReadDeadline() *atomic.Int64
 	Append(quorum.Commit) (wire.Position, error)
+	SettleCommit(ctx context.Context, install func(wire.Record) error) error
 	WriteChunk(payload []byte) (wire.ChunkID, error)
 	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
 	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error

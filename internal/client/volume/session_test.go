@@ -182,6 +182,11 @@ func (s *modelSession) Append(commit quorum.Commit) (position wire.Position, err
 	return position, err
 }
 
+// SettleCommit is never called, because a lost reply also fences the session.
+func (s *modelSession) SettleCommit(context.Context, func(wire.Record) error) error {
+	return quorum.ErrFailed
+}
+
 var errCommittedWithoutReply = fmt.Errorf("%w: the record is stored, but the reply is lost", quorum.ErrFailed)
 
 func (s *modelSession) WriteChunk(payload []byte) (id wire.ChunkID, err error) {

@@ -46,7 +46,7 @@ var (
 )
 
 // Volume is an open database. It is safe for concurrent use, except that the
-// caller serializes transactions, bulk loads and Delete.
+// caller serializes transactions, bulk loads, Delete and SettleCommit.
 type Volume struct {
 	database
 	cancel       context.CancelFunc

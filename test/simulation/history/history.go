@@ -37,7 +37,7 @@ type Outcome int
 
 // The outcomes.
 const (
-	// Unknown follows quorum.ErrFailed. It ends the session's writes.
+	// Unknown follows quorum.ErrFailed or quorum.ErrUnknownOutcome. It ends the session's writes, unless a settlement replaces it with one of the others.
 	Unknown Outcome = iota
 	// Acknowledged is success.
 	Acknowledged

@@ -1,0 +1,39 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+)
+
+// Suspend follows the commit at lsn, which has failed with cause but may be stored. It returns that commit's error.
+// Until Resume, the lease is neither valid nor renewed, so an owner that has become idle keeps no other from opening the database.
+func (l *Lease) Suspend(lsn uint64, cause error) error {
+	err := fmt.Errorf("%w: LSN %d: %w", ErrUnknownOutcome, lsn, cause)
+	if cluster.IsRejected(cause) || l.GetFailure() != nil {
+		return l.RecordFailure(err)
+	}
+	// The operations that get this error have committed nothing, so it must not wrap ErrUnknownOutcome.
+	suspension := fmt.Errorf("%w: %q awaits its next transaction, because %s", cluster.ErrUnavailable, l.Name, err.Error())
+	l.updateState(func(s *state) { s.suspension = suspension })
+	return err
+}
+
+// Resume takes a higher epoch, which settles the end of the log, and calls applyOutcome before the lease is valid again.
+// After an error the lease stays suspended, unless it has failed. Calls must not overlap.
+func (l *Lease) Resume(ctx context.Context, applyOutcome func() error) error {
+	l.updateState(func(s *state) { s.isResuming = true })
+	defer l.updateState(func(s *state) { s.isResuming = false })
+	// A member that has restarted takes the lease for another owner's until it sees a renewal.
+	l.RequestRenewal()
+	if err := l.regainLease(ctx); err != nil {
+		return err
+	}
+	if err := applyOutcome(); err != nil {
+		return l.RecordFailure(err)
+	}
+	l.updateState(func(s *state) { s.suspension = nil })
+	l.log.AppendLateBarrier()
+	return nil
+}

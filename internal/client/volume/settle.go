@@ -1,0 +1,51 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// SettleCommit fixes, forever, the outcome of the commit that has failed with quorum.ErrUnknownOutcome. The volume then has
+// exactly the stored content, and works again. It rolls back the open transaction. Without such a commit it does nothing.
+func (v *Volume) SettleCommit() (isStored bool, err error) {
+	if err := v.checkOpen(); err != nil || !v.committer.hasUnknownOutcome {
+		return false, err
+	}
+	v.AbortTransaction()
+	err = v.session.SettleCommit(v.ctx, func(record wire.Record) error {
+		isStored = true
+		return v.committer.installSettledRecord(record)
+	})
+	if err != nil {
+		return false, fmt.Errorf("settle the outcome of the last commit to database %q: %w", v.name, err)
+	}
+	v.committer.hasUnknownOutcome = false
+	v.manager.logger.Warn("the outcome of a failed commit is settled", "database", v.name, "is_stored", isStored)
+	return isStored, nil
+}
+
+// installSettledRecord is installRecord for a transaction whose blocks are gone.
+func (c *committer) installSettledRecord(record wire.Record) error {
+	content, err := decodePayload(record.Payload, c.layout, nil)
+	if err != nil {
+		return err
+	}
+	if content.kind == wire.RecordBulkLoadCommit {
+		return errors.New("the bulk load is stored, and only an open finds its shard versions")
+	}
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	if content.chunks != nil {
+		c.state.dropCacheLocked()
+	}
+	for _, changed := range content.changes {
+		c.state.cache.Remove(c.state.getKey(changed.Index))
+	}
+	c.checkpointer.notifyRecordLocked(c.state.addRecordLocked(record.Position, content))
+	return nil
+}

@@ -1,0 +1,265 @@
+package sqlite_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+// executor is a connection through either interface, with the Execute of sqlclient.Client.
+type executor func(statements ...string) (string, error)
+
+// startExecutors returns one connection for each of databases, all in one process. logPath has the standard error of the extension's.
+func startExecutors(t *testing.T, cluster *harness.Cluster, clientInterface harness.Interface, configPath string, databases []string) (executors []executor, logPath string) {
+	t.Helper()
+	if clientInterface == harness.Driver {
+		for _, database := range databases {
+			executors = append(executors, newDriverExecutor(t, configPath, database))
+		}
+		return executors, ""
+	}
+	command := cluster.NewCommand(harness.RequirePython(t), append([]string{"-c", sqlclient.ExtensionScript, harness.BuildExtension(t)}, databases...)...)
+	log, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	require.NoError(t, err)
+	command.Env, command.Stderr = append(command.Env, "PICKET_CONFIG="+configPath), log
+	clients, err := sqlclient.StartClients(command, len(databases))
+	require.NoError(t, errors.Join(err, log.Close()))
+	t.Cleanup(clients[0].Kill)
+	for _, client := range clients {
+		executors = append(executors, client.Execute)
+	}
+	return executors, log.Name()
+}
+
+// newDriverExecutor pins its connection, so that the pool cannot replace it.
+func newDriverExecutor(t *testing.T, configPath, database string) executor {
+	pool := openPoolWithConfig(t, configPath, database)
+	pool.SetMaxIdleConns(0)
+	var pinned *sql.Conn
+	execute := func(statements ...string) (output string, err error) {
+		if len(statements) == 0 && pinned != nil {
+			err, pinned = pinned.Close(), nil
+		} else if len(statements) > 0 && pinned == nil {
+			pinned, err = pool.Conn(t.Context())
+		}
+		for index := 0; index < len(statements) && err == nil; index++ {
+			output, err = sqlclient.QueryRows(context.Background(), pinned, statements[index])
+		}
+		if err != nil {
+			return "", &sqlclient.Error{Code: int(getCode(err)), Message: fmt.Sprintf("%v (last cause: %v)", err, picket.GetLastError())}
+		}
+		return output, nil
+	}
+	t.Cleanup(func() { _, _ = execute() })
+	return execute
+}
+
+func (e executor) expectOutput(t *testing.T, expected string, statements ...string) {
+	t.Helper()
+	output, err := e(statements...)
+	require.NoError(t, err)
+	require.Equal(t, expected, output)
+}
+
+func (e executor) expectCode(t *testing.T, expected int, statements ...string) {
+	t.Helper()
+	_, err := e(statements...)
+	assert.Equal(t, expected, sqlclient.GetCode(err), "%.100q returned %v", statements, err)
+}
+
+// refuseRequests makes the nodes behind proxies refuse records, or else grants and seals, by giving them an old generation.
+func refuseRequests(proxies []*harness.MessageProxy, refusesRecords, refusesGrants bool) {
+	for _, proxy := range proxies {
+		proxy.RewriteRequests(func(message wire.Message) {
+			switch request := message.(type) {
+			case *wire.Append:
+				for index := 0; refusesRecords && index < len(request.Records); index++ {
+					request.Records[index].Generation = 0
+				}
+			case *wire.Acquire, *wire.Seal:
+				if refusesGrants {
+					request.(interface{ GetRoute() *wire.Route }).GetRoute().Generation = 0
+				}
+			}
+		})
+	}
+}
+
+const describeItems = "SELECT count(*), sum(value = 'changed'), (SELECT count(*) FROM sqlite_schema) FROM item"
+
+// failedTransaction is a transaction whose commit gets an unknown outcome.
+type failedTransaction struct {
+	name              string
+	setup, statements []string
+	// query gives absent without the transaction, and stored with it.
+	query, absent, stored string
+}
+
+var failedTransactions = []failedTransaction{
+	// In WAL mode this leaves page 1 unchanged, so its rollback succeeds and SQLite keeps its page cache.
+	{"update", []string{createItems, insertItems("item", 50, 500)}, []string{"UPDATE item SET value = 'changed' WHERE id = 7"}, describeItems, "50|0|1", "50|1|1"},
+	{"growth", []string{createItems, insertItems("item", 50, 500)}, []string{insertItems("item", 20, 500), "CREATE INDEX item_id ON item(id)"}, describeItems, "50|0|1", "70|0|2"},
+	{"shrink", []string{createItems, insertItems("item", 50, 500)}, []string{"DELETE FROM item WHERE id > 5"}, describeItems, "50|0|1", "5|0|1"},
+	// In a rollback mode the journal has no page, so the rollback writes nothing.
+	{"first", nil, []string{createItems}, "SELECT count(*) FROM sqlite_schema", "0", "1"},
+}
+
+// settlementCase is one database with a writer, an idle connection with a warm page cache, and in WAL mode a reader in a transaction.
+type settlementCase struct {
+	failedTransaction
+	database, journalMode string
+	isExclusive           bool
+	// settings selects the journal mode and the locking mode, in an order that decides whether the WAL index is shared.
+	settings []string
+	// startsWithWriter selects the connection that settles the commit.
+	startsWithWriter     bool
+	writer, idle, reader executor
+}
+
+func listSettlementCases(prefix string) (cases []*settlementCase) {
+	const setExclusive = "PRAGMA locking_mode=EXCLUSIVE"
+	for _, journalMode := range []string{"delete", "truncate", "persist", "memory", "wal"} {
+		setMode := "PRAGMA journal_mode=" + journalMode
+		for index, settings := range [][]string{{setMode}, {setMode}, {setExclusive, setMode}, {setMode, "PRAGMA schema_version", setExclusive}} {
+			for _, transaction := range failedTransactions {
+				if index < 3 || journalMode == "wal" {
+					cases = append(cases, &settlementCase{
+						failedTransaction: transaction, database: fmt.Sprintf("%s-%s-%d-%s", prefix, journalMode, index, transaction.name),
+						journalMode: journalMode, isExclusive: index >= 2, settings: settings, startsWithWriter: index > 0,
+					})
+				}
+			}
+		}
+	}
+	return cases
+}
+
+func (c *settlementCase) prepareCommit(t *testing.T) {
+	var vacuumSettings []string
+	if c.name == "shrink" {
+		vacuumSettings = []string{"PRAGMA auto_vacuum=FULL"}
+	}
+	c.writer.expectOutput(t, c.absent, slices.Concat(vacuumSettings, c.settings, c.setup, []string{c.query})...)
+	if !c.isExclusive {
+		c.idle.expectOutput(t, c.absent, c.settings[0], c.query)
+		if c.journalMode == "wal" {
+			c.reader.expectOutput(t, c.absent, "BEGIN", c.query)
+		}
+	}
+	c.writer.expectOutput(t, c.stored, slices.Concat([]string{"BEGIN"}, c.statements, []string{c.query})...)
+}
+
+func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
+	expected, connections := c.absent, []executor{c.idle, c.writer}
+	if isStored {
+		expected = c.stored
+	}
+	if c.startsWithWriter {
+		slices.Reverse(connections)
+	}
+	if c.isExclusive {
+		connections = connections[:1]
+	}
+	if c.isExclusive && isStored {
+		for _, statement := range []string{c.query, "CREATE TABLE later(value)", c.query, "PRAGMA picket_check_connection"} {
+			c.writer.expectCode(t, sqlclient.CodeIOError, statement)
+		}
+		c.writer.expectOutput(t, "")
+	}
+	for _, connection := range connections {
+		connection.expectOutput(t, expected, c.query)
+		connection.expectOutput(t, "ok", "PRAGMA picket_check_connection")
+	}
+	if c.journalMode == "wal" && !c.isExclusive {
+		c.reader.expectCode(t, sqlclient.CodeIOError, "PRAGMA shrink_memory", c.query, "CREATE TABLE stale(value)")
+		c.reader.expectOutput(t, expected, "SAVEPOINT cleanup", "ROLLBACK", c.query)
+		connections = append(connections, c.reader)
+	}
+	for index, connection := range connections {
+		connection.expectOutput(t, fmt.Sprint(index+1), "CREATE TABLE IF NOT EXISTS later(value)", "INSERT INTO later VALUES (zeroblob(9000))", "SELECT count(*) FROM later")
+	}
+	for _, connection := range connections {
+		connection.expectOutput(t, "ok", "PRAGMA wal_checkpoint", "PRAGMA integrity_check")
+		connection.expectOutput(t, "")
+	}
+	c.writer.expectOutput(t, "ok", "PRAGMA picket_drop_cache", "PRAGMA integrity_check")
+	c.writer.expectOutput(t, expected, "DROP TABLE later", c.query)
+	c.writer.expectOutput(t, "")
+}
+
+func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5")
+	// Each subtest waits 10 s for its commits to fail, so they all run at once, whatever -parallel says.
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	for _, clientInterface := range interfaces {
+		for _, isStored := range []bool{false, true} {
+			name := fmt.Sprintf("%s-stored-%t", clientInterface, isStored)
+			proxies, configPath := cluster.StartMessageProxies()
+			cases := listSettlementCases(name)
+			var databases []string
+			for _, c := range cases {
+				databases = append(databases, c.database, c.database, c.database)
+			}
+			executors, logPath := startExecutors(t, cluster, clientInterface, configPath, databases)
+			for index, c := range cases {
+				c.writer, c.idle, c.reader = executors[3*index], executors[3*index+1], executors[3*index+2]
+			}
+			subtests.Go(func() {
+				t.Run(name, func(t *testing.T) {
+					failCommits(t, cases, proxies, isStored)
+					if logPath != "" {
+						checkFailureLog(t, logPath, len(cases))
+					}
+					for _, c := range cases {
+						t.Run(c.database, func(t *testing.T) { c.checkConnections(t, isStored) })
+					}
+				})
+			})
+		}
+	}
+}
+
+// For rollbackInterval after a failed commit, the VFS takes a call in exclusive mode for part of its rollback.
+const rollbackInterval = 50 * time.Millisecond
+
+// failCommits leaves each case's record on no node, or with isStored on two nodes that are part of every later majority.
+func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.MessageProxy, isStored bool) {
+	for _, c := range cases {
+		c.prepareCommit(t)
+	}
+	refuseRequests(proxies[:2], !isStored, false)
+	refuseRequests(proxies[2:], true, false)
+	var commits sync.WaitGroup
+	for _, c := range cases {
+		commits.Go(func() { c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT") })
+	}
+	commits.Wait()
+	time.Sleep(rollbackInterval)
+	refuseRequests(proxies[:3], false, false)
+	refuseRequests(proxies[3:], false, true)
+}
+
+func checkFailureLog(t *testing.T, path string, failureCount int) {
+	log, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.Contains(t, string(log), wire.StatusStaleGeneration.Error())
+	assert.Less(t, strings.Count(string(log), "\n"), failureCount/2)
+}
