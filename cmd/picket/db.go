@@ -12,21 +12,26 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 )
 
-// databaseFlags holds the flags that every `picket db` subcommand accepts.
+// databaseFlags holds the flags that every subcommand of `picket db` and `picket snapshot` accepts.
 type databaseFlags struct {
 	*globalFlags
 	isJSON bool
 }
 
+func newDatabaseFlags(parent *cobra.Command, global *globalFlags) *databaseFlags {
+	flags := &databaseFlags{globalFlags: global}
+	parent.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	return flags
+}
+
 func newDatabaseCommand(global *globalFlags) *cobra.Command {
-	command := newParentCommand("db", "List, import, export, delete and check databases")
+	command := newParentCommand("db", "List, import, export, clone, delete and check databases")
 	command.Example = `  picket db import orders.db orders
   picket db list
   picket db export orders copy.db`
-	flags := &databaseFlags{globalFlags: global}
-	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	flags := newDatabaseFlags(command, global)
 	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags),
-		newCheckCommand(flags))
+		newCloneCommand(flags), newCheckCommand(flags))
 	return command
 }
 
@@ -59,6 +64,8 @@ func explainError(err error) error {
 		remedy = "; use --overwrite to replace it"
 	case errors.Is(err, catalog.ErrDifferentContent):
 		remedy = "; it was not imported from this file, or one of them has changed since; --overwrite discards the database's content"
+	case errors.Is(err, catalog.ErrHasSnapshots):
+		remedy = "; use --with-snapshots to delete them too"
 	case errors.Is(err, quorum.ErrLocked):
 		remedy = "; close the database in that process first"
 	case errors.Is(err, sqlitefile.ErrModified):

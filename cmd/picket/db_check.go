@@ -26,6 +26,9 @@ Exit status: 0 if no database is damaged, otherwise 1.`,
 				err = printJSON(command.OutOrStdout(), damages)
 			} else {
 				for _, damage := range damages {
+					if damage.Snapshot != "" {
+						command.Printf("snapshot %q of ", damage.Snapshot)
+					}
 					if damage.HasBrokenLog {
 						command.Printf("%q has a gap in its commit log\n", damage.Name)
 					} else {

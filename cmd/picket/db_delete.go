@@ -17,7 +17,8 @@ type deleteResult struct {
 }
 
 func newDeleteCommand(flags *databaseFlags) *cobra.Command {
-	return &cobra.Command{
+	var deletesSnapshots bool
+	command := &cobra.Command{
 		Use:   "delete NAME...",
 		Short: "Delete databases and free their space",
 		Long: `Delete databases permanently. A database that a live process has open is refused.
@@ -33,7 +34,7 @@ Exit status: 0 if every database was deleted, otherwise 1.`,
 			for index, name := range names {
 				workers.Go(func() error {
 					results[index].Name = name
-					if err := databases.DeleteDatabase(command.Context(), name); err != nil {
+					if err := databases.DeleteDatabase(command.Context(), name, deletesSnapshots); err != nil {
 						results[index].Error = explainError(err).Error()
 						return exitCode(1)
 					}
@@ -56,4 +57,6 @@ Exit status: 0 if every database was deleted, otherwise 1.`,
 			return exitErr
 		}),
 	}
+	command.Flags().BoolVar(&deletesSnapshots, "with-snapshots", false, "also delete the snapshots; a database that has any is otherwise refused")
+	return command
 }

@@ -11,6 +11,7 @@ import (
 
 func newExportCommand(flags *databaseFlags) *cobra.Command {
 	var overwrites bool
+	var source catalog.Reference
 	command := &cobra.Command{
 		Use:   "export NAME FILE",
 		Short: "Write a database to a plain SQLite file",
@@ -22,9 +23,10 @@ The export takes the lease, so a database that a live process has open is refuse
 			if arguments[1] == "-" {
 				return errors.New(`FILE is "-", expected a path: standard output cannot be verified`)
 			}
+			source.Name = arguments[0]
 			startTime := time.Now()
 			progress, stopProgress := startProgress("Exporting")
-			transfer, err := databases.ExportDatabase(command.Context(), arguments[0], arguments[1], overwrites, progress)
+			transfer, err := databases.ExportDatabase(command.Context(), source, arguments[1], overwrites, progress)
 			stopProgress()
 			if err != nil {
 				return err
@@ -37,5 +39,6 @@ The export takes the lease, so a database that a live process has open is refuse
 		}),
 	}
 	command.Flags().BoolVar(&overwrites, "overwrite", false, "replace FILE if it exists")
+	addSnapshotFlag(command, &source.Label)
 	return command
 }

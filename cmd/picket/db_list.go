@@ -69,6 +69,7 @@ func formatDetails(details *catalog.Details) []string {
 	rows := []string{
 		"Name:\t" + escapeText(details.Name),
 		fmt.Sprintf("Size:\t%s (%d bytes)", humanize.IBytes(details.Size), details.Size),
+		fmt.Sprintf("Snapshots:\t%d, holding %s", details.SnapshotCount, humanize.IBytes(details.SnapshotSize)),
 		"Owner:\t" + owner,
 		"Lease:\t" + lease,
 		fmt.Sprintf("Epoch:\t%d", details.Epoch),

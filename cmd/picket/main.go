@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(flags),
 		newTopCommand(flags),
 		newDatabaseCommand(flags),
+		newSnapshotCommand(flags),
 		newBenchCommand(flags),
 		newVersionCommand(),
 	)

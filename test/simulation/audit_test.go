@@ -162,7 +162,7 @@ func (c *cluster) checkStripes(name string, content []byte) error {
 
 func (c *cluster) checkStripesAt(name string, checkpoint wire.Checkpoint, content []byte) error {
 	var errs []error
-	firstBlock := uint64(0)
+	name, firstBlock := checkpoint.GetShardName(name), uint64(0)
 	padded := resizeContent(slices.Clone(content), int(placement.CountBlocks(uint64(len(content))))*blockSize)
 	for expected := range slices.Chunk(padded, int(c.Layout.StripeBlockCount)*blockSize) {
 		shard := c.Layout.GetShard(firstBlock)

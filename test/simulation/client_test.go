@@ -185,6 +185,7 @@ func (s *session) closeSession() error {
 // deleteDatabase cannot tell a failure to delete from a failure to free the space, so the session must then be closed.
 func (s *session) deleteDatabase() error {
 	commit := history.Commit{Start: s.client.cluster.takeInstant(), State: history.Absent}
+	s.model.noteAttempt(history.Absent, nil)
 	err := s.runOperation("delete", func() error { return s.volume.Delete(s.client.ctx) })
 	if err == nil {
 		commit.Outcome = history.Acknowledged

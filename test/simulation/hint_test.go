@@ -20,7 +20,7 @@ type batchKey struct {
 
 type batchCopies struct {
 	nodes map[string]bool
-	// hadNoStandby says that the group had only three members.
+	// hadNoStandby says that the group had only three members, or that the batch is a fork, whose source no standby has.
 	hadNoStandby bool
 }
 
@@ -34,13 +34,13 @@ func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
 	}
 	group := o.cluster.monitors.getGroupAt(o.cluster.Layout.GetShardGroup(request.Name, request.Shard), request.Generation)
 	copies := o.batchCopies[key]
-	copies.nodes[node], copies.hadNoStandby = true, copies.hadNoStandby || len(group.Members) == placement.ReplicaCount
+	copies.nodes[node], copies.hadNoStandby = true, copies.hadNoStandby || len(group.Members) == placement.ReplicaCount || request.Part.Source.Name != ""
 }
 
 // checkBatchCopies requires that no log is trimmed before three nodes have each batch that replaces it.
 func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 	for shard := range placement.ShardIndex(o.cluster.Layout.CountShards(request.Checkpoint.Size)) {
-		key := batchKey{request.Name, shard, request.Checkpoint.GetShardVersion(shard)}
+		key := batchKey{request.Checkpoint.GetShardName(request.Name), shard, request.Checkpoint.GetShardVersion(shard)}
 		if copies := o.batchCopies[key]; copies == nil || len(copies.nodes) < placement.ReplicaCount && !copies.hadNoStandby {
 			o.cluster.reportFailure("a checkpoint needs batch %+v, which is on %+v, expected three copies (P6)", key, copies)
 		}

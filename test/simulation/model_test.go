@@ -33,10 +33,13 @@ type database struct {
 	// isTransient marks a database of settings.HasPurges. No worker opens it before reopenTime.
 	isTransient bool
 	reopenTime  time.Time
+	// contentHashes has every state that a client has tried to commit, and lastEmptiedState is lastState at the last attempt to empty the database.
+	contentHashes                           map[history.State]uint64
+	lastAcknowledgedState, lastEmptiedState history.State
 }
 
 func (c *cluster) addDatabase(name string) *database {
-	model := &database{name: name, contents: map[history.State][]byte{history.Empty: nil}}
+	model := &database{name: name, contents: map[history.State][]byte{history.Empty: nil}, contentHashes: map[history.State]uint64{}}
 	c.databases = append(c.databases, model)
 	return model
 }

@@ -114,7 +114,7 @@ func (s *moveScenario) requireDamageUntilDelete() {
 	damages, err := databases.FindDamage(s.ctx)
 	s.requireSuccess("check", err)
 	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
-	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name))
+	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, false))
 	summaries, _, err := databases.ListDatabases(s.ctx, "")
 	s.requireSuccess("list", err)
 	s.requireEqual("number of databases after the delete", len(summaries), 0)

@@ -77,6 +77,7 @@ func (t *transaction) commitWrites(readConcurrently func(content []byte)) error 
 func (s *session) commitState(state history.State, content []byte, runCommit func() error) error {
 	c := s.client.cluster
 	commit := history.Commit{Start: c.takeInstant(), State: state}
+	s.model.noteAttempt(state, content)
 	err := s.runOperation("commit", runCommit)
 	switch {
 	case err == nil:
@@ -91,6 +92,7 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 	default:
 		c.addCount("unknown commits", 1)
 	}
+	s.model.noteOutcome(commit)
 	s.record.Commits = append(s.record.Commits, commit)
 	return err
 }

@@ -26,6 +26,7 @@ type workload struct {
 	// maxOperationCount bounds the length of a session.
 	maxOperationCount int
 	hasBulkLoads      bool
+	hasClones         bool
 	// burstInterval, unless it is 0, aligns the operations on all databases, so that their records share frames.
 	burstInterval time.Duration
 	workers       sync.WaitGroup
@@ -34,13 +35,14 @@ type workload struct {
 	random     generator
 	clients    []*client
 	startCount int
+	derived    []*derived
 }
 
-func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoads bool) *workload {
+func startWorkload(ctx context.Context, c *cluster, random generator, hasBulkLoads, hasClones bool) *workload {
 	w := &workload{
 		cluster: c, ctx: ctx, isRecovered: make(chan struct{}), random: random, clients: make([]*client, 2+random.IntN(3)),
 		maxSize: drawElement(random, 6, 16, 32, 48) * blockSize, maxIdleTime: drawElement(random, time.Second, 2*time.Second),
-		maxOperationCount: drawElement(random, 20, 120, 120), hasBulkLoads: hasBulkLoads,
+		maxOperationCount: drawElement(random, 20, 120, 120), hasBulkLoads: hasBulkLoads, hasClones: hasClones,
 	}
 	databaseCount := 1 + random.IntN(3)
 	if random.drawBool(0.2) {
@@ -96,6 +98,9 @@ func (w *workload) restartClient(index int) {
 		var workers sync.WaitGroup
 		for _, model := range w.cluster.databases {
 			workers.Go((&worker{workload: w, client: started, model: model, random: workerRandom.forkGenerator()}).runSessions)
+		}
+		if w.hasClones {
+			w.runCloner(started, workerRandom.forkGenerator())
 		}
 		workers.Wait()
 	})

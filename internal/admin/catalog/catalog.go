@@ -52,9 +52,8 @@ func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum
 	return action(database)
 }
 
-// DeleteDatabase deletes a database and frees its space. It also frees the space
-// of an interrupted delete or import, although that database does not exist.
-func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
+// deleteName deletes a database or a snapshot, if prepare succeeds under its lease.
+func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() error) error {
 	state, err := c.client.DescribeDatabase(ctx, name)
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
@@ -67,5 +66,10 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string) error {
 	options := quorum.OpenOptions{
 		Creates: state.Last.Exists || isIncomplete(state) || knownLSN > state.Last.LSN+1, DefersCreation: true, DeletesBrokenLog: true, KnownLSN: knownLSN,
 	}
-	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
+	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
+		if err := prepare(); err != nil {
+			return err
+		}
+		return database.Delete(ctx)
+	})
 }

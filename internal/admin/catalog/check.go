@@ -18,6 +18,8 @@ import (
 // Damage is a database that has lost data.
 type Damage struct {
 	Name string `json:"name"`
+	// Snapshot is the label if the damage is in a snapshot of the database.
+	Snapshot string `json:"snapshot,omitempty"`
 	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint.
 	LostShards []int `json:"lost_shards"`
 	// HasBrokenLog means that a commit is missing from the middle of the log. An open fails, or lacks all commits from that one on.
@@ -66,7 +68,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	readers.SetLimit(logCheckConcurrency)
 	for index, state := range lockStates {
 		damage := &damages[index]
-		damage.Name = state.Name
+		damage.Name, damage.Snapshot, _ = placement.SplitSnapshotName(state.Name)
 		damage.LostShards = findLostShards(&state, &state.Checkpoint)
 		if state.Last.LSN > state.Checkpoint.LSN {
 			readers.Go(func() error {

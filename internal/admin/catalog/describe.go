@@ -45,7 +45,10 @@ type Details struct {
 	// Log will store the next commit.
 	Log Placement `json:"log"`
 	// Shards has one element for each shard that holds blocks.
-	Shards []Placement `json:"shards"`
+	Shards        []Placement `json:"shards"`
+	SnapshotCount int         `json:"snapshot_count"`
+	// SnapshotSize is the space that deleting all snapshots would free, in bytes of one copy.
+	SnapshotSize uint64 `json:"snapshot_bytes"`
 }
 
 // Placement is a group and the nodes that store a part of a database for it.
@@ -62,7 +65,7 @@ func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries [
 	summaries = make([]Summary, 0, len(states))
 	for _, state := range states {
 		switch {
-		case !strings.HasPrefix(state.Name, prefix):
+		case !strings.HasPrefix(state.Name, prefix), parseLockName(state.Name).Label != "":
 		case state.Last.Exists:
 			summaries = append(summaries, summarizeState(state))
 		case isInterrupted(state):
@@ -79,6 +82,10 @@ func isIncomplete(state wire.LockState) bool {
 
 // DescribeDatabase wraps quorum.ErrNotFound if there is no database called name.
 func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, error) {
+	snapshots, err := c.client.ListSnapshotStates(ctx, name)
+	if err != nil {
+		return nil, err
+	}
 	state, err := c.client.DescribeDatabase(ctx, name)
 	if err != nil {
 		return nil, err
@@ -95,7 +102,9 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 		shardPlacement.Standbys = nil // They store no shards.
 		details.Shards = append(details.Shards, shardPlacement)
 	}
-	return details, nil
+	details.SnapshotCount = len(summarizeSnapshots(snapshots))
+	details.SnapshotSize, err = c.client.MeasureSnapshots(ctx, snapshots)
+	return details, err
 }
 
 func summarizeState(state wire.LockState) Summary {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"path/filepath"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/sqlitefile"
-	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
@@ -18,9 +18,9 @@ import (
 const exportPassCount = 2
 
 // ExportDatabase writes a database to a SQLite file, which appears at path complete and durable or not at all.
-func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
-	transfer = Transfer{Path: path, Name: name}
-	if err := checkDestination(path, overwrites); err != nil {
+func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
+	transfer = Transfer{Path: path, Name: source.Name}
+	if err := cmp.Or(source.validateNames(), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
 	file, err := createPendingFile(path)
@@ -30,7 +30,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, name, path string, overwri
 	defer func() { err = errors.Join(err, file.Close()) }()
 	var hash uint64
 	streamed := streamedFile{file.File}
-	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) (err error) {
+	err = c.runWithSource(ctx, source, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
 		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: streamed}

@@ -89,15 +89,19 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 		return err
 	})
 	if err != nil && mayHoldSpace {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
-		defer cancel()
-		_ = c.discardUpload(ctx, transfer.Name) // After a failure, RunReclaimer or the next owner frees the space.
+		c.discardFailedUpload(ctx, transfer.Name)
 	}
 	if err == nil && transfer.Size == 0 {
 		// An empty file causes no commit that would create the database.
 		return c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true}, func(*volume.Volume) error { return nil })
 	}
 	return err
+}
+
+func (c *Catalog) discardFailedUpload(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
+	defer cancel()
+	_ = c.discardUpload(ctx, name) // After a failure, RunReclaimer or the next owner frees the space.
 }
 
 func replaceContent(ctx context.Context, database *volume.Volume, transfer *Transfer, options ImportOptions, progress *Progress) error {

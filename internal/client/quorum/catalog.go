@@ -59,14 +59,7 @@ func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wir
 // That includes the names that have been opened, but whose database does not exist.
 func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 	groups, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]groupLocks, error) {
-		request := wire.ListLocks{Group: group.Index}
-		collector := c.cluster.SendToNodes(view, placement.ListNodes(group.Members), &request)
-		if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
-			return nil, err
-		}
-		lists, err := commitlog.FetchLockLists(ctx, c.cluster.Network, view.Map, request, collector.Successes)
-		merged := groupLocks{index: group.Index}
-		merged.Locks, merged.Floors = commitlog.MergeLockLists(lists)
+		merged, err := c.listGroupLocks(ctx, view, group, "")
 		return []groupLocks{merged}, err
 	})
 	if err != nil {
@@ -79,6 +72,18 @@ func (c *Client) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
 type groupLocks struct {
 	wire.LockList
 	index placement.GroupIndex
+}
+
+// listGroupLocks omits the names up to afterName.
+func (c *Client) listGroupLocks(ctx context.Context, view *cluster.View, group *placement.Group, afterName string) (groupLocks, error) {
+	merged, request := groupLocks{index: group.Index}, wire.ListLocks{Group: group.Index, AfterName: afterName}
+	collector := c.cluster.SendToNodes(view, placement.ListNodes(group.Members), &request)
+	if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+		return merged, err
+	}
+	lists, err := commitlog.FetchLockLists(ctx, c.cluster.Network, view.Map, request, collector.Successes)
+	merged.Locks, merged.Floors = commitlog.MergeLockLists(lists)
+	return merged, err
 }
 
 // mergeGroupLocks takes the lists of all groups. It omits the moved logs that a purged database has left.

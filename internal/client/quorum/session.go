@@ -43,6 +43,8 @@ type Session struct {
 	lease  *lease.Lease
 	writer *logwriter.Writer
 	shards *shardclient.Client
+	// cloneTime is wire.Checkpoint.CloneTime.
+	cloneTime atomic.Int64
 }
 
 func (c *Client) newSession(name string, awaitsAllStates bool) *Session {
@@ -101,7 +103,7 @@ func (s *Session) StartBatch(shard placement.ShardIndex, base uint64, target wir
 
 // SetCheckpoint records on a majority that the stripes hold every commit up to checkpoint.
 func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) error {
-	checkpoint.Origin = s.shards.GetOrigin()
+	s.addOrigin(&checkpoint)
 	return s.writer.SetCheckpoint(ctx, checkpoint)
 }
 
@@ -122,7 +124,7 @@ func (s *Session) Close(ctx context.Context, final *wire.Checkpoint) error {
 	return s.lease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		// The checkpoint only shortens the next recovery, so one attempt is enough.
 		if checkpoint := final; checkpoint != nil {
-			checkpoint.Origin = s.shards.GetOrigin()
+			s.addOrigin(checkpoint)
 			if final = nil; s.writer.SendCheckpoint(ctx, view, *checkpoint, true) == nil {
 				return nil
 			}

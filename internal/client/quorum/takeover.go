@@ -31,6 +31,7 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 		return nil, err
 	}
 	s.shards.SetOrigin(recovery.GetOrigin())
+	s.cloneTime.Store(recovery.Checkpoint.CloneTime)
 	fences, fenceCtx := errgroup.WithContext(ctx)
 	for shard := range s.countUsedShards(recovery) {
 		fences.Go(func() (err error) {

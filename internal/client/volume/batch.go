@@ -27,6 +27,8 @@ type batchPlan struct {
 	target wire.Position
 	// cursors has one element for each layer that changes the shard, newest first.
 	cursors []cursor
+	// started, if set, receives the parts instead of a new batch to the shard.
+	started batch
 	// hasProgressed is set once a part has been written.
 	hasProgressed bool
 }
@@ -150,7 +152,10 @@ func (w *batchWriter) writeBatch(ctx context.Context, plan *batchPlan) (err erro
 	for _, unsorted := range plan.cursors {
 		slices.SortFunc(unsorted.changes, func(a, b *change) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	shardBatch := w.session.StartBatch(plan.shard, plan.base, plan.target)
+	shardBatch := plan.started
+	if shardBatch == nil {
+		shardBatch = w.session.StartBatch(plan.shard, plan.base, plan.target)
+	}
 	var union delta.Union
 	var changes history
 	var unresolved []unresolvedBlock

@@ -53,19 +53,26 @@ func (v *Volume) StageBulkLoad(ctx context.Context, source io.ReaderAt, size int
 	return load, nil
 }
 
-func (l *BulkLoad) appendIntent(ctx context.Context) error {
-	c := l.committer
+// emptyShards ends an earlier bulk load of an empty volume, and stores a checkpoint.
+func (c *committer) emptyShards(ctx context.Context) (head wire.Position, err error) {
 	head, isIntent := c.state.getHead()
 	if isIntent {
 		if err := c.appendRecord(quorum.Commit{Exists: head.Exists}); err != nil {
-			return err
+			return head, err
 		}
 	}
+	return head, c.checkpointer.runCheckpoint(ctx)
+}
+
+func (l *BulkLoad) appendIntent(ctx context.Context) error {
+	c := l.committer
 	// The commit drops the memtable, which may still have to shrink shards that the bulk load does not write.
-	if err := c.checkpointer.runCheckpoint(ctx); err != nil {
+	head, err := c.emptyShards(ctx)
+	if err != nil {
 		return err
 	}
-	err := c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeBulkLoadIntent(l.target.Size)})
+	// The clone of an empty database needs an intent too, whose size must be positive.
+	err = c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeBulkLoadIntent(max(l.target.Size, 1))})
 	l.target.LSN = c.session.GetStatus().LSN
 	return err
 }

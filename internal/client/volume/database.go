@@ -11,10 +11,12 @@ import (
 
 // database is what all parts of one open volume share.
 type database struct {
-	manager      *Manager
-	session      session
-	name         string
-	layout       placement.Layout
+	manager *Manager
+	session session
+	name    string
+	layout  placement.Layout
+	// familyName is the result of placement.GetFamilyName for the shards, and decides checksumSeed.
+	familyName   string
 	checksumSeed uint64
 	// ctx bounds reads and background work. Volume.Close cancels it.
 	ctx      context.Context

@@ -24,6 +24,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // Errors of this package. All others wrap those of package quorum or of the spill file.
@@ -63,7 +62,7 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
 	v.meter.Origin = time.Now()
-	v.checksumSeed = delta.GetSeed(placement.GetShardName(v.name, recovery.GetOrigin()))
+	v.setFamily(cmp.Or(recovery.GetOrigin(), v.name))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)
 	v.committer = newCommitter(&v.database, &v.state, v.reader, v.checkpointer)
@@ -77,6 +76,12 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 
 // GetSize returns the committed size in bytes.
 func (v *Volume) GetSize() int64 { return v.state.getSize() }
+
+// Exists is false before the commit that creates the database, and after its deletion.
+func (v *Volume) Exists() bool {
+	head, _ := v.state.getHead()
+	return head.Exists
+}
 
 // DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
 func (v *Volume) DropCache() {

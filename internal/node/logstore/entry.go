@@ -70,6 +70,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		(*storedCheckpoint)(&e.checkpoint).codeFields(c)
 		if hasOrigin {
 			codec.CodeString(c, &e.checkpoint.Origin)
+			codec.CodeInteger(c, &e.checkpoint.CloneTime)
 		}
 	case kindRecord, kindLostRecord:
 		(*storedRecord)(&e.logEntry).codeFields(c)

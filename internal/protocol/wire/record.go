@@ -91,13 +91,17 @@ type Checkpoint struct {
 	ShardVersions []uint64
 	// Origin is empty unless the name has been the destination of a clone. It is that of the last RecordOrigin.
 	Origin string
+	// CloneTime is the time of that record in milliseconds since the Unix epoch, or 0 if it is unknown.
+	CloneTime int64
 }
 
 // CodeFields implements codec.Value.
 func (v *Checkpoint) CodeFields(c *codec.Codec) {
 	v.Position.CodeFields(c)
 	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
-	codec.CodeString(c, &v.Origin)
+	if codec.CodeString(c, &v.Origin); v.Origin != "" {
+		codec.CodeInteger(c, &v.CloneTime)
+	}
 }
 
 // GetShardName returns the name of the shards of the lock object called lockName, whose checkpoint v is.

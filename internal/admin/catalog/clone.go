@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxCloneAttemptCount bounds the attempts of a clone. One fails if a replica restarts, or a checkpoint of the source frees its chunks.
+const maxCloneAttemptCount = 4
+
+// ErrNameInUse reports that the destination of a clone, or the label of a new snapshot, exists.
+var ErrNameInUse = errors.New("already exists")
+
+// CloneDatabase creates the database destination with the content of source, whose blocks it shares, and returns
+// its size in bytes. The clone has every commit that was acknowledged before the call, and appears whole or not at all.
+func (c *Catalog) CloneDatabase(ctx context.Context, source Reference, destination string) (int64, error) {
+	return c.createClone(ctx, source, Reference{Name: destination})
+}
+
+func (c *Catalog) createClone(ctx context.Context, source, destination Reference) (size int64, err error) {
+	if err := cmp.Or(source.validateNames(), destination.validateNames()); err != nil {
+		return 0, err
+	}
+	// These checks spare the destination an open, which would wait for a live owner.
+	if _, err := c.client.DescribeDatabase(ctx, source.getLockName()); err != nil {
+		return 0, source.explainNotFound(err)
+	}
+	if state, err := c.client.DescribeDatabase(ctx, destination.getLockName()); err == nil && state.Checkpoint.Exists || source == destination {
+		return 0, fmt.Errorf("%v %w", destination, ErrNameInUse)
+	}
+	mayHoldSpace := false
+	err = c.runWithVolume(ctx, destination.getLockName(), quorum.OpenOptions{Creates: true, DefersCreation: true}, func(clone *volume.Volume) error {
+		if clone.Exists() {
+			return fmt.Errorf("%v %w", destination, ErrNameInUse)
+		}
+		mayHoldSpace = true
+		load, err := c.stageClone(ctx, source, clone)
+		if err == nil {
+			err = load.Commit()
+		}
+		size = clone.GetSize()
+		return err
+	})
+	if err != nil && mayHoldSpace {
+		c.discardFailedUpload(ctx, destination.getLockName())
+	}
+	return size, err
+}
+
+func (c *Catalog) stageClone(ctx context.Context, source Reference, clone *volume.Volume) (load *volume.BulkLoad, err error) {
+	for range maxCloneAttemptCount {
+		err = c.runWithSource(ctx, source, func(content *volume.Volume) (err error) {
+			load, err = clone.StageClone(ctx, content)
+			return err
+		})
+		if !errors.Is(err, wire.StatusOutOfSequence) && !errors.Is(err, wire.StatusNotFound) {
+			break
+		}
+	}
+	return load, err
+}
+
+// runWithSource calls read with one committed state of source.
+func (c *Catalog) runWithSource(ctx context.Context, source Reference, read func(*volume.Volume) error) error {
+	return source.explainNotFound(c.runWithVolume(ctx, source.getLockName(), quorum.OpenOptions{}, read))
+}

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// snapshotDeleteConcurrency is the number of a database's snapshots that are deleted at a time.
+const snapshotDeleteConcurrency = 8
+
+// ErrHasSnapshots reports a database that DeleteDatabase may not delete.
+var ErrHasSnapshots = errors.New("the database has snapshots")
+
+// Snapshot describes one snapshot of a database.
+type Snapshot struct {
+	Label string `json:"label"`
+	Size  uint64 `json:"size_bytes"`
+	// CreationTime is from the clock of the process that created it.
+	CreationTime time.Time `json:"created_at"`
+}
+
+// CreateSnapshot is CloneDatabase into a name that can only be read.
+func (c *Catalog) CreateSnapshot(ctx context.Context, name, label string) (int64, error) {
+	if err := wire.ValidateLabel(label); err != nil {
+		return 0, err
+	}
+	return c.createClone(ctx, Reference{Name: name}, Reference{name, label})
+}
+
+// ListSnapshots returns the snapshots of a database, oldest first.
+func (c *Catalog) ListSnapshots(ctx context.Context, name string) ([]Snapshot, error) {
+	states, err := c.client.ListSnapshotStates(ctx, name)
+	snapshots := summarizeSnapshots(states)
+	if err == nil && len(snapshots) == 0 {
+		_, err = c.client.DescribeDatabase(ctx, name)
+	}
+	return snapshots, err
+}
+
+func summarizeSnapshots(states []wire.LockState) []Snapshot {
+	snapshots := []Snapshot{}
+	for _, state := range states {
+		if state.Last.Exists {
+			snapshots = append(snapshots, Snapshot{parseLockName(state.Name).Label, state.Last.Size, time.UnixMilli(state.Checkpoint.CloneTime).UTC()})
+		}
+	}
+	slices.SortStableFunc(snapshots, func(a, b Snapshot) int { return a.CreationTime.Compare(b.CreationTime) })
+	return snapshots
+}
+
+// DeleteSnapshot deletes a snapshot, and frees the blocks that nothing else uses.
+func (c *Catalog) DeleteSnapshot(ctx context.Context, name, label string) error {
+	snapshot := Reference{name, label}
+	if err := cmp.Or(wire.ValidateName(name), wire.ValidateLabel(label)); err != nil {
+		return err
+	}
+	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.getLockName(), func() error { return nil }))
+}
+
+// DeleteDatabase deletes a database and frees its space. It also frees the space of an interrupted delete
+// or import, although that database does not exist. It wraps ErrHasSnapshots unless it may delete those too.
+func (c *Catalog) DeleteDatabase(ctx context.Context, name string, deletesSnapshots bool) error {
+	if err := wire.ValidateName(name); err != nil {
+		return err
+	}
+	// The lease comes first, so that a database with a live owner keeps its snapshots.
+	err := c.deleteName(ctx, name, func() error { return c.deleteSnapshots(ctx, name, deletesSnapshots) })
+	if errors.Is(err, quorum.ErrNotFound) && deletesSnapshots {
+		// A snapshot that was created during the delete has outlived it.
+		return cmp.Or(c.deleteSnapshots(ctx, name, true), err)
+	}
+	return err
+}
+
+func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bool) error {
+	states, err := c.client.ListSnapshotStates(ctx, name)
+	if err != nil {
+		return err
+	}
+	if count := len(summarizeSnapshots(states)); count > 0 && !isAllowed {
+		return fmt.Errorf("%w: %q has %d", ErrHasSnapshots, name, count)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(snapshotDeleteConcurrency)
+	for _, state := range states {
+		workers.Go(func() (err error) {
+			if state.Last.Exists {
+				err = c.DeleteSnapshot(ctx, name, parseLockName(state.Name).Label)
+			} else if isInterrupted(state) {
+				err = c.discardUpload(ctx, state.Name)
+			}
+			if errors.Is(err, quorum.ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	return workers.Wait()
+}

@@ -1,0 +1,131 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// cloneSource is what StageClone needs from the session of its source.
+type cloneSource interface {
+	// BorrowPin returns a pin between the volume's checkpoint and its last record.
+	BorrowPin(context.Context, placement.ShardIndex) (pin *shardclient.Pin, release func(), err error)
+}
+
+// StageClone is StageBulkLoad for the committed content of source, which must not commit meanwhile. Each
+// replica forks its shard of source, and then gets a batch with the records above the checkpoint of source.
+func (v *Volume) StageClone(ctx context.Context, source *Volume) (*BulkLoad, error) {
+	destination, isOwned := v.session.(quorumSession)
+	pins, isPinnable := source.session.(cloneSource)
+	if !isOwned || !isPinnable || v.GetSize() > 0 {
+		return nil, fmt.Errorf("clone of %q into database %q of %d bytes, expected an empty one that is open for writing", source.name, v.name, v.GetSize())
+	}
+	if err := v.checkOpen(); err != nil {
+		return nil, err
+	}
+	v.AbortTransaction()
+	content := source.state.takeSealedSnapshot()
+	defer source.state.releaseSnapshot()
+	load := &BulkLoad{committer: v.committer, target: wire.Position{Size: content.head.Size}}
+	err := v.adoptOrigin(ctx, destination, source.familyName)
+	if err == nil {
+		err = load.appendIntent(ctx)
+	}
+	if err == nil {
+		err = (&shardCloner{source: source, pins: pins, content: content, destination: destination, target: load.target}).forkShards(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("clone %q into %q: %w", source.name, v.name, err)
+	}
+	return load, nil
+}
+
+// takeSealedSnapshot returns all records as sealed layers, which stay valid until releaseSnapshot.
+func (s *committedState) takeSealedSnapshot() snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.memtable.sealLayers()
+	return s.memtable.takeSnapshot(blockRange{})
+}
+
+func (s *committedState) releaseSnapshot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.memtable.releaseSnapshot()
+}
+
+// adoptOrigin moves the empty volume to the shards of a family.
+func (v *Volume) adoptOrigin(ctx context.Context, owner quorumSession, familyName string) error {
+	// No later batch can reach the previous shards, which may still have blocks.
+	head, err := v.committer.emptyShards(ctx)
+	if err != nil {
+		return err
+	}
+	if err := v.checkpointer.running.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.checkpointer.running.Release(1)
+	if err := v.committer.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeOrigin(familyName)}); err != nil {
+		return err
+	}
+	owner.SetOrigin(familyName)
+	v.setFamily(familyName)
+	return nil
+}
+
+func (d *database) setFamily(familyName string) {
+	d.familyName, d.checksumSeed = familyName, delta.GetSeed(familyName)
+}
+
+// shardCloner writes the shards of one clone.
+type shardCloner struct {
+	source      *Volume
+	pins        cloneSource
+	content     snapshot
+	destination quorumSession
+	target      wire.Position
+}
+
+func (c *shardCloner) forkShards(ctx context.Context) error {
+	layout := c.source.layout
+	versions := make([]uint64, layout.ShardCount)
+	copy(versions, c.content.checkpoint.ShardVersions)
+	plans := planBatches(layout, c.content.sealedLayers, versions, c.content.head)
+	writers, ctx := errgroup.WithContext(ctx)
+	for shard := range placement.ShardIndex(layout.CountShards(c.target.Size)) {
+		plan := &batchPlan{shard: shard, base: versions[shard], target: c.content.head}
+		if index := slices.IndexFunc(plans, func(planned *batchPlan) bool { return planned.shard == shard }); index >= 0 {
+			plan = plans[index]
+		}
+		writers.Go(func() error { return c.forkShard(ctx, plan) })
+	}
+	return writers.Wait()
+}
+
+func (c *shardCloner) forkShard(ctx context.Context, plan *batchPlan) (err error) {
+	if plan.started, err = c.startBatch(ctx, plan); err != nil {
+		return err
+	}
+	writer := batchWriter{database: &c.source.database, stopCtx: ctx}
+	return writer.writeBatch(ctx, plan)
+}
+
+func (c *shardCloner) startBatch(ctx context.Context, plan *batchPlan) (batch, error) {
+	if plan.base == 0 {
+		return c.destination.StartBatch(plan.shard, 0, c.target), nil // The records have every block.
+	}
+	pin, release, err := c.pins.BorrowPin(ctx, plan.shard)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return c.destination.StartFork(ctx, pin, plan.base, c.content.head.LSN, c.target)
+}
