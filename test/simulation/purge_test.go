@@ -327,7 +327,7 @@ func TestDeleteProbesOnlyGroupsOfDatabase(t *testing.T) {
 		s.createStripes()
 		deleter := s.startLimitedClient(memberLetters)
 		_, probeCount := s.addFilter(simnet.Deliver, selector{client: deleter.name, types: []wire.Message{&wire.Probe{}}})
-		s.requireSuccess("delete", catalog.New(deleter.quorumClient, deleter.manager).DeleteDatabase(s.ctx, s.model.name))
+		s.requireSuccess("delete", catalog.New(deleter.quorumClient, deleter.manager).DeleteDatabase(s.ctx, s.model.name, false))
 		s.requireAtMost("probes", probeCount.Load(), 2*placement.MaxMemberCount)
 	})
 }
