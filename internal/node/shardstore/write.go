@@ -49,6 +49,7 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if err != nil {
 		return err
 	}
+	defer s.foldDenseRuns(shard, part)
 	defer shard.writeLock.release()
 	added, err := shard.parseRun(part.Deltas, part.Target)
 	if err != nil {
