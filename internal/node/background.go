@@ -18,11 +18,11 @@ func getPriority(request wire.Message) admission.Priority {
 		return admission.Commit
 	case *wire.ReadLog, *wire.ReadChunk:
 		return admission.Recovery
-	case *wire.ReadBlocks, *wire.ReadPinnedBlocks:
+	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks:
 		return admission.Read
-	case *wire.WriteShard:
+	case *wire.WriteShard, *wire.WriteHint:
 		return admission.Checkpoint
-	case *wire.ReadChanges:
+	case *wire.ReadChanges, *wire.ReadHint:
 		return admission.Repair
 	}
 	return admission.Unlimited

@@ -104,7 +104,9 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 	case *wire.PinShard:
 		return n.pinShard(request)
 	case *wire.ReadPinnedBlocks:
-		return n.shards.ReadPinnedBlocks(request)
+		return n.readPinnedBlocks(request)
+	case *wire.ListRecentBlocks:
+		return n.shards.ListRecentBlocks(request)
 	case *wire.WriteHint:
 		return nil, n.writeHint(request)
 	case *wire.ReadHint:

@@ -111,6 +111,7 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 			&wire.Append{Records: []wire.GuardedRecord{{Guard: guard}}}, &wire.Seal{Route: route}, &wire.TrimLog{Route: route},
 			&wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
+			&wire.WriteHint{WriteShard: wire.WriteShard{Guard: guard}}, &wire.ReadHint{Name: foreignName}, &wire.ListRecentBlocks{Route: route},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
 		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.ClassControl, &wire.Renew{Claims: []wire.Claim{claim}})
 		require.NoError(t, err)

@@ -15,6 +15,7 @@ const smallBudgetMiB = 4
 
 type readCounts struct {
 	MissCount         int `json:"cache_misses"`
+	FetchCount        int `json:"fetches"`
 	FetchedBlockCount int `json:"fetched_blocks"`
 }
 
@@ -52,6 +53,7 @@ func TestScanThroughIndexPrefetchesRows(t *testing.T) {
 			scan := fmt.Sprintf("SELECT sum(length(value)) FROM (SELECT value FROM event WHERE key BETWEEN 9000 AND 30000 ORDER BY key %s LIMIT %d)", order, rowCount)
 			counts := countColdReads(t, cluster, smallBudgetMiB, journalMode, scan, fmt.Sprint(rowCount*900))
 			require.Less(t, counts.MissCount, rowCount/10)
+			require.Less(t, counts.FetchCount, rowCount/4)
 			require.Less(t, counts.FetchedBlockCount, rowCount*3/2)
 		}
 		counts := countColdReads(t, cluster, smallBudgetMiB, journalMode, "SELECT length(value) FROM event WHERE key = 7919", "900")
@@ -79,4 +81,15 @@ func TestFirstWideTransactionFetchesNeighbors(t *testing.T) {
 	require.Less(t, countColdReads(t, cluster, 0, "wide", update, "").MissCount, 60)
 	query := formatSeries(300) + "SELECT count(value) FROM series CROSS JOIN item ON id = i*i*7919 % 12007"
 	require.Less(t, countColdReads(t, cluster, 0, "wide", query, "300").MissCount, 75)
+}
+
+// The previous owner has closed the database, so only the replicas know the hot pages. The database has too many extents to be fetched whole.
+func TestNewOwnerFetchesHotPages(t *testing.T) {
+	cluster := startCluster(t)
+	update := formatSeries(200) + "UPDATE item SET value = CAST(randomblob(8) || zeroblob(3000) AS BLOB) WHERE id IN (SELECT i*149 FROM series)"
+	fillDatabase(cluster, "hot", createItems, formatSeries(30000)+"INSERT INTO item SELECT i, zeroblob(3008) FROM series")
+	fillDatabase(cluster, "hot", update)
+	counts := countColdReads(t, cluster, 0, "hot", update, "")
+	require.Less(t, counts.MissCount, 30)
+	require.Less(t, counts.FetchedBlockCount, 400)
 }

@@ -239,6 +239,13 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	copy(p.getContent(slot), content)
 }
 
+// WaitForMemory waits for a running prefault of the memory of the next blockCount new blocks. Put would wait for it while it holds locks.
+func (c *Cache) WaitForMemory(blockCount int) {
+	offset := (int(c.usedCount.Load()) + blockCount) * blockSize
+	c.memory.waitForPrefault(offset)
+	c.memory.waitForPrefault(offset + hugePageSize)
+}
+
 // Remove drops the block if it is cached.
 func (c *Cache) Remove(key Key) {
 	p := c.lockPartition(key)

@@ -28,6 +28,8 @@ type mapping struct {
 	// prefaultedEnd is the offset up to which a prefault has been started.
 	prefaultedEnd atomic.Int64
 	prefaults     sync.WaitGroup
+	// pendingPrefaults maps the offset of each running prefault to a channel that is closed at its end.
+	pendingPrefaults sync.Map
 }
 
 func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
@@ -56,16 +58,28 @@ func (m *mapping) prefaultAfter(offset int) {
 	end := min(start+hugePageSize, int64(len(m.bytes)))
 	distance := min(max(offset/4, minPrefaultDistance), maxPrefaultDistance)
 	if int64(offset+distance) > start && start < end && m.prefaultedEnd.CompareAndSwap(start, end) {
-		m.startPrefault(m.bytes[start:end])
+		m.startPrefault(int(start), int(end-start))
 		if start == smallPagesSize {
 			// A bucket is read before it is written, so each of their pages would take two faults and a TLB shootdown.
-			m.startPrefault(m.region[len(m.bytes):][:len(m.buckets)*bucketSize])
+			m.startPrefault(len(m.bytes), len(m.buckets)*bucketSize)
 		}
 	}
 }
 
-func (m *mapping) startPrefault(part []byte) {
-	m.prefaults.Go(func() { _ = unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
+func (m *mapping) startPrefault(offset, size int) {
+	done := make(chan struct{})
+	m.pendingPrefaults.Store(offset, done)
+	m.prefaults.Go(func() {
+		_ = unix.Madvise(m.region[offset:][:size], unix.MADV_POPULATE_WRITE)
+		m.pendingPrefaults.Delete(offset)
+		close(done)
+	})
+}
+
+func (m *mapping) waitForPrefault(offset int) {
+	if done, isPending := m.pendingPrefaults.Load(offset - offset%hugePageSize); isPending {
+		<-done.(chan struct{})
+	}
 }
 
 func (m *mapping) unmapMemory() error {

@@ -19,6 +19,8 @@ func parseEveryWay(t *testing.T, content []byte) {
 		}
 	}
 	reader := treeReader{func(p []byte, _ int64) bool { return copy(p, content) > 0 }, testPageSize}
+	reader.listInteriorPages(16)
+	(&indexScan{direction: -1}).listNextLeaves(parsed)
 	reader.findRoot(1, int64(len(parsed.appendRowIDs(nil))))
 }
 

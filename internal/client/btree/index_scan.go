@@ -32,6 +32,18 @@ type indexScan struct {
 	readCount, skippedCount, requestedCount int
 	// rootIndex is the page index of the table's root, or 0 while that is unknown.
 	rootIndex uint32
+	leafCursor
+}
+
+// leafCursor follows the index leaves of a scan below one parent.
+type leafCursor struct {
+	// leafIndex is the page index of the first of them.
+	leafIndex         uint32
+	hasSearchedParent bool
+	// nextLeaves follow rowIDs in the scan's direction. separators has the row ID of the parent's entry before each.
+	nextLeaves         []uint32
+	separators         []int64
+	requestedLeafCount int
 }
 
 func (s *indexScan) hasEntry(entryIndex int) bool {
@@ -75,19 +87,23 @@ func (s *indexScan) startLookups(source Source, pageSize int, leafIndex uint32) 
 	if s.readCount < minScanReadCount || s.skippedCount > maxScanGap/4*s.readCount {
 		return
 	}
-	fetching := treeReader{source.PrefetchAt, pageSize}
 	if s.readCount == minScanReadCount {
 		s.rootIndex = treeReader{source.PeekAt, pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	} else if s.rootIndex == 0 && s.readCount >= rootFetchReadCount && bits.OnesCount(uint(s.readCount)) == 1 {
 		s.rootIndex = treeReader{limitFetches(source, s.readCount), pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	}
-	for window := min(windowGrowth*s.readCount, source.GetLookupWindow(pageSize)); s.rootIndex != 0 && s.requestedCount < window; s.requestedCount++ {
-		entryIndex := s.entryIndex + s.direction*(s.requestedCount+1)
-		if !s.hasEntry(entryIndex) {
-			return
-		}
-		if rootIndex, rowID := s.rootIndex, s.rowIDs[entryIndex]; !source.StartLookup(func() { fetching.findLeaf(rootIndex, rowID) }) {
-			return
-		}
+	window := min(windowGrowth*s.readCount, source.GetLookupWindow(pageSize))
+	if s.rootIndex == 0 || s.requestedCount > window/2 {
+		return
+	}
+	if s.readCount >= rootFetchReadCount && !s.hasEntry(s.entryIndex+s.direction*window) {
+		s.extendScan(source, pageSize)
+	}
+	var rowIDs []int64
+	for distance := s.requestedCount + 1; distance <= window && s.hasEntry(s.entryIndex+s.direction*distance); distance++ {
+		rowIDs = append(rowIDs, s.rowIDs[s.entryIndex+s.direction*distance])
+	}
+	if rootIndex := s.rootIndex; len(rowIDs) > 0 && source.StartLookup(func() { fetchLeaves(source, pageSize, rootIndex, rowIDs) }) {
+		s.requestedCount += len(rowIDs)
 	}
 }

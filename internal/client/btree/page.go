@@ -9,6 +9,7 @@ import (
 
 // The first byte of a page's header.
 const (
+	interiorIndexType = 2
 	interiorTableType = 5
 	leafIndexType     = 10
 	leafTableType     = 13
@@ -33,6 +34,10 @@ type page struct {
 }
 
 func (p page) getType() byte { return p.content[p.headerOffset] }
+
+func (p page) isInterior() bool {
+	return p.getType() == interiorTableType || p.getType() == interiorIndexType
+}
 
 func (p page) getCellPointers() []byte {
 	if p.getType()&leafTypeFlag != 0 {
@@ -86,10 +91,14 @@ func (p page) parseRow(cellIndex int) (rowID int64, payloadSize uint64, payload 
 	return int64(key), payloadSize, payload
 }
 
-// appendRowIDs appends the last column of each entry of an index leaf, if that is an integer.
+// appendRowIDs appends the last column of each entry of an index page, if that is an integer.
 func (p page) appendRowIDs(rowIDs []int64) []int64 {
 	for cellIndex := range p.countCells() {
-		size, record := parseVarint(p.getCell(cellIndex))
+		cell := p.getCell(cellIndex)
+		if p.isInterior() {
+			cell = cell[pageNumberSize:]
+		}
+		size, record := parseVarint(cell)
 		headerSize, _ := parseVarint(record)
 		if size > uint64(len(record)) || headerSize < 2 || headerSize > size {
 			continue

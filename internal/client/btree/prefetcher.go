@@ -6,13 +6,14 @@ const maxCachedChainSize = 64 << 10
 // Source is the committed content of a database. volume.Volume documents the methods.
 type Source interface {
 	PeekAt(p []byte, offset int64) bool
-	PrefetchAt(p []byte, offset int64) bool
+	FetchPages(pageSize int, pageIndexes []uint32)
+	QueuePages(pageSize int, pageIndexes []uint32)
 	StartPrefetch(offset, size int64)
 	StartLookup(lookUp func()) bool
 	GetLookupWindow(pageSize int) int
 }
 
-// Prefetcher follows the reads of one connection, and prefetches overflow chains and the rows
+// Prefetcher follows the reads of one connection, and prefetches interior pages, overflow chains and the rows
 // of scans through an index. The zero value is ready. It is not safe for concurrent use.
 type Prefetcher struct {
 	// indexLeafOffset is that of the last index leaf, until the next table leaf that continues no scan. Else it is 0.
@@ -23,7 +24,8 @@ type Prefetcher struct {
 	// unmatchedCount is the number of table leaves since the last one of a scan.
 	unmatchedCount int
 	// chains are those of the last table leaf.
-	chains []overflowChain
+	chains            []overflowChain
+	interiorMissCount int
 }
 
 // PrepareRead precedes the read of the page at offset. If that is near the start of an overflow chain, it requests the rest.
@@ -49,6 +51,8 @@ func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.s
 // RecordPage follows the read of a page of at least 512 bytes.
 func (p *Prefetcher) RecordPage(source Source, content []byte, offset int64) {
 	switch current := (page{content: content}); {
+	case current.isInterior():
+		p.recordInteriorMiss(source, len(content))
 	case current.getType() == leafIndexType:
 		p.RecordIndexLeaf(offset)
 	case current.getType() == leafTableType && current.countCells() > 0:
@@ -77,9 +81,11 @@ func (p *Prefetcher) advanceScans(cached treeReader, rows rowIDRange) (isFound b
 		return false
 	}
 	p.spareRowIDs = p.spareRowIDs[:0]
-	cached.visitPage(uint32(p.indexLeafOffset/int64(cached.pageSize)), func(leaf page) { p.spareRowIDs = leaf.appendRowIDs(p.spareRowIDs) })
+	leafIndex := uint32(p.indexLeafOffset / int64(cached.pageSize))
+	cached.visitPage(leafIndex, func(leaf page) { p.spareRowIDs = leaf.appendRowIDs(p.spareRowIDs) })
 	started, isFound := startScan(p.spareRowIDs, rows, &p.scans[0])
 	if isFound {
+		started.leafCursor = leafCursor{leafIndex: leafIndex}
 		p.spareRowIDs, p.scans = p.scans[1].rowIDs, [...]indexScan{started, p.scans[0]}
 	}
 	// Between two index leaves a scan reads the row of an interior entry, which may be reported after the second leaf.

@@ -21,7 +21,7 @@ type treeReader struct {
 	pageSize int
 }
 
-// limitFetches returns source.PrefetchAt for up to maxFetchCount uncached pages.
+// limitFetches returns source.PeekAt that first fetches up to maxFetchCount uncached pages.
 // It fetches none after a failure, because each could last for a whole timeout.
 func limitFetches(source Source, maxFetchCount int) func(p []byte, offset int64) bool {
 	fetchCount, hasFailed := 0, false
@@ -30,13 +30,14 @@ func limitFetches(source Source, maxFetchCount int) func(p []byte, offset int64)
 			return isCached
 		}
 		fetchCount++
-		hasFailed = !source.PrefetchAt(p, offset)
+		source.FetchPages(len(p), []uint32{uint32(offset / int64(len(p)))})
+		hasFailed = !source.PeekAt(p, offset)
 		return !hasFailed
 	}
 }
 
 // visitPage calls visit if the page is readable. visit must not retain the page.
-func (r treeReader) visitPage(pageIndex uint32, visit func(page)) {
+func (r treeReader) visitPage(pageIndex uint32, visit func(page)) (isReadable bool) {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], r.pageSize)[:r.pageSize]
@@ -44,9 +45,10 @@ func (r treeReader) visitPage(pageIndex uint32, visit func(page)) {
 	if pageIndex == 0 {
 		current.headerOffset = fileHeaderSize
 	}
-	if r.readAt(current.content, int64(pageIndex)*int64(r.pageSize)) {
+	if isReadable = r.readAt(current.content, int64(pageIndex)*int64(r.pageSize)); isReadable {
 		visit(current)
 	}
+	return isReadable
 }
 
 // findLeaf reads the path from rootIndex to rowID, and returns the index of the page at which it ends.
@@ -64,6 +66,23 @@ func (r treeReader) findLeaf(rootIndex uint32, rowID int64) uint32 {
 		}
 	}
 	return pageIndex
+}
+
+// fetchLeaves fetches the paths from rootIndex to rowIDs, one level of the tree at a time.
+func fetchLeaves(source Source, pageSize int, rootIndex uint32, rowIDs []int64) {
+	cached, positions := treeReader{source.PeekAt, pageSize}, slices.Repeat([]uint32{rootIndex}, len(rowIDs))
+	for depth := range maxTreeDepth {
+		var pageIndexes []uint32
+		for index, rowID := range rowIDs {
+			if next := cached.findLeaf(positions[index], rowID); next != positions[index] || depth == 0 {
+				positions[index], pageIndexes = next, append(pageIndexes, next)
+			}
+		}
+		if len(pageIndexes) == 0 {
+			return
+		}
+		source.FetchPages(pageSize, pageIndexes)
+	}
 }
 
 // listRoots returns the page indexes of the roots in sqlite_schema.

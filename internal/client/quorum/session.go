@@ -96,6 +96,11 @@ func (s *Session) ReadBlocks(ctx context.Context, read BlockRead, verify func(*w
 	return s.shards.ReadBlocks(ctx, read, verify)
 }
 
+// ListRecentBlocks returns some of the blocks of shard that have changed last.
+func (s *Session) ListRecentBlocks(ctx context.Context, shard placement.ShardIndex) []uint64 {
+	return s.shards.ListRecentBlocks(ctx, shard)
+}
+
 // StartBatch prepares the batch that holds the shard's changes in (base, target.LSN].
 func (s *Session) StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) *shardclient.Batch {
 	return s.shards.StartBatch(shard, base, target)

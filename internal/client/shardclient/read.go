@@ -21,6 +21,8 @@ const maxReadClassBlockCount = 16
 type BlockRead struct {
 	FirstBlock uint64
 	BlockCount int
+	// Blocks, unless it is nil, lists BlockCount scattered blocks of one shard instead. It starts with FirstBlock.
+	Blocks     []uint64
 	MinVersion uint64
 	MaxVersion uint64
 	// IsPrefetch says that the caller is one of many background goroutines.
@@ -42,7 +44,7 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 func (r BlockRead) isBulk() bool { return r.BlockCount > maxReadClassBlockCount }
 
 func (r BlockRead) buildRequest(route wire.Route) wire.ReadBlocks {
-	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
+	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), Blocks: r.Blocks, MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
 }
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.

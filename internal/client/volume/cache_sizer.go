@@ -30,9 +30,9 @@ type cacheSizer struct {
 	nextCheckTime             time.Time
 }
 
-// reserveBlocks reports whether cache has room for blockCount blocks, or will grow by them.
-func (s *cacheSizer) reserveBlocks(cache *blockcache.Cache, blockCount int) bool {
-	freeCount := cache.CountFreeBlocks()
+// reserveBlocks reports whether cache has room for blockCount blocks beside pendingCount requested ones, or will grow by them.
+func (s *cacheSizer) reserveBlocks(cache *blockcache.Cache, blockCount, pendingCount int) bool {
+	freeCount := cache.CountFreeBlocks() - pendingCount
 	return freeCount >= blockCount+headroomBlockCount || s.growCache(cache, blockCount) || freeCount >= blockCount
 }
 

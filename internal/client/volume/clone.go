@@ -53,7 +53,7 @@ func (s *committedState) takeSealedSnapshot() snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memtable.sealLayers()
-	return s.memtable.takeSnapshot(blockRange{})
+	return s.memtable.takeSnapshot(blockSet{})
 }
 
 func (s *committedState) releaseSnapshot() {

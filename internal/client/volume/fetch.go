@@ -23,16 +23,16 @@ const (
 	fetchUncached
 )
 
-// fetchBlocks reads and verifies blocks of one stripe, caches them as mode says, and passes
+// fetchBlocks reads and verifies blocks, caches them as mode says, and passes
 // them to receive. It skips the blocks from the end of the volume on. The blocks outside missed count as prefetched.
-func (r *reader) fetchBlocks(blocks, missed blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
+func (r *reader) fetchBlocks(blocks blockSet, missed blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
 	scratch := r.manager.blockPool.Get().(*[blockSize]byte)
 	defer r.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
-		attempt := fetch{reader: r, snapshot: r.state.memtable.takeSnapshot(blocks), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
+		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
 		r.state.mutex.Unlock()
-		err := attempt.readBlocks(blocks.first)
+		err := attempt.readBlocks()
 		r.state.mutex.Lock()
 		r.state.memtable.releaseSnapshot()
 		r.state.mutex.Unlock()
@@ -45,6 +45,7 @@ func (r *reader) fetchBlocks(blocks, missed blockRange, mode fetchMode, receive 
 // fetch is one attempt to read blocks as of a snapshot.
 type fetch struct {
 	reader *reader
+	blocks blockSet
 	snapshot
 	missed  blockRange
 	mode    fetchMode
@@ -61,20 +62,20 @@ type pendingBlock struct {
 	history history
 }
 
-func (f *fetch) readBlocks(firstBlock uint64) error {
-	if err := f.readMemtable(firstBlock); err != nil || len(f.pending) == 0 {
+func (f *fetch) readBlocks() error {
+	if err := f.readMemtable(); err != nil || len(f.pending) == 0 {
 		return err
 	}
-	return f.readReplicas(f.reader.ctx, f.checkpoint.GetShardVersion(f.reader.layout.GetShard(firstBlock)))
+	return f.readReplicas(f.reader.ctx, f.checkpoint.GetShardVersion(f.reader.layout.GetShard(f.blocks.first)))
 }
 
 // readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
-func (f *fetch) readMemtable(firstBlock uint64) error {
+func (f *fetch) readMemtable() error {
 	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
 	chunks := chunkFinder{chunkStore: f.reader.getChunkStore()}
 	defer chunks.releaseSlot()
 	for offset, latest := range f.activeChanges {
-		block := pendingBlock{index: firstBlock + uint64(offset), history: history(nil).addOlderChanges(latest)}
+		block := pendingBlock{index: f.blocks.getBlock(offset), history: history(nil).addOlderChanges(latest)}
 		for _, older := range slices.Backward(f.sealedLayers) {
 			if block.history.isComplete() {
 				break
@@ -95,22 +96,37 @@ func (f *fetch) readMemtable(firstBlock uint64) error {
 	return nil
 }
 
+// getPendingBlocks includes the blocks between the pending ones, unless the fetch is of scattered blocks.
+func (f *fetch) getPendingBlocks() blockSet {
+	blocks := blockSet{blockRange: blockRange{f.pending[0].index, f.pending[len(f.pending)-1].index + 1}}
+	if f.blocks.list != nil {
+		for _, block := range f.pending {
+			blocks.list = append(blocks.list, block.index)
+		}
+	}
+	return blocks
+}
+
 // readReplicas completes the pending blocks, each from any replica that has a valid copy.
 func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	r := f.reader
-	first := f.pending[0].index
+	blocks := f.getPendingBlocks()
 	read := quorum.BlockRead{
-		FirstBlock: first,
-		BlockCount: int(f.pending[len(f.pending)-1].index-first) + 1,
-		MinVersion: minVersion,
+		FirstBlock: blocks.first,
+		BlockCount: blocks.getCount(),
+		Blocks: blocks.list,
+MinVersion: minVersion,
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
 	}
 	r.counters.fetches.Add(1)
 	r.counters.fetchedBlocks.Add(uint64(read.BlockCount))
 	err := r.session.ReadBlocks(ctx, read, func(reply *wire.BlockRange) error {
+		if f.mode == fetchAhead {
+			r.state.cache.WaitForMemory(len(f.pending))
+		}
 		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
-			offset := block.index - first
+			offset := blocks.countBelow(block.index)
 			return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
 		})
 		if len(f.pending) > 0 {

@@ -1,16 +1,20 @@
 package volume
 
-import "github.com/pumice-fleetworks/picket/internal/platform/panics"
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
 
 const (
 	// maxLookupWindow caps the lookups that one scan keeps ahead of its reads.
-	maxLookupWindow = 128
+	maxLookupWindow = 512
 	// maxPrefetchBlockCount caps StartPrefetch. Longer reads continue as sequential scans.
 	maxPrefetchBlockCount = 64
 )
 
 // StartLookup runs lookUp in the background, unless the process has too many prefetches in flight. It is
-// for reads that depend on each other, such as the descent of a B-tree, and that use PrefetchAt.
+// for reads that depend on each other, such as the descent of a B-tree, and that use FetchPages.
 func (v *Volume) StartLookup(lookUp func()) (isStarted bool) {
 	if !v.manager.pageReadSlots.TryAcquire(1) {
 		return false
@@ -28,16 +32,35 @@ func (v *Volume) GetLookupWindow(pageSize int) int {
 	return min(maxLookupWindow, v.reader.readAhead.getCacheShare()/max(pageSize/blockSize, 1))
 }
 
-// PrefetchAt is PeekAt that first fetches the missing blocks as read-ahead.
-func (v *Volume) PrefetchAt(p []byte, offset int64) bool {
-	if v.PeekAt(p, offset) {
-		return true
+// listPageBlocks returns the blocks of the pages at pageIndexes.
+func listPageBlocks(pageSize int, pageIndexes []uint32) []uint64 {
+	pages, blocks := pageList{pageSize: uint64(pageSize), pageIndexes: pageIndexes}, make([]uint64, 0, len(pageIndexes))
+	for index := range pageIndexes {
+		for page := pages.getBlocks(index); page.first < page.end; page.first++ {
+			blocks = append(blocks, page.first)
+		}
 	}
-	end := uint64(offset+int64(len(p))+blockSize-1) / blockSize
-	for block := uint64(offset / blockSize); block < end; block++ {
-		v.reader.readAhead.ensureCached(blockRange{block, min(end, v.findTransfer(block).end)})
+	return blocks
+}
+
+// FetchPages reads pages ahead, with few requests for each shard, and waits until those have ended.
+func (v *Volume) FetchPages(pageSize int, pageIndexes []uint32) {
+	r, blocks := &v.reader.readAhead, listPageBlocks(pageSize, pageIndexes)
+	r.mutex.Lock()
+	for _, missing := range r.groupMissingBlocksLocked(slices.Clone(blocks)) {
+		if slots := v.manager.pageReadSlots; !v.isClosed.Load() && slots.TryAcquire(1) {
+			go r.runReadAhead(r.addRequestLocked(missing), slots)
+		}
 	}
-	return v.PeekAt(p, offset)
+	r.mutex.Unlock()
+	for _, block := range blocks {
+		r.waitForBlock(block)
+	}
+}
+
+// QueuePages fetches pages that may be read later, in the background and as far as the cache has room.
+func (v *Volume) QueuePages(pageSize int, pageIndexes []uint32) {
+	v.reader.readAhead.queueBlocks(listPageBlocks(pageSize, pageIndexes))
 }
 
 // StartPrefetch requests the first blocks of size bytes at offset, which the caller is about to read in order.
@@ -55,18 +78,4 @@ func (v *Volume) StartPrefetch(offset, size int64) {
 			r.startReadAheadLocked(blockRange{block, min(end, v.findTransfer(block).end)}, v.manager.readAheadSlots)
 		}
 	}
-}
-
-// ensureCached fetches blocks of one stripe and waits for them, unless the first is cached or has a request to wait for.
-func (r *readAhead) ensureCached(blocks blockRange) {
-	r.mutex.Lock()
-	if r.isClosed.Load() || r.isCachedOrRequestedLocked(blocks.first) {
-		r.mutex.Unlock()
-		r.waitForBlock(blocks.first)
-		return
-	}
-	request := r.addRequestLocked(blocks)
-	r.mutex.Unlock()
-	r.fetchRequest(request)
-	r.finishRequest(request)
 }

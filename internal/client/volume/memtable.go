@@ -157,7 +157,7 @@ func (o *memtable) isUnchangedSince(block, lsn uint64) bool {
 	return lsn >= o.checkpoint.LSN && !isChangedBy(o.activeLayer) && !slices.ContainsFunc(o.sealedLayers, isChangedBy)
 }
 
-// snapshot is the immutable state of the memtable for some consecutive blocks.
+// snapshot is the immutable state of the memtable for some blocks.
 type snapshot struct {
 	checkpoint   wire.Checkpoint
 	head         wire.Position
@@ -167,14 +167,13 @@ type snapshot struct {
 }
 
 // takeSnapshot pins the memtable until releaseSnapshot. The blocks from the end of the volume on are left out.
-func (o *memtable) takeSnapshot(blocks blockRange) snapshot {
+func (o *memtable) takeSnapshot(blocks blockSet) snapshot {
 	o.snapshotCount++
-	blocks.end = max(blocks.first, min(blocks.end, placement.CountBlocks(o.head.Size)))
-	activeChanges := make([]*change, blocks.getCount())
+	activeChanges := make([]*change, blocks.countBelow(placement.CountBlocks(o.head.Size)))
 	if o.activeLayer != nil {
 		latestChanges := o.activeLayer.getLatestChanges()
 		for offset := range activeChanges {
-			activeChanges[offset] = latestChanges[blocks.first+uint64(offset)]
+			activeChanges[offset] = latestChanges[blocks.getBlock(offset)]
 		}
 	}
 	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}

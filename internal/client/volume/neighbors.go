@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"slices"
 	"time"
 )
 
@@ -9,79 +8,107 @@ import (
 const (
 	// minNeighborMissCount is the number of misses before a volume fetches neighbors, so that one query fetches none.
 	minNeighborMissCount = 16
-	// recentMissCount is the number of misses among which two in one extent show locality.
-	recentMissCount = 64
-	// Each miss, and each read that a prefetch has served outside a sequential scan, lets a volume request neighborBlocksPerRead blocks,
-	// which take about as long as one round trip. It can save up to maxNeighborCredit blocks.
-	neighborBlocksPerRead = 32
-	maxNeighborCredit     = 2048
+	// An extent is fetched at hotExtentMissCount misses. All extents with a miss are fetched once they have denseMissCount on
+	// average, or half of that if they are few. A miss of several blocks counts as maxMissWeight misses.
+	hotExtentMissCount = 12
+	denseMissCount     = 4
+	maxMissWeight      = 2
+	// maxMissedExtentCount is the number of extents at which a volume forgets their misses.
+	maxMissedExtentCount = 2048
+	// With misses in more than maxAwaitedExtentCount extents, the fetches outlast many reads, and a read that waited for one would be slower than a miss.
+	maxAwaitedExtentCount = 64
 	// extentLookahead is the number of further extents to request when misses pass from one extent to the next.
 	extentLookahead = 3
 
 	// These cap the neighbor requests of a process: in flight, in blocks per second, and in blocks at once.
-	maxNeighborRequestCount = 4
+	maxNeighborRequestCount = 16
 	neighborBlockRate       = 64 << 20 / blockSize
 	neighborBlockBurst      = 512 << 20 / blockSize
 )
 
 // missHistory finds the extents in which a volume misses repeatedly. An extent is the range of findTransfer.
 type missHistory struct {
-	missCount, creditBlockCount int
-	// extentEnds is a ring with the end of the extent of each recent miss.
-	extentEnds [recentMissCount]uint64
-	// lastRequested is the last extent that the previous miss requested.
-	lastRequested       blockRange
+	missCount int
+	// countsByExtent has the misses by the first block of their extent, or hotExtentMissCount for a queued extent. countedMissCount is the number of those misses.
+	countsByExtent   map[uint64]uint8
+	countedMissCount int
+	// candidates are the first blocks of the extents in countsByExtent that may not be queued.
+	candidates []uint64
+	// lastExtent is that of the previous miss, and runLength the number of consecutive misses in it.
+	lastExtent blockRange
+	runLength  int
+	// lookaheadEnd is the end of the last extent that a single miss has queued.
+	lookaheadEnd        uint64
+	queue               prefetchQueue
 	requestedBlockCount int
 }
 
-func (h *missHistory) addCredit() {
-	h.creditBlockCount = min(h.creditBlockCount+neighborBlocksPerRead, maxNeighborCredit)
+// countMiss reports whether this miss makes extent hot.
+func (h *missHistory) countMiss(extent blockRange, weight int) (isHot bool) {
+	if h.runLength++; extent != h.lastExtent {
+		h.lastExtent, h.runLength = extent, 1
+	}
+	if h.countsByExtent == nil || len(h.countsByExtent) >= maxMissedExtentCount {
+		h.countsByExtent, h.countedMissCount, h.candidates, h.queue = map[uint64]uint8{}, 0, nil, nil
+	}
+	count := int(h.countsByExtent[extent.first])
+	// One lookup often misses twice in an extent: in an interior page and its leaf, or in a leaf and its overflow page.
+	if h.runLength == 2 || count == hotExtentMissCount {
+		return false
+	}
+	if count == 0 {
+		h.candidates = append(h.candidates, extent.first)
+	}
+	h.countedMissCount += weight
+	h.countsByExtent[extent.first] = uint8(min(count+weight, hotExtentMissCount-1))
+	return count+weight >= hotExtentMissCount
 }
 
-// fetchNeighborsLocked records a miss of block, and requests its extent if that has had a recent miss
-// or follows the extents that the previous miss requested.
-func (r *readAhead) fetchNeighborsLocked(block uint64) {
+func (h *missHistory) isDense() bool {
+	extentCount := len(h.countsByExtent)
+	return h.countedMissCount >= denseMissCount*extentCount || extentCount <= maxAwaitedExtentCount && 2*h.countedMissCount >= denseMissCount*extentCount
+}
+
+// fetchNeighborsLocked records a miss of block whose request has blockCount blocks, and starts the speculative requests that are due.
+func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
 	history, extent := &r.misses, r.findTransfer(block)
-	isRepeated := slices.Contains(history.extentEnds[:], extent.end)
-	isAscending := extent.first > 0 && extent.first == history.lastRequested.end
-	history.extentEnds[history.missCount%recentMissCount], history.lastRequested = extent.end, blockRange{}
-	history.addCredit()
+	isAscending := extent.first > 0 && extent.first == history.lookaheadEnd
+	isHot := history.countMiss(extent, min(blockCount, maxMissWeight))
 	if history.missCount++; history.missCount < minNeighborMissCount {
 		return
 	}
-	if r.startWarmupLocked(); !isRepeated && !isAscending {
-		return
+	history.lookaheadEnd = 0
+	for index := 0; index == 0 && isHot || isAscending && index <= extentLookahead; index++ {
+		r.queueExtentLocked(extent)
+		history.lookaheadEnd, extent = extent.end, r.findTransfer(extent.end)
 	}
-	for index := 0; index == 0 || isAscending && index <= extentLookahead; index++ {
-		if !r.requestExtentLocked(extent) {
-			return
+	if history.isDense() {
+		for _, first := range history.candidates {
+			r.queueExtentLocked(r.findTransfer(first))
 		}
-		history.lastRequested, extent = extent, r.findTransfer(extent.end)
+		history.candidates, history.lookaheadEnd = nil, max(history.lookaheadEnd, history.lastExtent.end)
 	}
+	r.resumeQueueLocked(&history.queue, r.manager.neighborSlots)
+	r.startWarmupLocked()
+	r.resumeQueueLocked(&r.scatteredQueue, r.manager.warmupSlots)
 }
 
-// requestExtentLocked reports whether the limits allowed the request.
-func (r *readAhead) requestExtentLocked(extent blockRange) bool {
-	slots := r.manager.neighborSlots
-	extent.end = min(extent.end, r.state.countBlocks())
-	if extent.end <= extent.first || extent.getCount() > r.misses.creditBlockCount || !slots.TryAcquire(1) {
-		return false
+func (r *readAhead) queueExtentLocked(extent blockRange) {
+	history := &r.misses
+	if extent.end = min(extent.end, r.state.countBlocks()); extent.first < extent.end && history.countsByExtent[extent.first] < hotExtentMissCount {
+		history.countsByExtent[extent.first], history.queue = hotExtentMissCount, append(history.queue, blockSet{blockRange: extent})
 	}
-	if !r.admitPrefetchLocked(extent.getCount(), extent.getCount()) {
-		slots.Release(1)
-		return false
-	}
-	r.misses.creditBlockCount -= extent.getCount()
-	go r.runReadAhead(r.addRequestLocked(extent), slots)
-	return true
 }
 
 // admitPrefetchLocked takes cost from the rate limit of the process, if the cache has room for blockCount blocks. In a full cache
 // a volume may fill its share of the probation queue once, because the process that takes a database over has usually run for long.
 func (r *readAhead) admitPrefetchLocked(blockCount, cost int) bool {
-	m, now := r.manager, time.Now()
+	m, now, pendingCount := r.manager, time.Now(), 0
+	for _, request := range r.requests {
+		pendingCount += request.blocks.getCount()
+	}
 	isAdmitted := !r.isClosed.Load() && m.neighborLimiter.TokensAt(now) >= float64(cost) &&
-		(m.cacheSizer.reserveBlocks(r.state.cache, blockCount) || r.misses.requestedBlockCount+blockCount <= r.getCacheShare()) &&
+		(m.cacheSizer.reserveBlocks(r.state.cache, blockCount, pendingCount) || r.misses.requestedBlockCount+blockCount <= r.getCacheShare()) &&
 		m.neighborLimiter.AllowN(now, cost)
 	if isAdmitted {
 		r.misses.requestedBlockCount += blockCount

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const coldBlockCount = 8192
@@ -50,8 +51,8 @@ func TestNeighborsAreFetchedWithinLimits(t *testing.T) {
 		status = readRandomBlocks(t, openVolume(Limits{}), minNeighborMissCount-1, 3000)
 		require.EqualValues(t, minNeighborMissCount-1, status.FetchedBlockCount, "one query")
 
-		status = readRandomBlocks(t, openVolume(Limits{}), 60, coldBlockCount)
-		require.LessOrEqual(t, status.FetchedBlockCount, uint64(60*(1+neighborBlocksPerRead)), "the limit for each read")
+		status = readRandomBlocks(t, openVolume(Limits{}), 40, coldBlockCount)
+		require.EqualValues(t, 40, status.FetchedBlockCount, "fewer than two misses per extent")
 
 		v := openVolume(Limits{})
 		v.manager.neighborLimiter = rate.NewLimiter(1, 512)
@@ -79,11 +80,12 @@ func TestTakeoverFetchesRecentlyChangedBlocks(t *testing.T) {
 
 		status = readRandomBlocks(t, openVolume(limits), hotBlockCount, coldBlockCount)
 		require.EqualValues(t, minNeighborMissCount, status.CacheMissCount)
+		require.LessOrEqual(t, status.FetchCount, uint64(minNeighborMissCount+8), "two requests for each shard")
 
 		v := openVolume(limits)
-		v.manager.neighborLimiter = rate.NewLimiter(1, 50*warmupRequestCost)
+		v.manager.neighborLimiter = rate.NewLimiter(1, wire.MaxListedBlockCount*listedBlockCost)
 		status = readRandomBlocks(t, v, minNeighborMissCount, coldBlockCount)
-		require.EqualValues(t, minNeighborMissCount+50, status.FetchCount, "the limit of the process")
+		require.EqualValues(t, minNeighborMissCount+wire.MaxListedBlockCount, status.FetchedBlockCount, "the limit of the process")
 	})
 }
 

@@ -36,8 +36,13 @@ type readAhead struct {
 	pageLists [pageListCount]pageList
 	span      missSpan
 	misses    missHistory
-	// warmupBlocks are those that startWarmupLocked has yet to request.
-	warmupBlocks []uint64
+	// warmupBlocks are those of the recovered memtable, until the warm-up starts.
+	warmupBlocks     []uint64
+	hasStartedWarmup bool
+	// listRequests are those of the warm-up for which no miss has waited yet.
+	listRequests []*readAheadRequest
+	// scatteredQueue holds the requests of the warm-up and of QueuePages.
+	scatteredQueue prefetchQueue
 	// expectedBlocks were requested for one row, so their reads are no sign of a sequential scan.
 	expectedBlocks blockRange
 	requests       []*readAheadRequest
@@ -63,8 +68,10 @@ type scan struct {
 }
 
 type readAheadRequest struct {
-	blocks blockRange
+	blocks blockSet
 	done   chan struct{}
+	// isBypassed makes a read fetch its block itself, instead of waiting for the request.
+	isBypassed bool
 }
 
 // includesBlock reports whether a read of block continues the scan. A B-tree scan
@@ -105,9 +112,6 @@ func (r *readAhead) recordPrefetchedRead(block uint64) (windowBlockCount int) {
 	} else {
 		windowBlockCount = r.advanceScansLocked(blockRange{block, block + 1}, false)
 	}
-	if windowBlockCount == 0 {
-		r.misses.addCredit()
-	}
 	return windowBlockCount
 }
 
@@ -119,9 +123,9 @@ func (r *readAhead) recordMiss(blocks blockRange) blockRange {
 	if r.advanceScansLocked(blocks, true) > 0 {
 		return blocks
 	}
-	r.fetchNeighborsLocked(blocks.first)
 	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.first))
-	r.manager.cacheSizer.reserveBlocks(r.state.cache, r.expectedBlocks.getCount())
+	r.manager.cacheSizer.reserveBlocks(r.state.cache, r.expectedBlocks.getCount(), 0)
+	r.fetchNeighborsLocked(blocks.first, r.expectedBlocks.getCount())
 	return r.expectedBlocks
 }
 
@@ -166,11 +170,11 @@ func (r *readAhead) startReadAheadLocked(blocks blockRange, slots *semaphore.Wei
 	if !slots.TryAcquire(1) {
 		return false
 	}
-	go r.runReadAhead(r.addRequestLocked(blocks), slots)
+	go r.runReadAhead(r.addRequestLocked(blockSet{blockRange: blocks}), slots)
 	return true
 }
 
-func (r *readAhead) addRequestLocked(blocks blockRange) *readAheadRequest {
+func (r *readAhead) addRequestLocked(blocks blockSet) *readAheadRequest {
 	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
 	r.requests = append(r.requests, request)
 	return request
@@ -180,12 +184,12 @@ func (r *readAhead) isCachedOrRequestedLocked(block uint64) bool {
 	return r.state.cache.Contains(r.state.getKey(block)) || r.findRequestLocked(block) != nil
 }
 
-func (r *readAhead) prefetchBlocks(blocks blockRange) (err error) {
+func (r *readAhead) prefetchBlocks(blocks blockSet) (err error) {
 	defer panics.Capture(&err)
-	for blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.first)) {
+	for blocks.list == nil && blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.first)) {
 		blocks.first++
 	}
-	for blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.end-1)) {
+	for blocks.list == nil && blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.end-1)) {
 		blocks.end--
 	}
 	return r.reader.fetchBlocks(blocks, blockRange{}, fetchAhead, func(uint64, []byte) {})
@@ -227,7 +231,7 @@ func (r *readAhead) waitForBlock(block uint64) bool {
 
 func (r *readAhead) findRequestLocked(block uint64) *readAheadRequest {
 	for _, request := range r.requests {
-		if request.blocks.first <= block && block < request.blocks.end {
+		if !request.isBypassed && request.blocks.includesBlock(block) {
 			return request
 		}
 	}

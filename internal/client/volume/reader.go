@@ -88,6 +88,7 @@ func (r *reader) readMissing(parts []segment, mode fetchMode) error {
 	blocks := missed
 	if mode != fetchUncached {
 		blocks = r.readAhead.recordMiss(missed)
+		defer r.readAhead.waitForHotBlocks()
 	}
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.
@@ -96,7 +97,7 @@ func (r *reader) readMissing(parts []segment, mode fetchMode) error {
 		blocks.end = max(blocks.end, min(headBlockCount, r.findTransfer(0).end))
 		missed = blocks
 	}
-	err := r.fetchBlocks(blocks, missed, mode, func(block uint64, content []byte) {
+	err := r.fetchBlocks(blockSet{blockRange: blocks}, missed, mode, func(block uint64, content []byte) {
 		if index := int(block - missed.first); 0 <= index && index < len(parts) {
 			parts[index].copyFrom(content)
 			parts[index].data = nil

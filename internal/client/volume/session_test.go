@@ -209,7 +209,7 @@ func (s *modelSession) ReadChunk(_ context.Context, id wire.ChunkID) (payload []
 }
 
 func (s *modelSession) ReadBlocks(_ context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error {
-	if lastBlock := read.FirstBlock + uint64(read.BlockCount) - 1; s.layout.GetStripe(lastBlock) != s.layout.GetStripe(read.FirstBlock) {
+	if lastBlock := read.FirstBlock + uint64(read.BlockCount) - 1; read.Blocks == nil && s.layout.GetStripe(lastBlock) != s.layout.GetStripe(read.FirstBlock) {
 		s.t.Errorf("read %+v crosses a stripe boundary", read)
 	}
 	var replies []*wire.BlockRange
@@ -243,6 +243,9 @@ func (r *modelReplica) readBlocks(read quorum.BlockRead) *wire.BlockRange {
 	reply := &wire.BlockRange{AppliedLSN: r.version, MaxWrittenLSN: r.begun}
 	for offset := range uint64(read.BlockCount) {
 		block := r.blocks[read.FirstBlock+offset]
+		if read.Blocks != nil {
+			block = r.blocks[read.Blocks[offset]]
+		}
 		reply.Checksums, reply.Data = append(reply.Checksums, block.checksum), append(reply.Data, block.content[:]...)
 	}
 	return reply

@@ -1,16 +1,26 @@
 package volume
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-const (
-	// maxWarmupRequestCount caps the warm-up requests that a process has in flight.
-	maxWarmupRequestCount = 64
-	// warmupRequestCost is the number of blocks of the neighbor rate limit that a request for one block takes.
-	warmupRequestCost = 8
-)
+// maxWarmupRequestCount caps the requests of all scatteredQueues that a process has in flight.
+const maxWarmupRequestCount = 64
+
+// maxQueuedRequestCount is the length at which a scatteredQueue, for which the cache has no room, stops growing.
+const maxQueuedRequestCount = 256
+
+// recentBlockLister is the method of quorum.Session that the warm-up uses if the session has it.
+type recentBlockLister interface {
+	ListRecentBlocks(context.Context, placement.ShardIndex) []uint64
+}
 
 // listChangedBlocks returns the blocks that have inline deltas, in ascending order.
 func (o *memtable) listChangedBlocks() (blocks []uint64) {
@@ -23,45 +33,57 @@ func (o *memtable) listChangedBlocks() (blocks []uint64) {
 	return slices.Compact(blocks)
 }
 
-// startWarmupLocked fetches the blocks that the previous owner changed after its last
-// checkpoint, which are a sample of the hot ones. Each miss resumes it, so an idle volume fetches none.
+// startWarmupLocked fetches the blocks that the previous owner changed last, which are a sample of the hot
+// ones. The recovered memtable names those after its last checkpoint, and the replicas those before.
 func (r *readAhead) startWarmupLocked() {
-	for len(r.warmupBlocks) > 0 && r.manager.warmupSlots.TryAcquire(1) {
-		request := r.takeWarmupRequestLocked()
-		if request == nil {
-			r.manager.warmupSlots.Release(1)
-			return
-		}
-		go r.runWarmup(request)
+	if r.hasStartedWarmup || r.isClosed.Load() {
+		return
+	}
+	r.queueBlocksLocked(r.warmupBlocks)
+	r.hasStartedWarmup, r.warmupBlocks = true, nil
+	lister, isLister := r.session.(recentBlockLister)
+	if !isLister || r.state.countBlocks() <= uint64(r.manager.limits.TransferBlockCount) {
+		return
+	}
+	for shard := range placement.ShardIndex(r.layout.CountShards(uint64(r.state.getSize()))) {
+		request := r.addRequestLocked(blockSet{}) // Close and waitForHotBlocks wait for it.
+		r.listRequests = append(r.listRequests, request)
+		go func() {
+			defer r.finishRequest(request)
+			defer panics.Recover(func(err error) { r.manager.logger.Warn("warm-up failed", "database", r.name, "error", err) })
+			r.queueBlocks(lister.ListRecentBlocks(r.ctx, shard))
+		}()
 	}
 }
 
-func (r *readAhead) runWarmup(request *readAheadRequest) {
-	defer r.manager.warmupSlots.Release(1)
-	for request != nil {
-		isFetched := r.fetchRequest(request)
-		if r.finishRequest(request); !isFetched {
+// waitForHotBlocks follows a miss. If that has started the warm-up, it waits briefly for the replicas' lists, which the next misses would overtake.
+func (r *readAhead) waitForHotBlocks() {
+	r.mutex.Lock()
+	requests := r.listRequests
+	r.listRequests = nil
+	r.mutex.Unlock()
+	if requests == nil {
+		return
+	}
+	timeout := time.After(timing.RecentBlocksTimeout)
+	for _, request := range requests {
+		select {
+		case <-request.done:
+		case <-timeout:
 			return
 		}
-		r.mutex.Lock()
-		request = r.takeWarmupRequestLocked()
-		r.mutex.Unlock()
 	}
 }
 
-// takeWarmupRequestLocked returns nil if no block remains, or the limits allow no request now.
-func (r *readAhead) takeWarmupRequestLocked() *readAheadRequest {
-	for ; len(r.warmupBlocks) > 0; r.warmupBlocks = r.warmupBlocks[1:] {
-		block := r.warmupBlocks[0]
-		if r.isCachedOrRequestedLocked(block) {
-			continue
-		}
-		if !r.admitPrefetchLocked(1, warmupRequestCost) {
-			return nil
-		}
-		r.warmupBlocks = r.warmupBlocks[1:]
-		return r.addRequestLocked(blockRange{block, block + 1})
+func (r *readAhead) queueBlocks(blocks []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queueBlocksLocked(blocks)
+}
+
+func (r *readAhead) queueBlocksLocked(blocks []uint64) {
+	if len(r.scatteredQueue) < maxQueuedRequestCount {
+		r.scatteredQueue = append(r.scatteredQueue, r.groupMissingBlocksLocked(blocks)...)
 	}
-	r.warmupBlocks = nil
-	return nil
+	r.resumeQueueLocked(&r.scatteredQueue, r.manager.warmupSlots)
 }

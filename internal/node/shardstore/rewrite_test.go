@@ -16,7 +16,9 @@ import (
 func TestRewriteDoesNotAccumulateInLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const partCount, partBlockCount = 9, 256
-		r := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions)
+		options := lateFoldOptions
+		options.Layout.ShardCount = 1
+		r := openReplica(t, memdisk.New(memdisk.Options{}), options)
 		for base := range uint64(2) {
 			content := bytes.Repeat([]byte{byte(base + 1)}, placement.BlockSize)
 			for index := range uint64(partCount) {
@@ -24,7 +26,7 @@ func TestRewriteDoesNotAccumulateInLog(t *testing.T) {
 				for block := index * partBlockCount; block < (index+1)*partBlockCount; block++ {
 					part.Deltas = delta.AppendWholeBlock(part.Deltas, block, delta.ComputeChecksum(delta.GetSeed(testKey.Name), block, content), content)
 				}
-				require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, part))
+				require.NoError(t, r.WritePart(testKey.Name, 0, 1, part))
 				require.Less(t, r.getCounter("shard_log_live_bytes"), uint64(3<<20))
 			}
 		}

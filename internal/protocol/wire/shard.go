@@ -91,7 +91,10 @@ func (w *WriteShard) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*WriteShard) GetType() Type { return 31 }
 
-// ReadBlocks reads consecutive blocks of one stripe. The reply is a BlockRange.
+// MaxListedBlockCount limits ReadBlocks.Blocks.
+const MaxListedBlockCount = 64
+
+// ReadBlocks reads consecutive blocks of one stripe, or scattered blocks of one shard. The reply is a BlockRange.
 type ReadBlocks struct {
 	Route
 	FirstBlock uint64
@@ -100,6 +103,8 @@ type ReadBlocks struct {
 	MinVersion uint64
 	// MaxVersion is the highest ShardState.MaxWrittenLSN that may answer.
 	MaxVersion uint64
+	// Blocks, unless it is empty, replaces FirstBlock and BlockCount.
+	Blocks []uint64
 }
 
 // CodeFields implements codec.Value.
@@ -109,12 +114,13 @@ func (r *ReadBlocks) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.BlockCount)
 	codec.CodeInteger(c, &r.MinVersion)
 	codec.CodeInteger(c, &r.MaxVersion)
+	codec.CodeSlice(c, &r.Blocks, codec.CodeInteger)
 }
 
 // GetType implements Message.
 func (*ReadBlocks) GetType() Type { return 32 }
 
-// BlockRange holds consecutive blocks, each with the content of some LSN in [AppliedLSN, MaxWrittenLSN].
+// BlockRange holds the requested blocks, each with the content of some LSN in [AppliedLSN, MaxWrittenLSN].
 type BlockRange struct {
 	AppliedLSN    uint64
 	MaxWrittenLSN uint64
