@@ -18,6 +18,12 @@ only by its own flush time, which misses a slow network.
 `TestRankingsOfAFleetAreExactAndRepliesAreSmall` has 40,033 databases in 301 processes, without a network. A client's report has 5.5 KB with two counters set.
 A node's reply has up to 1.5 KB without its own counters, with 10 nodes as with 1,000.
 
+A commit costs its client two clock readings and four atomic additions in its own database's memory: 99 to 108 ns and no allocation in `BenchmarkTimedOperation`, on a busy machine.
+Each acknowledgement adds two atomic additions. A node pays two readings and two additions for each frame, and nothing for each record. I did not compare whole commits.
+
+With eight real nodes and five client processes, one node was stopped for 80 of every 84 ms. After about 8 s, three of its four clients found it slow, and the status named it.
+Its mean flush time was then 7 ms, which the old rule calls `up`.
+
 ## Decisions within it
 
 **Unfinished waits count.** A histogram shows a commit that is blocked for 20 s only afterwards, so the slowest tenant would look idle. A stopwatch subtracts the time at a start and adds it at a stop, in one

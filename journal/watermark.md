@@ -38,6 +38,11 @@ It has only lost its leases and its unflushed grants. It therefore copies two ot
 A normal catch-up comes first wherever it is possible, because it learns when leases end. A disk that is behind its watermark is not recorded as old. That would narrow
 the window for two restored disks, but a whole cluster that is restored in place would then wait for an operator.
 
+## Result
+
+With eight real nodes, 256 groups and a lost timeout of 30 s, two nodes were killed, and a third 10 s later. 1.5 s after its start no group was waiting or unavailable.
+The cluster was healthy 22 s after that start, without the two nodes.
+
 ## What still waits
 
 A third member that loses power, or whose kernel crashes, has neither watermark. Its disk cannot be told from a snapshot of a moment earlier.

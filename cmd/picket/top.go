@@ -50,7 +50,9 @@ A certificate with a prefix sees only its own databases.`,
 			if options.interval < minTopInterval {
 				return fmt.Errorf("--interval is %v, expected at least %v", options.interval, minTopInterval)
 			}
-			err := runWithAdminClient(flags, func(client *adminClient) error { return options.printReports(command.Context(), client, command.OutOrStdout()) })
+			err := runWithAdminClient(flags, func(client *adminClient) error {
+				return options.printReports(command.Context(), client, command.OutOrStdout())
+			})
 			if options.isWatching && command.Context().Err() != nil {
 				err = nil // An interrupt is the normal end.
 			}

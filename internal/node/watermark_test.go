@@ -8,7 +8,7 @@ import (
 )
 
 func TestWatermarkMemoryOutlivesItsMapping(t *testing.T) {
-	memoryDirectory, err := os.MkdirTemp(sharedMemoryDirectory, "picket-test-")
+	memoryDirectory, err := os.MkdirTemp(sharedMemoryDirectory, "picket-test-") //nolint:usetesting // The directory must be on a tmpfs.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(memoryDirectory)) })
 	dataDirectory, otherDirectory, owner := t.TempDir(), t.TempDir(), identity{diskFormatVersion, "cluster", 1}

@@ -54,7 +54,9 @@ func (t *Tracker) AddDatabase(ctx context.Context, readSample func() Sample) {
 	})
 }
 
-func (t *Tracker) logPanic(err error) { t.client.Logger.Error("cannot measure the activity", "error", err) }
+func (t *Tracker) logPanic(err error) {
+	t.client.Logger.Error("cannot measure the activity", "error", err)
+}
 
 func (t *Tracker) collectSampleLocked(s *source) (backlogBytes uint64) {
 	sample := s.readSample()
@@ -80,11 +82,16 @@ func (t *Tracker) collectSamplesLocked() (backlogBytes uint64) {
 func (t *Tracker) runReports() {
 	defer panics.Recover(t.logPanic)
 	process := wire.Owner{Token: t.client.GenerateToken(), Host: t.client.Host, ProcessID: t.client.ProcessID}
+	var node placement.NodeID
 	for start := time.Now(); clock.Sleep(t.client.GetContext(), wire.ActivityInterval) == nil; {
 		end, view := time.Now(), t.client.GetView()
 		report := t.buildReport(view, end.Sub(start))
 		report.Process, start = process, end
-		if node := view.ChooseConnectedNode(); node != 0 && len(report.Databases) > 0 {
+		// After a change, the previous node's copy of the observations counts too, until it expires.
+		if node == 0 || !view.IsReachable(node) {
+			node = view.ChooseConnectedNode()
+		}
+		if node != 0 && len(report.Databases) > 0 {
 			t.client.PostRequest(view, node, transport.ClassControl, report)
 		}
 	}

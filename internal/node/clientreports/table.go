@@ -54,7 +54,7 @@ func validateReport(peer *transport.Peer, request *wire.ReportActivity) error {
 	}
 	for index := range request.Databases {
 		database := &request.Databases[index]
-		switch err := wire.ValidateName(database.Name); {
+		switch err := wire.ValidateLockName(database.Name); {
 		case err != nil:
 			return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 		case !peer.CanAccess(database.Name):
