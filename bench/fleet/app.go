@@ -1,227 +1,218 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"math/rand/v2"
+	"os"
+	"sync"
+	"syscall"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-const (
-	// scanConcurrency bounds the databases that one process fills or verifies at a time.
-	scanConcurrency = 3
-	// takeoverDelay is the time from the failure to a successor's first request. It exceeds the clock skew.
-	takeoverDelay = time.Second
-	// verificationDelay keeps the scans out of the last second of other machines' load.
-	verificationDelay = time.Second
-	// maxScanAttemptCount lets the verification outlast the overload or the fault that has caused an error.
-	maxScanAttemptCount = 3
-)
+// detectionSeconds is the time from a process's fault until its successors start.
+const detectionSeconds = 1
 
-// app is one application process.
-type app struct {
-	scenario  *scenario
-	role      role
-	latencies map[series]*bench.Timeline
-	databases []*appDatabase
+// appMachine runs one application process, its faults and its successors.
+type appMachine struct {
+	*machine
+	// databases has an element for each of record.Owners, and shares its mutex.
+	databases []*bench.HostDatabase
+	// failedHost is the process that has had its fault in the current phase, if any.
+	failedHost   *bench.Host
+	initialUsage bench.HostUsage
+	tenant       tenant
+
+	hostMutex sync.Mutex // Guards writes to the remaining fields, and their use in the background. Lock it before machine.mutex.
+	host      *bench.Host
+	// isInherited has the databases that host has taken over in the current phase.
+	isInherited map[int]bool
 }
 
-type appDatabase struct {
-	*bench.Database
-	record databaseRecord
-	// timelines are those of the series to which the database belongs.
-	timelines []*bench.Timeline
+func (a *appMachine) startHost(ctx context.Context) *bench.Host {
+	host, err := bench.StartHost(a.flags.newClientCommand(ctx), a.flags.ExtensionPath)
+	a.reportProblem("start a process", err)
+	return host
 }
 
-func newApp(s *scenario, configPath string, processIndex int, isWatched func(name string) bool) *app {
-	a := &app{scenario: s, role: s.getRole(processIndex), latencies: map[series]*bench.Timeline{}}
-	samplers := map[int]*bench.KeySampler{}
-	for _, assigned := range s.listAssignments(processIndex) {
-		options := &bench.Options{
-			ConfigPath: configPath, Prefix: s.Prefix, Workload: assigned.Workload, RowCount: assigned.RowCount,
-			JournalMode: "delete", KeySkew: keySkew, Seed: rand.Uint64(), Reuses: !s.Creates,
+// replaceHost returns the previous process, whose samples so far it has collected.
+func (a *appMachine) replaceHost(host *bench.Host) (previous *bench.Host) {
+	a.collectSamples()
+	a.hostMutex.Lock()
+	defer a.hostMutex.Unlock()
+	previous, a.host, a.initialUsage = a.host, host, bench.HostUsage{}
+	return previous
+}
+
+func (a *appMachine) setInherited(isInherited map[int]bool) {
+	a.collectSamples()
+	a.hostMutex.Lock()
+	defer a.hostMutex.Unlock()
+	a.isInherited = isInherited
+}
+
+// addDatabase makes host the next owner of a database. An empty uri stands for the database in the cluster.
+func (a *appMachine) addDatabase(host *bench.Host, owner ownerRecord, uri string) *bench.HostDatabase {
+	options := a.plan.getDatabaseOptions(owner.DatabaseIndex)
+	options.ConfigPath, options.Seed = a.cluster.getClientConfigPath(), options.Seed+uint64(owner.PhaseIndex+1)
+	database := host.AddDatabase(&options, cmp.Or(uri, options.FormatURI(owner.DatabaseIndex)), owner.DatabaseIndex)
+	owner.AssignmentTime = time.Now().UnixNano()
+	a.updateRecord(func(record *machineRecord) {
+		record.Owners, a.databases = append(record.Owners, owner), append(a.databases, database)
+	})
+	return database
+}
+
+// listDatabases returns the indexes of the process's databases after phaseCount phases.
+func (a *appMachine) listDatabases(phaseCount int) (indexes []int) {
+	for index, owner := range a.plan.listOwners(phaseCount) {
+		if owner == a.getProcess() {
+			indexes = append(indexes, index)
 		}
-		if samplers[assigned.RowCount] == nil {
-			samplers[assigned.RowCount] = bench.NewKeySampler(options)
+	}
+	return indexes
+}
+
+// requireHost starts a process with the databases that it has at the start of a phase, unless one is running.
+func (a *appMachine) requireHost(ctx context.Context, phaseIndex int) bool {
+	if a.host != nil {
+		err := a.host.CheckRunning()
+		if a.reportProblem("run the process", err); err == nil {
+			return true
 		}
-		database := bench.NewDatabase(options, samplers[assigned.RowCount], assigned.Index)
-		timelines := []*bench.Timeline{a.getTimeline(series{Workload: assigned.Workload})}
-		if isWatched(database.GetName()) {
-			timelines = append(timelines, a.getTimeline(series{Workload: assigned.Workload, IsWatched: true}))
+	}
+	if a.replaceHost(a.startHost(ctx)); a.host == nil {
+		return false
+	}
+	for _, index := range a.listDatabases(phaseIndex) {
+		a.addDatabase(a.host, ownerRecord{DatabaseIndex: index, PhaseIndex: phaseIndex}, "")
+	}
+	return true
+}
+
+func (a *appMachine) queueLoads(phaseIndex int, databases []*bench.HostDatabase) {
+	current := &a.plan.Phases[phaseIndex]
+	load, rates := current.Load, a.plan.computeRates(&current.Load)
+	// An earlier start would count the delay of this call as latency.
+	startTime := time.Now()
+	load.Warmup, load.Duration = 0, a.plan.getTime(current.getEnd()).Sub(startTime)
+	for _, database := range databases {
+		if database.Index != a.plan.getTenantIndex() {
+			database.QueueTask(bench.TaskSetJournalMode, load.JournalMode)
+			database.QueueTask(bench.TaskOpen)
+			database.QueueLoad(&load, startTime, rates[database.Index])
 		}
-		a.databases = append(a.databases, &appDatabase{database, databaseRecord{Assignment: assigned}, timelines})
 	}
-	return a
 }
 
-func (a *app) getTimeline(key series) *bench.Timeline {
-	if a.latencies[key] == nil {
-		a.latencies[key] = &bench.Timeline{IntervalLength: time.Second}
+func (a *appMachine) startPhase(ctx context.Context, index int) {
+	if a.requireHost(ctx, index) {
+		a.queueLoads(index, a.host.ListDatabases())
 	}
-	return a.latencies[key]
 }
 
-// createWatchFilter returns a function that reports whether node is in a database's lock group.
-// It uses a client of its own, so that the application's starts without a map.
-func createWatchFilter(ctx context.Context, configPath string, node placement.NodeID) (func(name string) bool, error) {
-	if node == 0 {
-		return func(string) bool { return false }, nil
+func (a *appMachine) startEvent(ctx context.Context, index int) {
+	current := &a.plan.Phases[index]
+	if a.initialUsage = a.collectSamples(); a.host == nil {
+		return
 	}
-	client, err := bench.ConnectClient(configPath)
-	if err != nil {
-		return nil, err
+	if databases := a.host.ListDatabases(); len(databases) > 0 {
+		a.updateRecord(func(record *machineRecord) { record.Phases[index].LogGroup = databases[0].ReadLedger().LogGroup })
 	}
-	defer client.Close()
-	clusterMap, err := client.FetchMap(ctx)
-	if err != nil {
-		return nil, err
+	if current.Event.Tenant != "" && a.getProcess() == 0 {
+		a.startTenantOperation(ctx, index)
 	}
-	return func(name string) bool {
-		_, isMember := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)].FindMember(node)
-		return isMember
-	}, nil
+	if a.plan.isFailing(&current.Event, a.getProcess()) {
+		a.reportProblem("run the process", a.host.CheckRunning())
+		a.failedHost = a.replaceHost(nil)
+		// A killed process is stopped too, until the end of the phase. Its connections stay open, as those of a dead machine do.
+		a.failedHost.SendSignal(syscall.SIGSTOP)
+	}
+	if current.Event.AppFault != "" && a.sleepUntil(ctx, current.getEventStart()+detectionSeconds) {
+		a.takeOverDatabases(ctx, index)
+	}
 }
 
-func runApp(ctx context.Context, s *scenario, configPath string, processIndex int) (*appRecord, error) {
-	isWatched, err := createWatchFilter(ctx, configPath, placement.NodeID(s.WatchedNode))
-	if err != nil {
-		return nil, err
+func (a *appMachine) takeOverDatabases(ctx context.Context, phaseIndex int) {
+	if a.host == nil {
+		if a.replaceHost(a.startHost(ctx)); a.host == nil {
+			return
+		}
 	}
-	a := newApp(s, configPath, processIndex, isWatched)
-	record := &appRecord{Scenario: *s, ProcessIndex: processIndex, Latencies: map[series][]*hdrhistogram.Snapshot{}}
-	if a.role != roleSuccessor {
-		a.visitDatabases(ctx, scanConcurrency, setUpDatabase)
+	var inherited []*bench.HostDatabase
+	isInherited, previousOwners := map[int]bool{}, a.plan.listOwners(phaseIndex)
+	for _, index := range a.listDatabases(phaseIndex + 1) {
+		if a.plan.isFailing(&a.plan.Phases[phaseIndex].Event, previousOwners[index]) {
+			isInherited[index] = true
+			inherited = append(inherited, a.addDatabase(a.host, ownerRecord{DatabaseIndex: index, PhaseIndex: phaseIndex, IsSuccessor: true}, ""))
+		}
 	}
-	record.SetUpEnd = time.Now()
-	if s.Duration > 0 {
-		_ = sleepUntil(ctx, s.getTime(0)) // visitDatabases records the end of ctx.
-		initialCPUTime := clock.ReadCPUTime()
-		a.visitDatabases(ctx, len(a.databases), a.generateLoad)
-		record.CPUTime, record.ResidentBytes = clock.ReadCPUTime()-initialCPUTime, readResidentBytes()
-		_ = sleepUntil(ctx, s.getTime(s.Duration+verificationDelay))
-	}
-	if a.role != roleFailing {
-		a.visitDatabases(ctx, scanConcurrency, scanDatabase)
-	}
-	for _, d := range a.databases {
-		_ = d.Close() // Only a failing process's databases are still open.
-		d.record.Acknowledged, d.record.Attempted = d.GetExpectedDigests()
-		record.Databases = append(record.Databases, d.record)
-	}
-	for key, latencies := range a.latencies {
-		record.Latencies[key] = latencies.ExportIntervals()
-	}
-	return record, nil
+	a.setInherited(isInherited)
+	a.queueLoads(phaseIndex, inherited)
 }
 
-// visitDatabases calls visit for each database, and records its first error.
-func (a *app) visitDatabases(ctx context.Context, concurrency int, visit func(context.Context, *appDatabase) error) {
-	var group errgroup.Group
-	group.SetLimit(concurrency)
-	for _, d := range a.databases {
-		group.Go(func() error {
-			err := ctx.Err()
-			if err == nil {
-				err = visit(ctx, d)
-			}
-			if err != nil && d.record.Error == "" {
-				d.record.Error = fmt.Sprintf("%v (last I/O error of the process: %v)", err, picket.GetLastError())
-			}
-			return nil
+func (a *appMachine) endEvent(_ context.Context, index int) {
+	usage := a.collectSamples()
+	a.updateRecord(func(record *machineRecord) {
+		record.Phases[index].Usage.Processes = []bench.ProcessResult{{
+			CPUTime: max(usage.CPUTime-a.initialUsage.CPUTime, 0), ContextSwitchCount: max(usage.ContextSwitchCount-a.initialUsage.ContextSwitchCount, 0),
+		}}
+	})
+	if a.failedHost != nil && a.plan.Phases[index].Event.AppFault == faultPause {
+		a.failedHost.SendSignal(syscall.SIGCONT)
+	}
+}
+
+func (a *appMachine) endPhase(index int) {
+	if a.setInherited(nil); a.failedHost != nil {
+		if a.plan.Phases[index].Event.AppFault == faultPause {
+			a.addSamples(a.failedHost, func(int) series { return seriesSuperseded })
+		}
+		a.failedHost.SendSignal(os.Kill)
+		a.failedHost = nil
+	}
+	a.copyLedgers()
+}
+
+func (a *appMachine) finishRun(ctx context.Context) {
+	if ctx.Err() == nil && a.requireHost(ctx, len(a.plan.Phases)) {
+		a.finishTenant()
+		a.host.QueueTasks(bench.TaskScan)
+		a.reportProblem("scan the databases", a.host.WaitForTasks(ctx))
+	}
+	a.copyLedgers()
+}
+
+func (a *appMachine) copyLedgers() {
+	a.updateRecord(func(record *machineRecord) {
+		for index, database := range a.databases {
+			record.Owners[index].Ledger = database.ReadLedger()
+		}
+	})
+}
+
+// collectSamples adds the running process's new samples to the record.
+func (a *appMachine) collectSamples() bench.HostUsage {
+	a.hostMutex.Lock()
+	defer a.hostMutex.Unlock()
+	if a.host == nil {
+		return bench.HostUsage{}
+	}
+	return a.addSamples(a.host, func(databaseIndex int) series {
+		if a.isInherited[databaseIndex] {
+			return seriesInherited
+		}
+		return a.plan.getSeries(databaseIndex)
+	})
+}
+
+func (a *appMachine) addSamples(host *bench.Host, getSeries func(databaseIndex int) series) (usage bench.HostUsage) {
+	a.updateRecord(func(record *machineRecord) {
+		// It fails only if the process has exited, which requireHost reports.
+		usage, _ = host.CollectSamples(func(database *bench.HostDatabase, sample bench.Sample) {
+			record.addSample(getSeries(database.Index), sample)
 		})
-	}
-	_ = group.Wait() // The errors are in the records.
-}
-
-func setUpDatabase(_ context.Context, d *appDatabase) error {
-	err := d.SetUp()
-	d.record.HasInitialDigest = err == nil
-	return err
-}
-
-func (a *app) generateLoad(ctx context.Context, d *appDatabase) error {
-	if d.record.Error != "" {
-		return nil
-	}
-	s := a.scenario
-	firstTime := s.getTime(s.IdleDuration)
-	if a.role == roleSuccessor {
-		if err := a.takeOver(ctx, d); err != nil {
-			return err
-		}
-		firstTime = time.Now()
-	}
-	initialStatus, err := d.ReadStatus()
-	if err != nil {
-		return err
-	}
-	d.record.BacklogSize = initialStatus.MemtableSize
-	rate, endTime := d.record.Assignment.Rate, s.getTime(s.Duration)
-	next := firstTime.Add(rand.N(s.getPeriod(rate, firstTime) + 1))
-	for ; next.Before(endTime) && time.Now().Before(endTime); next = next.Add(s.getPeriod(rate, next)) {
-		if err := sleepUntil(ctx, next); err != nil {
-			return err
-		}
-		if err := a.runTransaction(d, next); err != nil {
-			return err
-		}
-	}
-	finalStatus, err := d.ReadStatus()
-	d.record.HasChangedEpoch, d.record.HedgeCount = finalStatus.Epoch != initialStatus.Epoch, finalStatus.HedgeCount
-	return err
-}
-
-// takeOver waits out the failing process's lease and commits. The requests that the database has missed are dropped.
-func (a *app) takeOver(ctx context.Context, d *appDatabase) error {
-	if err := sleepUntil(ctx, a.scenario.getTime(a.scenario.FailureOffset+takeoverDelay)); err != nil {
-		return err
-	}
-	if err := d.Attach(); err != nil {
-		return err
-	}
-	err := a.runTransaction(d, time.Now())
-	d.record.FirstCommitOffset = time.Since(a.scenario.getTime(0))
-	return err
-}
-
-func (a *app) runTransaction(d *appDatabase, scheduledStart time.Time) error {
-	if err := d.RunTransaction(); err != nil {
-		return err
-	}
-	now := time.Now()
-	for _, timeline := range d.timelines {
-		timeline.RecordLatency(now.Sub(a.scenario.getTime(0)), now.Sub(scheduledStart))
-	}
-	return nil
-}
-
-// scanDatabase records the final content of d, also after an error, and closes it.
-func scanDatabase(_ context.Context, d *appDatabase) error {
-	errs := []error{d.Close()}
-	for attemptCount := 0; attemptCount < maxScanAttemptCount && !d.record.IsScanned; attemptCount++ {
-		content, err := d.ReadContent()
-		d.record.Content, d.record.IsScanned = content, err == nil
-		errs = append(errs, err, d.Close())
-	}
-	return errors.Join(errs...)
-}
-
-// readResidentBytes returns 0 without /proc.
-func readResidentBytes() int {
-	process, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	statistics, _ := process.Stat()
-	return statistics.ResidentMemory()
+	})
+	return usage
 }

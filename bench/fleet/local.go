@@ -31,6 +31,7 @@ func newRunCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags, printReports := addShapeFlags(command), addReportFlag(command)
+	command.Flags().BoolVar(&flags.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
 	fault := command.Flags().String("fault", "", "repeat the last phase while its busiest node has this `fault`: pause, kill, or the directory of a cgroup to move it to")
 	nodeCgroup := command.Flags().String("node-cgroup", "", "move all nodes to the cgroup with this `directory`, to limit their page cache")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -71,7 +72,6 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 	if runner.SampleNodes, err = c.newNodeSampler(nodeIndexes); err != nil {
 		return nil, err
 	}
-	runner.EndProcess = phases[0].ProcessCount
 	runner.InjectFault = func(fault string, previous *bench.Measurement) error {
 		busiest := slices.MaxFunc(previous.Nodes, func(a, b bench.NodeUsage) int {
 			return cmp.Compare(a.Increases[bench.RecordCounter], b.Increases[bench.RecordCounter])

@@ -4,125 +4,223 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
+	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	machineRecordSuffix = ".machine.gz"
-	healthPollInterval  = 500 * time.Millisecond
-)
-
-// machineRecord is the result of one machine.
-type machineRecord struct {
-	Index            int
-	StartUnixSeconds int64
-	NodeCount        int
-	Measurements     []bench.Measurement
-	Error            string
+// role is the work of a storage or an application machine. Its methods note their failures with
+// reportProblem, so that the following phases still run, and leave long operations to the background.
+type role interface {
+	setUp(ctx context.Context)
+	startPhase(ctx context.Context, index int)
+	startEvent(ctx context.Context, index int)
+	endEvent(ctx context.Context, index int)
+	endPhase(index int)
+	finishRun(ctx context.Context)
 }
 
-// machine is one machine's part in a run on several.
+// machine is one machine's part in a plan.
 type machine struct {
-	flags                                           *shapeFlags
-	configDirectory, dataDirectory, outputDirectory string
-	lingerDuration                                  time.Duration
-	record                                          machineRecord
+	index       int
+	flags       *planFlags
+	plan        *plan
+	hosts       []serverHost
+	cluster     *cluster
+	sampleNodes func(context.Context) []bench.NodeSample
+	// lingerDuration is how long the servers run after the last phase.
+	lingerDuration time.Duration
+	background     sync.WaitGroup
+
+	mutex  sync.Mutex
+	record machineRecord
 }
 
 func newMachineCommand() *cobra.Command {
-	m := &machine{}
 	command := &cobra.Command{
 		Use:   "machine SHAPE --index INDEX --dir DIR --output DIR --start TIME",
-		Short: "Run one machine's part of a load on a new cluster of several machines",
-		Long: `Run one machine's part of a load. Give every machine the same flags, except --index and the directories.
+		Short: "Run one machine's part of a plan of loads and faults, on a new cluster of several machines",
+		Long: `Run one machine's part of a plan. Give every machine the same flags, except --index and the directories.
 The first indexes are the --hosts of "fleet init", which run their nodes and monitors on empty directories.
-Each further index runs one client process. "fleet merge" reports the result.
-
-` + describeShapes(),
+Each further index runs one application process. The record is saved after each phase, for "fleet report".`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			phases, err := m.flags.listPhases(arguments[0])
-			if err != nil {
-				return err
-			}
-			if now := time.Now().Unix(); m.record.StartUnixSeconds <= now {
-				return fmt.Errorf("--start is %d, expected a Unix time after %d", m.record.StartUnixSeconds, now)
-			}
-			return runInDirectory(m.dataDirectory, func(c *cluster) error { return m.runRole(command.Context(), c, phases) })
-		},
 	}
-	m.flags = addShapeFlags(command)
-	flags := command.Flags()
-	flags.IntVar(&m.record.Index, "index", 0, "`index` of this machine")
-	flags.StringVar(&m.configDirectory, "dir", "", "`directory` that \"fleet init\" wrote without --data; it is only read")
-	flags.StringVar(&m.dataDirectory, "data", "", "`directory` for the servers' temporary data (default $TMPDIR or /var/tmp)")
-	flags.StringVar(&m.outputDirectory, "output", ".", "`directory` for the record")
-	flags.Int64Var(&m.record.StartUnixSeconds, "start", 0, "Unix `time` of the first phase, by which the databases must be filled")
-	flags.DurationVar(&m.lingerDuration, "linger", 2*time.Minute, "how long the servers run after the last phase, for the verification")
-	_ = command.MarkFlagRequired("dir") // The flag exists.
+	m, flags := &machine{flags: addPlanFlags(command)}, command.Flags()
+	flags.IntVar(&m.index, "index", 0, "`index` of this machine")
+	flags.DurationVar(&m.lingerDuration, "linger", 10*time.Minute, "how long the servers run after the last phase, for the verification")
+	configDirectory := flags.String("dir", "", "`directory` that \"fleet init\" wrote; it is only read")
+	start := flags.Int64("start", 0, "Unix `time` of the first phase, by which the databases must be filled")
+	_, _ = command.MarkFlagRequired("dir"), command.MarkFlagRequired("output") // The flags exist.
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if now := time.Now().Unix(); *start <= now {
+			return fmt.Errorf("--start is %d, expected a Unix time after %d", *start, now)
+		}
+		if m.plan, m.hosts, err = loadPlan(m.flags, arguments[0], *configDirectory, *start); err != nil {
+			return err
+		}
+		if m.index < 0 || m.index >= m.plan.countMachines() {
+			return fmt.Errorf("--index is %d, expected 0 to %d for %d hosts and %d processes", m.index, m.plan.countMachines()-1, len(m.hosts), m.plan.countProcesses())
+		}
+		return m.runPlan(command.Context(), *configDirectory)
+	}
 	return command
 }
 
-func (m *machine) runRole(ctx context.Context, c *cluster, phases []bench.Options) error {
-	// Unlike os.CopyFS, this keeps the keys private.
-	if err := runQuietly(ctx, "cp", "-R", m.configDirectory+"/.", string(c.directory)); err != nil {
-		return err
+func loadPlan(flags *planFlags, shape, configDirectory string, startUnixSeconds int64) (*plan, []serverHost, error) {
+	hosts, err := listHosts(deployment.Directory(configDirectory))
+	if err != nil {
+		return nil, nil, err
 	}
-	runner, runnerErr := m.flags.newRunner(ctx, phases, c)
-	hosts, err := listHosts(c.directory)
-	if err := errors.Join(runnerErr, err); err != nil {
-		return err
-	}
+	nodeCount := 0
 	for _, host := range hosts {
-		m.record.NodeCount += len(host.indexes[transport.RoleNode])
+		nodeCount += len(host.indexes[transport.RoleNode])
 	}
-	runner.StartTime = time.Unix(m.record.StartUnixSeconds, 0)
-	runner.ReportProgress(fmt.Sprintf("the first phase starts at %.1f s", runner.StartTime.Sub(c.creationTime).Seconds()))
-	switch index, machineCount := m.record.Index, len(hosts)+phases[0].ProcessCount; {
-	case index < 0 || index >= machineCount:
-		return fmt.Errorf("--index is %d, expected 0 to %d for %d hosts and %d processes", index, machineCount-1, len(hosts), phases[0].ProcessCount)
-	case index < len(hosts):
-		return m.runStorage(ctx, c, runner, hosts[index])
-	default:
-		runner.FirstProcess, runner.EndProcess = index-len(hosts), index-len(hosts)+1
-		// A cluster that is not healthy by then may still work, and otherwise the opens report the cause.
-		deadline := time.Now().Add(time.Until(runner.StartTime) / 2)
-		for runQuietly(ctx, m.flags.build.getPath("picket"), "status", "--config", c.getClientConfigPath()) != nil && time.Now().Before(deadline) {
-			if err := clock.Sleep(ctx, healthPollInterval); err != nil {
-				return err
-			}
+	p, err := flags.createPlan(shape, len(hosts), nodeCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	p.StartUnixSeconds = startUnixSeconds
+	return p, hosts, nil
+}
+
+// getProcess returns the index of the machine's application process, which is negative on a storage machine.
+func (m *machine) getProcess() int { return m.index - m.plan.HostCount }
+
+func (m *machine) runPlan(ctx context.Context, configDirectory string) error {
+	m.record = machineRecord{Index: m.index, Plan: *m.plan, Seconds: make([]secondRecord, m.plan.getEnd()), Phases: make([]phaseRecord, len(m.plan.Phases))}
+	return runInDirectory(m.flags.dataDirectory, func(c *cluster) (err error) {
+		// Unlike os.CopyFS, this keeps the keys private.
+		if err := runQuietly(ctx, "cp", "-R", configDirectory+"/.", string(c.directory)); err != nil {
+			return err
 		}
-		return m.recordPhases(ctx, runner)
+		var own role = &appMachine{machine: m}
+		var nodeIndexes []int
+		if m.cluster = c; m.getProcess() < 0 {
+			own, nodeIndexes = &storageMachine{machine: m}, m.hosts[m.index].indexes[transport.RoleNode]
+		}
+		if m.sampleNodes, err = c.newNodeSampler(nodeIndexes); err != nil {
+			return err
+		}
+		if m.runRole(ctx, own); len(m.record.Problems) > 0 {
+			return errors.New(strings.Join(m.record.Problems, "\n"))
+		}
+		return nil
+	})
+}
+
+func (m *machine) runRole(ctx context.Context, own role) {
+	ctx, cancel := context.WithCancel(ctx)
+	own.setUp(ctx)
+	m.saveProgress("the set-up has ended", func(record *machineRecord) { record.ReadyTime = time.Since(m.plan.getTime(0)) })
+	m.background.Go(func() { m.sampleSeconds(ctx) })
+	for index := 0; index < len(m.plan.Phases) && m.runPhase(ctx, own, index); index++ {
+		m.background.Go(func() {
+			m.saveProgress("phase "+m.plan.Phases[index].Event.Name+" has ended", func(record *machineRecord) { record.EndedPhaseCount++ })
+		})
+	}
+	own.finishRun(ctx)
+	cancel()
+	m.background.Wait()
+	m.saveProgress("the run has ended", func(record *machineRecord) { record.FinishTime = time.Since(m.plan.getTime(0)) })
+}
+
+// runPhase returns false if ctx has ended.
+func (m *machine) runPhase(ctx context.Context, own role, index int) bool {
+	current := &m.plan.Phases[index]
+	if !m.sleepUntil(ctx, current.StartSecond) {
+		return false
+	}
+	if current.Event.IsReference {
+		m.background.Go(func() { m.reportProblem("run the reference", m.runReference(context.WithoutCancel(ctx), index)) })
+	} else {
+		own.startPhase(ctx, index)
+	}
+	defer own.endPhase(index)
+	if !m.sleepUntil(ctx, current.getEventStart()) {
+		return false
+	}
+	finishUsage := bench.StartUsage(ctx, m.sampleNodes)
+	own.startEvent(ctx, index)
+	m.sleepUntil(ctx, current.getEventEnd())
+	var usage bench.Measurement
+	finishUsage(&usage, m.getProcess() >= 0)
+	m.updateRecord(func(record *machineRecord) { record.Phases[index].Usage = usage })
+	own.endEvent(ctx, index)
+	return m.sleepUntil(ctx, current.getEnd())
+}
+
+// sleepUntil returns false if ctx ends before second.
+func (m *machine) sleepUntil(ctx context.Context, second int) bool {
+	deadline := m.plan.getTime(second)
+	return clock.Sleep(ctx, time.Until(deadline)) == nil || time.Now().After(deadline)
+}
+
+// waitUntil polls isDone, and returns false if ctx ends first.
+func waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) bool {
+	for !isDone() {
+		if clock.Sleep(ctx, interval) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *machine) runPicket(ctx context.Context, arguments ...string) error {
+	return runQuietly(ctx, m.flags.build.getPath("picket"), append(arguments, "--config", m.cluster.getClientConfigPath())...)
+}
+
+func (m *machine) sampleSeconds(ctx context.Context) {
+	for second := 0; second < m.plan.getEnd() && m.sleepUntil(ctx, second); second++ {
+		finishUsage := bench.StartUsage(ctx, m.sampleNodes)
+		m.sleepUntil(ctx, second+1)
+		var usage bench.Measurement
+		finishUsage(&usage, false)
+		m.updateRecord(func(record *machineRecord) {
+			record.Seconds[second].BusyPercent = int(100 * usage.Machines[0].GetBusyFraction())
+			for _, node := range usage.Nodes {
+				record.Seconds[second].RecordCount += int(node.Increases[bench.RecordCounter])
+			}
+		})
 	}
 }
 
-func (m *machine) runStorage(ctx context.Context, c *cluster, runner *bench.Runner, host serverHost) (err error) {
-	if runner.SampleNodes, err = c.newNodeSampler(host.indexes[transport.RoleNode]); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	ctx, stopServers := context.WithCancel(ctx)
-	group.Go(func() error { return runServers(ctx, c.directory, host.name, m.flags.build.getPath("picket")) })
-	if err = m.recordPhases(ctx, runner); err == nil {
-		_ = clock.Sleep(ctx, m.lingerDuration) // A signal ends the servers earlier.
-	}
-	stopServers()
-	return errors.Join(err, group.Wait())
+func (m *machine) updateRecord(update func(*machineRecord)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update(&m.record)
 }
 
-// recordPhases saves the phases that have completed, also after an error.
-func (m *machine) recordPhases(ctx context.Context, runner *bench.Runner) (err error) {
-	if m.record.Measurements, err = runner.Run(ctx); err != nil {
-		m.record.Error = err.Error()
+func (m *machine) printProgress(text string) {
+	m.flags.command.PrintErrf("machine %d, %.1f s: %s\n", m.index, time.Since(m.plan.getTime(0)).Seconds(), text)
+}
+
+func (m *machine) saveProgress(text string, update func(*machineRecord)) {
+	var err error
+	m.updateRecord(func(record *machineRecord) {
+		update(record)
+		err = saveRecord(m.flags.outputDirectory, record)
+	})
+	m.printProgress(text)
+	m.reportProblem("save the record", err)
+}
+
+// reportProblem does nothing if err is nil.
+func (m *machine) reportProblem(operation string, err error) {
+	if err != nil {
+		text := fmt.Sprintf("%s: %.500s", operation, err)
+		m.printProgress(text)
+		m.updateRecord(func(record *machineRecord) { record.Problems = append(record.Problems, text) })
 	}
-	runner.ReportProgress("saving the record")
-	return errors.Join(err, saveRecord(filepath.Join(m.outputDirectory, fmt.Sprint(m.record.Index, machineRecordSuffix)), &m.record))
+}
+
+func (m *machine) recordOperationEnd(phaseIndex int) {
+	elapsed := time.Since(m.plan.getTime(m.plan.Phases[phaseIndex].getEventStart()))
+	m.updateRecord(func(record *machineRecord) { record.Phases[phaseIndex].OperationTime = elapsed })
 }

@@ -1,8 +1,7 @@
-// Command fleet is a stand-in for a fleet of storage nodes and application servers.
+// Command fleet measures a new cluster of storage nodes under the load of many application processes.
 //
-// Each subcommand is a fixed job on one machine. The machines coordinate only by
-// their wall clocks, and write records that `fleet merge` or `fleet report` merges.
-// See docs/performance.md and docs/scale.md.
+// "fleet run" does so on one machine. On several, each runs "fleet machine". They coordinate only by
+// their wall clocks, and write records that "fleet report" merges. See docs/performance.md and docs/scale.md.
 package main
 
 import (
@@ -17,10 +16,8 @@ import (
 )
 
 func main() {
-	root := &cobra.Command{Use: "fleet", Short: "Run a stand-in for a fleet of storage nodes and application servers", SilenceUsage: true}
-	root.AddCommand(newInitCommand(), newServeCommand(), newLoadCommand(), newObserveCommand(), newReportCommand(), newOpenCommand())
-	root.AddCommand(newRunCommand(), newTakeoverCommand(), newMachineCommand(), newMergeCommand(), newWorkerCommand())
-	root.AddCommand(newOverloadCommand())
+	root := &cobra.Command{Use: "fleet", Short: "Measure a new cluster under the load of many application processes", SilenceUsage: true}
+	root.AddCommand(newRunCommand(), newInitCommand(), newMachineCommand(), newReportCommand(), newLoopbackCommand(), newOverloadCommand(), newOpenCommand(), newWorkerCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

@@ -102,7 +102,9 @@ func evictFiles(directory, lastEvicted string, maxShare float64) (string, error)
 	for index := 0; index < len(paths) && err == nil && excessSize > 0; index++ {
 		lastEvicted, excessSize = paths[index], excessSize-cachedSizes[index]
 		// Every read uses the header in the first page.
-		err = useDescriptor(lastEvicted, func(descriptor int) error { return unix.Fadvise(descriptor, int64(os.Getpagesize()), 0, unix.FADV_DONTNEED) })
+		err = useDescriptor(lastEvicted, func(descriptor int) error {
+			return unix.Fadvise(descriptor, int64(os.Getpagesize()), 0, unix.FADV_DONTNEED)
+		})
 	}
 	if err != nil {
 		return "", fmt.Errorf("limit the page cache of %s, which needs Linux 6.5: %w", directory, err)

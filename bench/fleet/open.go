@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
@@ -35,9 +36,18 @@ func newOpenCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.ConfigPath, "config", "", "`path` of client.json (default $PICKET_CONFIG)")
-	command.Flags().StringVar(&options.Prefix, "prefix", "fleet", "prefix of `fleet load` or `picket bench --keep`")
+	command.Flags().StringVar(&options.Prefix, "prefix", "fleet", "prefix of \"picket bench --keep\"")
 	command.Flags().IntVar(&options.RowCount, "rows", 1, "the commit updates one of this many first rows")
 	return command
+}
+
+func readResidentBytes() int {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := process.Stat()
+	return statistics.ResidentMemory()
 }
 
 func measureOpen(database *bench.Database) (*openResult, error) {

@@ -1,188 +1,161 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
-	"time"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
-	"github.com/pumice-fleetworks/picket/internal/admin/status"
 )
 
-const (
-	maxPrintedProblemCount = 10
-	// fullRateFraction of the offered rate in one second counts as the full rate.
-	fullRateFraction = 0.95
-)
+// maxPrintedProblemCount applies to the machines' problems, and again to those of the databases.
+const maxPrintedProblemCount = 10
 
+// report is the result of a plan.
 type report struct {
-	Scenario      scenario `json:"scenario"`
-	VerifiedCount int      `json:"verified_databases"`
-	ProblemCount  int      `json:"problem_count"`
-	Problems      []string `json:"problems,omitempty"`
-	// The figures up to Takeover describe the unaffected processes.
-	OfferedRate       float64         `json:"offered_commits_per_second"`
-	ChangedEpochCount int             `json:"changed_epochs"`
-	HedgeCount        uint64          `json:"hedges"`
-	CPUSeconds        float64         `json:"client_cpu_seconds"`
-	MaxResidentBytes  int             `json:"max_client_resident_bytes"`
-	Takeover          *takeoverReport `json:"takeover,omitempty"`
-	Windows           []windowReport  `json:"windows"`
-	Health            []healthChange  `json:"health,omitempty"`
-	// Timeline has one element for each second.
-	Timeline []map[string]bench.Summary `json:"timeline"`
+	StartUnixSeconds int64         `json:"start"`
+	Phases           []phaseReport `json:"phases"`
+	DatabaseCount    int           `json:"databases"`
+	VerifiedCount    int           `json:"verified_databases"`
+	MachineProblems  []string      `json:"machine_problems"`
+	DatabaseProblems []string      `json:"database_problems"`
+	// Timeline has an element for each second.
+	Timeline []load `json:"timeline"`
 }
 
-// takeoverReport counts its times from the failure.
-type takeoverReport struct {
-	DatabaseCount       int     `json:"databases"`
-	FirstCommitSeconds  float64 `json:"first_commit_seconds"`
-	MedianCommitSeconds float64 `json:"median_commit_seconds"`
-	LastCommitSeconds   float64 `json:"last_commit_seconds"`
-	// FullRateSeconds is the end of the first second at the full rate of small transactions, or 0.
-	FullRateSeconds float64 `json:"full_rate_seconds"`
-	BacklogSize     int64   `json:"recovered_backlog_bytes"`
+// phaseReport describes the duration of a phase, without its warmup and recovery.
+type phaseReport struct {
+	Name        string `json:"name"`
+	StartSecond int    `json:"start_second"`
+	EndSecond   int    `json:"end_second"`
+	load
+	Results []result `json:"results"`
+	// Cost has the worst process, and the work per small commit.
+	Cost     bench.Report    `json:"cost"`
+	Machines []machineReport `json:"machines"`
 }
 
-type windowReport struct {
-	FirstSecond int                      `json:"from"`
-	EndSecond   int                      `json:"to"`
-	Series      map[string]bench.Summary `json:"series"`
-	// NodeRates is the mean increase of each counter, per node and second.
-	NodeRates map[string]float64 `json:"per_node_per_second,omitempty"`
-}
-
-type healthChange struct {
-	Seconds         float64             `json:"seconds"`
-	Health          status.Health       `json:"health"`
-	MapVersion      uint64              `json:"map_version"`
-	Groups          status.GroupSummary `json:"groups"`
-	StaleShardCount uint64              `json:"stale_shards"`
+// machineReport describes one machine in one phase.
+type machineReport struct {
+	Index       int     `json:"index"`
+	BusyPercent float64 `json:"busy_percent"`
+	Small       summary `json:"small,omitzero"`
 }
 
 func newReportCommand() *cobra.Command {
-	var boundaries []int
 	command := &cobra.Command{
 		Use:   "report DIR...",
-		Short: "Merge the records of one run, print JSON, and fail unless every database is verified",
+		Short: "Compare the records of \"fleet machine\" with the targets, and fail unless every database is verified",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, directories []string) error {
-			r, err := loadRun(directories)
-			if err != nil {
-				return err
-			}
-			result := r.createReport(boundaries)
-			if err := printJSON(command.OutOrStdout(), result); err != nil || result.ProblemCount == 0 {
-				return err
-			}
-			return fmt.Errorf("the run has %d problems; the first is: %s", result.ProblemCount, result.Problems[0])
-		},
 	}
-	command.Flags().IntSliceVar(&boundaries, "split", nil, "`seconds` from the start at which to split the run into windows")
+	writeReport := addOutputFlags(command)
+	command.RunE = func(_ *cobra.Command, directories []string) error { return writeReport(directories) }
 	return command
 }
 
-func (r *run) createReport(boundaries []int) *report {
-	s := &r.scenario
-	verifiedCount, problems := r.verifyDatabases()
-	result := &report{
-		Scenario: *s, VerifiedCount: verifiedCount, ProblemCount: len(problems), Problems: problems[:min(len(problems), maxPrintedProblemCount)],
-	}
-	for processIndex, record := range r.apps {
-		if s.getRole(processIndex) == roleUnaffected {
-			result.addUnaffectedApp(record)
+// addOutputFlags returns a function that reports the records below directories, also if some are missing or unfinished.
+func addOutputFlags(command *cobra.Command) func(directories []string) error {
+	jsonPath := command.Flags().String("json", os.DevNull, "also write the report, with its timeline and the cost per commit, to this `file`")
+	plotPath := command.Flags().String("plot", os.DevNull, "write the timeline to this `file` as SVG")
+	baselineRate := command.Flags().Float64("baseline-rate", 0, "commits/s per node of a smaller cluster, as the target of a closed loop")
+	return func(directories []string) error {
+		r, err := loadRun(directories)
+		if err != nil {
+			return err
 		}
-	}
-	secondCount := int(s.Duration / time.Second)
-	for second := range secondCount {
-		result.Timeline = append(result.Timeline, r.summarizeSeries(second, second+1))
-	}
-	boundaries = slices.Compact(slices.Sorted(slices.Values(append(boundaries, 0, secondCount))))
-	for index, end := range boundaries[1:] {
-		first := boundaries[index]
-		result.Windows = append(result.Windows, windowReport{first, end, r.summarizeSeries(first, end), r.computeNodeRates(first, end)})
-	}
-	result.Takeover = r.summarizeTakeover(result.Timeline)
-	for index, o := range r.observations {
-		if index == 0 || o.Health != r.observations[index-1].Health || o.Groups != r.observations[index-1].Groups {
-			result.Health = append(result.Health, healthChange{o.Time.Sub(s.getTime(0)).Seconds(), o.Health, o.MapVersion, o.Groups, o.StaleShardCount})
+		var encoded bytes.Buffer
+		merged := r.createReport(*baselineRate)
+		if count := len(merged.MachineProblems) + len(merged.DatabaseProblems); count > 0 {
+			err = fmt.Errorf("the run has %d problems", count)
 		}
-	}
-	return result
-}
-
-func (r *report) addUnaffectedApp(record *appRecord) {
-	r.CPUSeconds += record.CPUTime.Seconds()
-	r.MaxResidentBytes = max(r.MaxResidentBytes, record.ResidentBytes)
-	for _, database := range record.Databases {
-		r.OfferedRate += database.Assignment.Rate
-		if r.HedgeCount += database.HedgeCount; database.HasChangedEpoch {
-			r.ChangedEpochCount++
-		}
+		return errors.Join(
+			err, merged.printTables(command.OutOrStdout()), printJSON(&encoded, merged),
+			os.WriteFile(*jsonPath, encoded.Bytes(), 0o644), os.WriteFile(*plotPath, merged.drawTimeline(), 0o644))
 	}
 }
 
-// summarizeSeries omits the series without commits.
-func (r *run) summarizeSeries(firstSecond, endSecond int) map[string]bench.Summary {
-	summaries := map[string]bench.Summary{}
-	for name, timeline := range r.series {
-		if summary := timeline.Summarize(max(firstSecond, 0), endSecond, time.Duration(endSecond-firstSecond)*time.Second); summary.CommitCount > 0 {
-			summaries[name] = summary
+func (r *run) createReport(baselineRate float64) *report {
+	merged := &report{StartUnixSeconds: r.StartUnixSeconds, MachineProblems: r.listMachineProblems()}
+	merged.DatabaseCount, merged.DatabaseProblems = r.verifyDatabases()
+	merged.VerifiedCount = merged.DatabaseCount - len(merged.DatabaseProblems)
+	phaseCount := slices.MaxFunc(r.records, func(a, b *machineRecord) int { return a.EndedPhaseCount - b.EndedPhaseCount }).EndedPhaseCount
+	for _, record := range r.selectRecords(func(record *machineRecord) bool { return record.EndedPhaseCount < phaseCount }) {
+		merged.MachineProblems = append(merged.MachineProblems, fmt.Sprintf("machine %d has recorded %d of %d phases", record.Index, record.EndedPhaseCount, phaseCount))
+	}
+	for index, current := range r.Phases[:phaseCount] {
+		merged.Phases = append(merged.Phases, r.createPhaseReport(index, baselineRate))
+		for second := current.StartSecond; second < current.getEnd(); second++ {
+			merged.Timeline = append(merged.Timeline, r.summarizeLoad(window{second, second + 1}))
 		}
 	}
-	return summaries
+	return merged
 }
 
-// computeNodeRates uses the observations whose periods lie within the window, and omits constant counters.
-func (r *run) computeNodeRates(firstSecond, endSecond int) map[string]float64 {
-	rates, nodeSeconds := map[string]float64{}, 0.0
-	for _, o := range r.observations {
-		if end := o.Time.Sub(r.scenario.getTime(0)).Seconds(); end-o.Period.Seconds() < float64(firstSecond) || end > float64(endSecond) {
-			continue
-		}
-		nodeSeconds += float64(o.NodeCount) * o.Period.Seconds()
-		for name, increase := range o.Increases {
-			if increase != 0 {
-				rates[name] += float64(increase)
-			}
+func (r *run) createPhaseReport(index int, baselineRate float64) phaseReport {
+	current := &r.Phases[index]
+	during := window{current.getEventStart(), current.getEventEnd()}
+	p := phaseReport{Name: current.Event.Name, StartSecond: during.start, EndSecond: during.end, load: r.summarizeLoad(during), Results: r.evaluatePhase(index, baselineRate)}
+	p.Cost = bench.Report{Options: current.Load, Seconds: current.Load.Duration.Seconds(), Summary: p.Small.Summary, NodeCount: r.NodeCount}
+	var usage bench.Measurement
+	for _, record := range r.records {
+		own, records := &record.Phases[index].Usage, []*machineRecord{record}
+		usage.Processes, usage.Nodes, usage.Machines = append(usage.Processes, own.Processes...), append(usage.Nodes, own.Nodes...), append(usage.Machines, own.Machines...)
+		small := summarizeWindow(records, during, offeredSeries...)
+		p.Machines = append(p.Machines, machineReport{record.Index, computeMean(records, during, getBusyPercent), small})
+		if small.P99Milliseconds > p.Cost.WorstProcess.P99Milliseconds {
+			p.Cost.WorstProcess = bench.ProcessSummary{Index: record.Index - r.HostCount, Summary: small.Summary}
 		}
 	}
-	for name := range rates {
-		rates[name] /= nodeSeconds
-	}
-	return rates
+	p.Cost.AddUsage(&usage)
+	return p
 }
 
-// summarizeTakeover returns nil if no successor has committed.
-func (r *run) summarizeTakeover(timeline []map[string]bench.Summary) *takeoverReport {
-	s, result := &r.scenario, &takeoverReport{}
-	var commitSeconds []float64
-	offeredRate := 0.0
-	for _, record := range r.apps {
-		for _, database := range record.Databases {
-			if database.FirstCommitOffset == 0 {
-				continue
-			}
-			commitSeconds = append(commitSeconds, (database.FirstCommitOffset - s.FailureOffset).Seconds())
-			if result.BacklogSize += database.BacklogSize; database.Assignment.Workload == bench.WorkloadSmall {
-				offeredRate += database.Assignment.Rate
-			}
+// getMedianP99 returns the median over the processes that have committed.
+func (p *phaseReport) getMedianP99() float64 {
+	var values []float64
+	for _, own := range p.Machines {
+		if own.Small.CommitCount > 0 {
+			values = append(values, own.Small.P99Milliseconds)
 		}
 	}
-	if result.DatabaseCount = len(commitSeconds); result.DatabaseCount == 0 {
-		return nil
+	if slices.Sort(values); len(values) == 0 {
+		return 0
 	}
-	slices.Sort(commitSeconds)
-	result.FirstCommitSeconds, result.LastCommitSeconds = commitSeconds[0], slices.Max(commitSeconds)
-	result.MedianCommitSeconds = commitSeconds[len(commitSeconds)/2]
-	// The seconds before the last first commit do not count, since those commits are not on the schedule.
-	for second := int(s.FailureOffset.Seconds()+result.LastCommitSeconds) + 1; second < len(timeline); second++ {
-		if timeline[second][getSeriesName(roleSuccessor, series{Workload: bench.WorkloadSmall})].CommitsPerSecond >= fullRateFraction*offeredRate {
-			result.FullRateSeconds = float64(second+1) - s.FailureOffset.Seconds()
-			break
+	return values[len(values)/2]
+}
+
+func (r *report) printTables(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printRow := func(format string, arguments ...any) {
+		_, _ = fmt.Fprintf(table, format+"\n", arguments...) // Flush fails too.
+	}
+	printRow("Latencies are in ms from the scheduled start. A service time omits the wait for the database's earlier transactions.")
+	printRow("The processes' p99 is their median and their maximum.\n")
+	printRow("Phase\tSeconds\tCommits/s\tp50\tp99\tp99.9\tService p99\tProcesses' p99\tLarge p99\t300-page p50, p99\tStorage, app busy\tNode, client µs")
+	for _, p := range r.Phases {
+		printRow("%s\t%d-%d\t%.0f\t%.1f\t%.1f\t%.0f\t%.1f\t%.0f, %.0f\t%.0f\t%.0f, %.0f\t%.0f%%, %.0f%%\t%.0f, %.0f", p.Name, p.StartSecond, p.EndSecond, p.Small.CommitsPerSecond,
+			p.Small.P50Milliseconds, p.Small.P99Milliseconds, p.Small.P999Milliseconds, p.Small.ServiceP99Milliseconds, p.getMedianP99(), p.Cost.WorstProcess.P99Milliseconds, p.Large.P99Milliseconds,
+			p.Wide.P50Milliseconds, p.Wide.P99Milliseconds, p.StorageBusyPercent, p.AppBusyPercent, p.Cost.StorageCPUMicroseconds, p.Cost.ClientCPUMicroseconds)
+	}
+	printRow("\nPhase\tMeasure\tResult\tTarget\t")
+	for _, p := range r.Phases {
+		name := p.Name
+		for _, row := range p.Results {
+			printRow("%s\t%s\t%s\t%s\t%s", name, row.Measure, row.Value, row.Target, row.Verdict)
+			name = ""
 		}
 	}
-	return result
+	printRow("\n%d of %d databases are verified.", r.VerifiedCount, r.DatabaseCount)
+	for _, problems := range [][]string{r.MachineProblems, r.DatabaseProblems} {
+		for _, problem := range problems[:min(len(problems), maxPrintedProblemCount)] {
+			printRow("%s", problem)
+		}
+	}
+	return table.Flush()
 }

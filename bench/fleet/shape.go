@@ -60,7 +60,6 @@ type shapeFlags struct {
 func addShapeFlags(command *cobra.Command) *shapeFlags {
 	flags := command.Flags()
 	f := &shapeFlags{Flags: bench.AddFlags(flags), command: command, build: addBuildFlag(flags), nodeMemory: addNodeMemoryFlags(flags)}
-	flags.BoolVar(&f.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
 	flags.IntVar(&f.memoryBudgetMiB, "memory-budget-mib", 0, "memory_budget_mib of each client process (default Picket's)")
 	f.IsPoisson, flags.Lookup("poisson").DefValue = true, "true"
 	f.Prefix, f.Keeps, f.EndsOnTime = "shape", true, true
@@ -86,23 +85,24 @@ func (f *shapeFlags) listPhases(shape string) ([]bench.Options, error) {
 	return f.ListPhases()
 }
 
-// newRunner returns a runner with neither processes nor nodes.
+func (f *shapeFlags) newClientCommand(ctx context.Context) *exec.Cmd {
+	client := newChildCommand(ctx, filepath.Join(getOwnDirectory(), "fleet-host"))
+	if f.usesDriver {
+		client = newChildCommand(ctx, f.build.getPath("fleet"), "worker")
+	}
+	client.Stdout = nil
+	return client
+}
+
+// newRunner returns a runner without SampleNodes.
 func (f *shapeFlags) newRunner(ctx context.Context, phases []bench.Options, c *cluster) (*bench.Runner, error) {
 	for index := range phases {
 		phases[index].ConfigPath = c.getClientConfigPath()
 	}
 	return &bench.Runner{
-		Phases: phases,
-		NewWorkerCommand: func() *exec.Cmd {
-			worker := newChildCommand(ctx, filepath.Join(getOwnDirectory(), "fleet-host"))
-			if f.usesDriver {
-				worker = newChildCommand(ctx, f.build.getPath("fleet"), "worker")
-			}
-			worker.Stdout = nil
-			return worker
-		},
-		SampleNodes:    func(context.Context) []bench.NodeSample { return nil },
-		ReportProgress: func(step string) { f.command.PrintErrf("%5.1f s: %s\n", time.Since(c.creationTime).Seconds(), step) },
+		Phases:           phases,
+		NewWorkerCommand: func() *exec.Cmd { return f.newClientCommand(ctx) },
+		ReportProgress:   func(step string) { f.command.PrintErrf("%5.1f s: %s\n", time.Since(c.creationTime).Seconds(), step) },
 	}, c.setMemoryBudget(f.memoryBudgetMiB)
 }
 

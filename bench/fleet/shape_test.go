@@ -3,14 +3,11 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,43 +74,4 @@ func TestHostDetectsLostCommits(t *testing.T) {
 	reports, err := collectReports(t, fleetPath, "run lone --rows 100 --warmup 0s --duration 300ms")
 	require.Error(t, err)
 	require.Equal(t, []string{"1 databases are not verified"}, reports[0].Problems)
-}
-
-func TestMachinesMergeIntoOneReport(t *testing.T) {
-	t.Parallel()
-	fleetPath, configDirectory, outputDirectory := buildPrograms(t, harness.BuildExtension(t)), t.TempDir(), t.TempDir()
-	const hostCount, machineCount = 3, 5
-	harness.MustRunCommand(t, harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf("init --dir %s --picket %s/picket --nodes 3 --hosts %[3]s.1,%[3]s.2,%[3]s.3 --monitors %[3]s.1",
-		configDirectory, filepath.Dir(fleetPath), fmt.Sprintf("127.%d.%d", 1+rand.N(254), rand.N(256))))...))
-	startTime := time.Now().Add(20 * time.Second)
-	for index := range machineCount {
-		command := harness.NewCommand(t, fleetPath, strings.Fields(fmt.Sprintf(
-			"machine quarter --databases 4 --processes 2 --warmup 0s --duration 500ms --phase=--rate=0 --phase=--rate=50 --dir %s --output %s --start %d --index %d",
-			configDirectory, outputDirectory, startTime.Unix(), index))...)
-		command.Stderr = t.Output()
-		require.NoError(t, command.Start())
-		defer func() {
-			if index < hostCount {
-				require.NoError(t, command.Process.Signal(os.Interrupt))
-			}
-			require.NoError(t, command.Wait())
-		}()
-	}
-	harness.WaitUntil(t, time.Minute, func() error {
-		measurements, err := mergeMachines([]string{outputDirectory})
-		if err == nil && len(measurements[0].Machines) < machineCount {
-			return fmt.Errorf("%d machines have a record", len(measurements[0].Machines))
-		}
-		return err
-	})
-	reports, err := collectReports(t, fleetPath, "merge "+outputDirectory)
-	require.NoError(t, err)
-	require.Len(t, reports, 2)
-	require.Equal(t, []int{4, hostCount}, []int{reports[1].VerifiedCount, len(reports[1].RecordShares)})
-	require.Positive(t, min(reports[0].MachineCounters["storage"]["cpu_us"], reports[0].MachineCounters["client"]["cpu_us"]))
-
-	require.NoError(t, os.Remove(filepath.Join(outputDirectory, fmt.Sprint(hostCount, machineRecordSuffix))))
-	reports, err = collectReports(t, fleetPath, "merge "+outputDirectory)
-	require.Error(t, err)
-	require.Contains(t, reports[0].Problems, "1 processes have no result")
 }

@@ -1,6 +1,7 @@
 // One database's connection, transactions and expected content.
 #include <inttypes.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "host.h"
@@ -22,16 +23,16 @@ static uint64_t draw_bits(database *d) { return mix_bits(d->random_state += 0x9e
 // Returns a value in [0, 1).
 double draw_fraction(database *d) { return (draw_bits(d) >> 11) * 0x1p-53; }
 
-static int64_t draw_key(database *d) {
-    if (settings.key_weights == NULL) {
-        return draw_bits(d) % settings.key_count;
+static int64_t draw_key(database *d, const double *key_weights) {
+    if (key_weights == NULL) {
+        return draw_bits(d) % d->key_count;
     }
-    double weight = draw_fraction(d) * settings.key_weights[settings.key_count - 1];
+    double weight = draw_fraction(d) * key_weights[d->key_count - 1];
     int64_t rank = 0;
-    for (int count = settings.key_count; count > 1; count -= count / 2) {
-        rank += settings.key_weights[rank + count / 2 - 1] < weight ? count / 2 : 0;
+    for (int count = d->key_count; count > 1; count -= count / 2) {
+        rank += key_weights[rank + count / 2 - 1] < weight ? count / 2 : 0;
     }
-    return rank * permutation_prime % settings.key_count;
+    return rank * permutation_prime % d->key_count;
 }
 
 // The result has 31 bits, because SQLite's sum fails on overflow.
@@ -85,7 +86,7 @@ static bool expect_text(database *d, const char *query, const char *expected) {
 static bool query_totals(database *d, totals *result) {
     sqlite3_stmt *statement;
     sqlite3_create_function(d->connection, "hash", 1, SQLITE_UTF8, NULL, hash_value, NULL, NULL);
-    bool has_row = query_row(d, settings.totals_query, &statement);
+    bool has_row = query_row(d, d->totals_query, &statement);
     for (int column = 0; has_row && column < TOTAL_COUNT; column++) {
         result->values[column] = sqlite3_column_int64(statement, column);
     }
@@ -93,34 +94,101 @@ static bool query_totals(database *d, totals *result) {
     return has_row;
 }
 
-static void close_connection(database *d) {
+bool close_database(database *d, const task *t) {
     while (d->statement_count > 0) {
         sqlite3_finalize(d->statements[--d->statement_count]);
     }
     sqlite3_close(d->connection);
     d->connection = NULL;
+    d->is_usable = false;
+    return true;
 }
 
 static bool reopen_connection(database *d) {
-    close_connection(d);
+    close_database(d, NULL);
     int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX;
     return check_code(d, "open", sqlite3_open_v2(d->uri, &d->connection, flags, NULL), SQLITE_OK) &&
-           execute_script(d, settings.connection_script);
+           execute_script(d, d->connection_script);
 }
 
-bool set_journal_mode(database *d) {
+static bool apply_journal_mode(database *d) {
     char query[64];
-    snprintf(query, sizeof query, "PRAGMA journal_mode = %s", settings.journal_mode);
-    return !d->has_failed && expect_text(d, query, settings.journal_mode);
+    snprintf(query, sizeof query, "PRAGMA journal_mode = %s", d->journal_mode);
+    return d->journal_mode[0] == '\0' || expect_text(d, query, d->journal_mode);
+}
+
+bool change_journal_mode(database *d, const task *t) {
+    snprintf(d->journal_mode, sizeof d->journal_mode, "%s", t->text);
+    return !d->is_usable || apply_journal_mode(d);
+}
+
+// Returns the number after label in the result of PRAGMA picket_status, or -1.
+int64_t read_status_field(database *d, const char *label) {
+    sqlite3_stmt *statement;
+    const char *field = query_row(d, "PRAGMA picket_status", &statement)
+                            ? strstr((const char *)sqlite3_column_text(statement, 0), label)
+                            : NULL;
+    int64_t value = field == NULL ? -1 : atoll(field + strlen(label));
+    sqlite3_finalize(statement);
+    return value;
+}
+
+// The first call notes what earlier owners have left. A later one finds the outcome of a commit
+// that has failed.
+static bool update_commit_count(database *d) {
+    sqlite3_stmt *statement;
+    bool has_row = query_row(d, d->count_query, &statement);
+    ledger *l = d->ledger;
+    int64_t count = has_row ? sqlite3_column_int64(statement, 0) - l->inherited_count : 0;
+    sqlite3_finalize(statement);
+    if (!has_row) {
+        return false;
+    }
+    if (l->open_time == 0) {
+        l->inherited_count = count;
+        l->open_time = read_time();
+    } else if (count == l->attempted.values[COMMIT_COUNT]) {
+        l->acknowledged = l->attempted;
+    } else if (count == l->acknowledged.values[COMMIT_COUNT]) {
+        l->attempted = l->acknowledged;
+    } else {
+        fprintf(stderr, "%s: found %" PRId64 " commits since the open, expected %" PRId64 "\n",
+                d->uri, count, l->acknowledged.values[COMMIT_COUNT]);
+        l->has_mismatch = true;
+    }
+    return d->is_usable = !l->has_mismatch;
+}
+
+// After an error it keeps the connection unless that has failed for good, as a pool does.
+bool open_database(database *d, const task *t) {
+    if (d->is_usable) {
+        return true;
+    }
+    if (d->ledger->open_time != 0 && d->connection != NULL) {
+        if ((sqlite3_get_autocommit(d->connection) || execute_script(d, "ROLLBACK")) &&
+            expect_text(d, "PRAGMA picket_check_connection", "ok")) {
+            return update_commit_count(d);
+        }
+        d->ledger->reopen_count++;
+    }
+    if (!reopen_connection(d) || !apply_journal_mode(d) || !update_commit_count(d)) {
+        close_database(d, t);
+        return false;
+    }
+    d->ledger->backlog_size = read_status_field(d, "\"backlog_bytes\":");
+    return true;
+}
+
+bool execute_text(database *d, const task *t) {
+    return open_database(d, t) && execute_script(d, t->text);
 }
 
 // The close keeps the checkpoint of the rows out of the measurement, and the query fills the
 // caches. Thousands of databases that fill at once can overload the cluster, hence the attempts.
-bool fill_database(database *d) {
+bool fill_database(database *d, const task *t) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        if (reopen_connection(d) && execute_script(d, settings.fill_script) &&
-            reopen_connection(d) && query_totals(d, &d->acknowledged)) {
-            d->attempted = d->acknowledged;
+        if (reopen_connection(d) && execute_script(d, d->fill_script) && reopen_connection(d) &&
+            query_totals(d, &d->ledger->initial) && update_commit_count(d)) {
             return true;
         }
     }
@@ -128,7 +196,7 @@ bool fill_database(database *d) {
 }
 
 static bool prepare_statements(database *d) {
-    for (const char *text = settings.transaction_script; text[0] != '\0';) {
+    for (const char *text = d->transaction_script; text[0] != '\0';) {
         int code = d->statement_count == MAX_STATEMENT_COUNT
                        ? SQLITE_TOOBIG
                        : sqlite3_prepare_v2(d->connection, text, -1,
@@ -152,16 +220,16 @@ static bool execute_statement(database *d, sqlite3_stmt *statement) {
     return is_done;
 }
 
-bool run_transaction(database *d) {
-    if ((settings.reopens && !(reopen_connection(d) && set_journal_mode(d))) ||
+bool run_transaction(database *d, const task *t) {
+    if ((d->reopens && !(d->is_usable = reopen_connection(d) && apply_journal_mode(d))) ||
         (d->statement_count == 0 && !prepare_statements(d)) ||
-        !execute_script(d, settings.eviction_script)) {
+        !execute_script(d, d->eviction_script)) {
         return false;
     }
-    int64_t key = draw_key(d);
+    int64_t key = draw_key(d, t->key_weights);
     if (sqlite3_column_count(d->statements[0]) == 0) {
-        d->attempted.values[COMMIT_COUNT]++;
-        d->attempted.values[KEY_SUM] += key;
+        d->ledger->attempted.values[COMMIT_COUNT]++;
+        d->ledger->attempted.values[KEY_SUM] += key;
     }
     for (int index = 0; index < d->statement_count; index++) {
         sqlite3_stmt *statement = d->statements[index];
@@ -174,32 +242,26 @@ bool run_transaction(database *d) {
             for (int offset = 0; offset < PAYLOAD_SIZE; offset++) {
                 payload[offset] = 'a' + draw_bits(d) % 26;
             }
-            d->attempted.values[PAYLOAD_HASH_SUM] += hash_bytes(payload, PAYLOAD_SIZE);
+            d->ledger->attempted.values[PAYLOAD_HASH_SUM] += hash_bytes(payload, PAYLOAD_SIZE);
             sqlite3_bind_text(statement, 2, (char *)payload, PAYLOAD_SIZE, SQLITE_TRANSIENT);
         }
         if (!execute_statement(d, statement)) {
             return false;
         }
     }
-    d->acknowledged = d->attempted;
+    d->ledger->acknowledged = d->ledger->attempted;
     return true;
 }
 
-bool verify_database(database *d) {
+bool scan_database(database *d, const task *t) {
     // A small page cache would cost a node read for each index entry.
     const char *cache_script = "PRAGMA picket_drop_cache; PRAGMA cache_size = -131072";
-    totals actual = {0};
-    bool is_intact = false;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !is_intact; attempt++) {
-        is_intact = reopen_connection(d) && execute_script(d, cache_script) &&
-                    query_totals(d, &actual) && expect_text(d, "PRAGMA integrity_check", "ok");
+    d->ledger->is_scanned = false;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !d->ledger->is_scanned; attempt++) {
+        d->ledger->is_scanned = reopen_connection(d) && execute_script(d, cache_script) &&
+                                query_totals(d, &d->ledger->content) &&
+                                expect_text(d, "PRAGMA integrity_check", "ok");
     }
-    close_connection(d);
-    d->is_verified = is_intact && (memcmp(&actual, &d->acknowledged, sizeof actual) == 0 ||
-                                   memcmp(&actual, &d->attempted, sizeof actual) == 0);
-    for (int column = 0; is_intact && !d->is_verified && column < TOTAL_COUNT; column++) {
-        fprintf(stderr, "%s: total %d is %" PRId64 ", expected %" PRId64 "\n", d->uri, column,
-                actual.values[column], d->acknowledged.values[column]);
-    }
-    return d->is_verified;
+    close_database(d, t);
+    return d->ledger->is_scanned;
 }

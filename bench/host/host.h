@@ -4,12 +4,15 @@
 #ifndef PICKET_BENCH_HOST_H
 #define PICKET_BENCH_HOST_H
 
+#include <pthread.h>
 #include <sqlite3.h>
+#include <stdatomic.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <sys/queue.h>
 
-enum { MAX_STATEMENT_COUNT = 8, WORD_CAPACITY = 16 };
+enum { MAX_STATEMENT_COUNT = 8, FAILURE_LATENCY = -1 };
 
 // The columns of totals_query.
 enum { COMMIT_COUNT, KEY_SUM, PAYLOAD_HASH_SUM, INVARIANT, TOTAL_COUNT };
@@ -18,53 +21,82 @@ typedef struct {
     int64_t values[TOTAL_COUNT];
 } totals;
 
-// Times are in nanoseconds. end_offset counts from the start of the measurement.
+// One database's entry in the memory that the parent process shares, so that it survives SIGKILL.
+// Ledger in internal/admin/bench has the same layout, and describes the fields.
 typedef struct {
-    int64_t end_offset, latency;
+    _Atomic int64_t completed_task_count;
+    totals initial, acknowledged, attempted, content;
+    int64_t inherited_count, open_time, first_commit_time, backlog_size, log_group;
+    int64_t error_count, reopen_count;
+    bool is_scanned, has_mismatch;
+} __attribute__((aligned(256))) ledger;
+
+// All times are in nanoseconds, and points in time count from the Unix epoch.
+typedef struct {
+    int64_t end_time, latency, service_time;
 } sample;
 
 typedef struct {
-    const char *uri;
+    sample *values;
+    int64_t count, capacity;
+} sample_list;
+
+typedef struct database database;
+
+typedef struct task {
+    STAILQ_ENTRY(task) link;
+    bool (*run)(database *, const struct task *);
+    bool needs_slot;
+    char *text;
+
+    // The remaining fields describe a load.
+    int64_t start_time, measurement_start, end_time;
+    double rate; // 0 for a closed loop.
+    bool is_poisson;
+    const double *key_weights; // Cumulative, by rank. NULL for uniform keys.
+} task;
+
+struct database {
+    // transaction_script has a key as parameter 1, and a payload as parameter 2.
+    const char *uri, *connection_script, *fill_script, *eviction_script, *transaction_script,
+        *totals_query, *count_query;
+    int key_count;
+    bool reopens;
+    ledger *ledger;
+
     sqlite3 *connection;
     sqlite3_stmt *statements[MAX_STATEMENT_COUNT];
     int statement_count;
+    char journal_mode[16];
     uint64_t random_state;
-    double rate; // 0 for a closed loop.
-    // attempted differs from acknowledged by a transaction that has failed.
-    totals acknowledged, attempted;
-    bool has_failed, is_verified;
-    sample *samples;
-    size_t sample_count, sample_capacity;
-} __attribute__((aligned(64))) database;
+    bool is_usable; // False before the first open, and after an error.
+    atomic_bool is_log_group_requested;
 
-typedef struct {
-    int key_count;
-    bool reopens;
-    // transaction_script has a key as parameter 1, and a payload as parameter 2.
-    const char *connection_script, *fill_script, *eviction_script, *transaction_script,
-        *totals_query;
-
-    char journal_mode[WORD_CAPACITY];
-    double *key_weights; // Cumulative, by rank. NULL for uniform keys.
-    bool is_poisson;
-    int64_t load_start, measurement_start, measurement_end; // On CLOCK_MONOTONIC.
-} host_settings;
-
-extern host_settings settings;
+    pthread_mutex_t mutex; // Guards the remaining fields.
+    pthread_cond_t has_task;
+    STAILQ_HEAD(, task) tasks;
+    sample_list samples;
+} __attribute__((aligned(64)));
 
 // main.c
 void *require_memory(void *memory);
 
 // database.c. A function that returns false has printed the reason.
-bool fill_database(database *d);
-bool set_journal_mode(database *d);
-bool run_transaction(database *d);
-bool verify_database(database *d);
+bool fill_database(database *d, const task *t);
+bool open_database(database *d, const task *t);
+bool close_database(database *d, const task *t);
+bool change_journal_mode(database *d, const task *t);
+bool execute_text(database *d, const task *t);
+bool scan_database(database *d, const task *t);
+bool run_transaction(database *d, const task *t);
+int64_t read_status_field(database *d, const char *label);
 double draw_fraction(database *d);
 
 // load.c
 int64_t read_clock(int clock_id);
-void sleep_until(int64_t deadline);
-bool generate_load(database *d);
+void initialize_time(void);
+int64_t read_time(void);
+void record_failure(database *d);
+bool generate_load(database *d, const task *t);
 
 #endif

@@ -15,56 +15,98 @@ int64_t read_clock(int clock_id) {
     return now.tv_sec * nanoseconds_per_second + now.tv_nsec;
 }
 
-void sleep_until(int64_t deadline) {
+static int64_t monotonic_epoch;
+
+void initialize_time(void) {
+    monotonic_epoch = read_clock(CLOCK_REALTIME) - read_clock(CLOCK_MONOTONIC);
+}
+
+// Returns a Unix time that ignores later steps of the system's clock.
+int64_t read_time(void) { return monotonic_epoch + read_clock(CLOCK_MONOTONIC); }
+
+static void sleep_until(int64_t deadline) {
+    deadline -= monotonic_epoch;
     struct timespec time = {deadline / nanoseconds_per_second, deadline % nanoseconds_per_second};
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) == EINTR) {
     }
 }
 
 static void add_sample(database *d, sample value) {
-    if (d->sample_count == d->sample_capacity) {
-        d->sample_capacity = d->sample_capacity == 0 ? 1024 : 2 * d->sample_capacity;
-        d->samples = require_memory(realloc(d->samples, d->sample_capacity * sizeof value));
+    pthread_mutex_lock(&d->mutex);
+    sample_list *list = &d->samples;
+    if (list->count == list->capacity) {
+        list->capacity = list->capacity == 0 ? 128 : 2 * list->capacity;
+        list->values = require_memory(realloc(list->values, list->capacity * sizeof value));
     }
-    d->samples[d->sample_count++] = value;
+    list->values[list->count++] = value;
+    pthread_mutex_unlock(&d->mutex);
+}
+
+void record_failure(database *d) {
+    d->is_usable = false;
+    d->ledger->error_count++;
+    add_sample(d, (sample){read_time(), FAILURE_LATENCY, 0});
 }
 
 // Returns the time to the next arrival, in mean periods.
-static double draw_period_count(database *d, bool is_first) {
-    if (settings.is_poisson) {
+static double draw_period_count(database *d, const task *t, bool is_first) {
+    if (t->is_poisson) {
         return -log1p(-draw_fraction(d));
     }
     return is_first ? draw_fraction(d) : 1;
 }
 
 // Samples the transactions that start within the measurement. Latency counts from the scheduled
-// start.
-bool generate_load(database *d) {
+// start, and the schedule from the later of start_time and the first open.
+bool generate_load(database *d, const task *t) {
+    const int64_t retry_delay = nanoseconds_per_second / 5;
     prctl(PR_SET_TIMERSLACK, 1); // The default would add up to 50 us to each latency.
-    sleep_until(settings.load_start);
+    sleep_until(t->start_time);
     double period_count = 0;
-    for (int64_t now = read_clock(CLOCK_MONOTONIC); !d->has_failed;) {
+    ledger *l = d->ledger;
+    for (int64_t now = read_time(); now < t->end_time && !l->has_mismatch;) {
+        if (!d->is_usable) {
+            sleep_until(now + retry_delay);
+            if (!open_database(d, t)) {
+                record_failure(d);
+            }
+            now = read_time();
+            continue;
+        }
         int64_t scheduled_start = now;
-        if (d->rate > 0) {
-            period_count += draw_period_count(d, period_count == 0);
-            scheduled_start =
-                settings.load_start + (int64_t)fmin(period_count / d->rate * nanoseconds_per_second,
-                                                    settings.measurement_end);
+        if (t->rate > 0) {
+            period_count += draw_period_count(d, t, period_count == 0);
+            scheduled_start = (l->open_time > t->start_time ? l->open_time : t->start_time) +
+                              (int64_t)fmin(period_count / t->rate * nanoseconds_per_second,
+                                            t->end_time - t->start_time);
+            // The time to the first commit must not include the wait for an arrival.
+            if (l->first_commit_time == 0 && l->open_time > t->start_time) {
+                scheduled_start = now;
+            }
         }
         int64_t start = scheduled_start > now ? scheduled_start : now;
-        if (start >= settings.measurement_end) {
-            return true;
+        if (start >= t->end_time) {
+            break;
         }
         if (start > now) {
             sleep_until(start);
         }
-        if (!run_transaction(d)) {
-            break;
+        bool is_committed = run_transaction(d, t);
+        now = read_time();
+        if (!is_committed) {
+            record_failure(d);
+            continue;
         }
-        now = read_clock(CLOCK_MONOTONIC);
-        if (start >= settings.measurement_start) {
-            add_sample(d, (sample){now - settings.measurement_start, now - scheduled_start});
+        if (l->first_commit_time == 0) {
+            l->first_commit_time = now;
+        }
+        if (start >= t->measurement_start) {
+            add_sample(d, (sample){now, now - scheduled_start, now - start});
+        }
+        if (d->is_log_group_requested) {
+            d->is_log_group_requested = false;
+            l->log_group = read_status_field(d, "\"log_group\":");
         }
     }
-    return false;
+    return true;
 }

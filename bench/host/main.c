@@ -1,36 +1,36 @@
-// Reads steps from standard input, and runs each on all databases:
+// Reads commands from standard input. A zero byte ends each field.
 //
-//   fill
-//   configure JOURNAL_MODE KEY_SKEW IS_POISSON RATE...   with one rate for each database
-//   load UNIX_START WARMUP DURATION                      in nanoseconds
-//   verify
+//   add SEED KEY_COUNT REOPENS URI CONNECTION_SCRIPT FILL_SCRIPT EVICTION_SCRIPT
+//       TRANSACTION_SCRIPT TOTALS_QUERY COUNT_QUERY
+//   collect
 //
-// After each step it writes a reply and its samples to standard output, in the machine's byte
-// order.
-#include <inttypes.h>
+// "add" starts the thread of the next database. "collect" writes the process's CPU time and context
+// switches to standard output, and then each database's sample count and new samples, in the
+// machine's byte order. The other commands queue a task for the database with INDEX:
+//
+//   fill|open|close|scan INDEX
+//   journal INDEX MODE
+//   execute INDEX SCRIPT
+//   load INDEX START MEASUREMENT_START END RATE IS_POISSON KEY_SKEW
+//
+// File descriptor 3 holds the ledgers.
 #include <math.h>
-#include <pthread.h>
 #include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "host.h"
 
-enum { FIRST_URI_ARGUMENT = 10, SET_UP_CONCURRENCY = 16 };
+enum { LEDGER_DESCRIPTOR = 3, SET_UP_CONCURRENCY = 16 };
 
-typedef struct {
-    int64_t failed_count, verified_count, cpu_time, context_switch_count, sample_count;
-} reply;
-
-host_settings settings;
-
-static database *databases;
-static int database_count;
-static bool (*current_step)(database *);
-static pthread_barrier_t step_barrier; // At the start and at the end of each step.
+static database **databases;
+static ledger *ledgers;
+static int database_count, database_capacity;
 static sem_t set_up_slots;
 
 static void require_condition(bool condition, const char *message) {
@@ -45,96 +45,154 @@ void *require_memory(void *memory) {
     return memory;
 }
 
-// A thread lasts for all steps, because its first call into Go is slow, the more so among many.
+// The result is valid until the next call. The end of the input ends the process.
+static const char *read_field(void) {
+    static char *field;
+    static size_t capacity;
+    if (getdelim(&field, &capacity, '\0', stdin) < 0) {
+        exit(0);
+    }
+    return field;
+}
+
+static char *read_text(void) { return require_memory(strdup(read_field())); }
+
+static bool read_boolean(void) { return strcmp(read_field(), "true") == 0; }
+
+// A thread lasts for all tasks, because its first call into Go is slow, the more so among many.
 static void *run_thread(void *argument) {
-    database *d = argument;
-    for (;;) {
-        pthread_barrier_wait(&step_barrier);
-        bool needs_slot = current_step != generate_load;
-        while (needs_slot && sem_wait(&set_up_slots) != 0) {
+    for (database *d = argument;; d->ledger->completed_task_count++) {
+        pthread_mutex_lock(&d->mutex);
+        while (STAILQ_EMPTY(&d->tasks)) {
+            pthread_cond_wait(&d->has_task, &d->mutex);
         }
-        d->has_failed |= !current_step(d);
-        if (needs_slot) {
+        task *t = STAILQ_FIRST(&d->tasks);
+        STAILQ_REMOVE_HEAD(&d->tasks, link);
+        pthread_mutex_unlock(&d->mutex);
+        while (t->needs_slot && sem_wait(&set_up_slots) != 0) {
+        }
+        if (!t->run(d, t)) {
+            record_failure(d);
+        }
+        if (t->needs_slot) {
             sem_post(&set_up_slots);
         }
-        pthread_barrier_wait(&step_barrier);
+        free(t->text);
+        free(t);
     }
     return NULL;
 }
 
-static void start_threads(void) {
-    pthread_barrier_init(&step_barrier, NULL, database_count + 1);
-    sem_init(&set_up_slots, false, SET_UP_CONCURRENCY);
-    for (database *d = databases; d < databases + database_count; d++) {
-        pthread_t thread;
-        require_condition(pthread_create(&thread, NULL, run_thread, d) == 0,
-                          "cannot create a thread");
-    }
+static void add_database(void) {
+    require_condition(database_count < database_capacity, "too many databases for the ledgers");
+    database *d = require_memory(aligned_alloc(_Alignof(database), sizeof *d));
+    *d = (database){.ledger = &ledgers[database_count],
+                    .mutex = PTHREAD_MUTEX_INITIALIZER,
+                    .has_task = PTHREAD_COND_INITIALIZER};
+    STAILQ_INIT(&d->tasks);
+    d->random_state = strtoull(read_field(), NULL, 10);
+    d->key_count = atoi(read_field());
+    require_condition(d->key_count > 0, "expected a positive KEY_COUNT");
+    d->reopens = read_boolean();
+    d->uri = read_text();
+    d->connection_script = read_text();
+    d->fill_script = read_text();
+    d->eviction_script = read_text();
+    d->transaction_script = read_text();
+    d->totals_query = read_text();
+    d->count_query = read_text();
+    databases[database_count++] = d;
+    pthread_t thread;
+    require_condition(pthread_create(&thread, NULL, run_thread, d) == 0, "cannot create a thread");
 }
 
-// Adds the resource usage of the process at time, multiplied by sign, to result.
-static void add_usage(reply *result, int64_t time, int sign) {
-    sleep_until(time);
+// Databases with equal arguments share the result.
+static const double *get_key_weights(int key_count, double key_skew) {
+    static struct distribution {
+        struct distribution *next;
+        int key_count;
+        double key_skew, weights[];
+    } * distributions;
+    if (key_skew == 0) {
+        return NULL;
+    }
+    for (struct distribution *known = distributions; known != NULL; known = known->next) {
+        if (known->key_count == key_count && known->key_skew == key_skew) {
+            return known->weights;
+        }
+    }
+    struct distribution *added = require_memory(malloc(sizeof *added + key_count * sizeof(double)));
+    *added = (struct distribution){distributions, key_count, key_skew};
+    distributions = added;
+    double weight = 0;
+    for (int rank = 0; rank < key_count; rank++) {
+        weight += pow(rank + 1, -key_skew);
+        added->weights[rank] = weight;
+    }
+    return added->weights;
+}
+
+static task find_task(const char *name) {
+    static const struct {
+        const char *name;
+        task value;
+    } kinds[] = {
+        {"fill", {.run = fill_database, .needs_slot = true}},
+        {"open", {.run = open_database}},
+        {"close", {.run = close_database, .needs_slot = true}},
+        {"scan", {.run = scan_database, .needs_slot = true}},
+        {"journal", {.run = change_journal_mode}},
+        {"execute", {.run = execute_text}},
+        {"load", {.run = generate_load}},
+    };
+    size_t index = 0;
+    while (strcmp(kinds[index].name, name) != 0) {
+        require_condition(++index < sizeof kinds / sizeof *kinds, "unknown command");
+    }
+    return kinds[index].value;
+}
+
+static void queue_task(const char *name) {
+    task *t = require_memory(malloc(sizeof *t));
+    *t = find_task(name);
+    int index = atoi(read_field());
+    require_condition(index >= 0 && index < database_count, "expected the INDEX of a database");
+    database *d = databases[index];
+    if (t->run == change_journal_mode || t->run == execute_text) {
+        t->text = read_text();
+    } else if (t->run == generate_load) {
+        t->start_time = atoll(read_field());
+        t->measurement_start = atoll(read_field());
+        t->end_time = atoll(read_field());
+        t->rate = atof(read_field());
+        t->is_poisson = read_boolean();
+        t->key_weights = get_key_weights(d->key_count, atof(read_field()));
+    }
+    pthread_mutex_lock(&d->mutex);
+    STAILQ_INSERT_TAIL(&d->tasks, t, link);
+    pthread_cond_signal(&d->has_task);
+    pthread_mutex_unlock(&d->mutex);
+}
+
+static void write_samples(void) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
-    result->cpu_time += sign * read_clock(CLOCK_PROCESS_CPUTIME_ID);
-    result->context_switch_count += sign * (usage.ru_nvcsw + usage.ru_nivcsw);
-}
-
-static void write_reply(reply result) {
-    for (database *d = databases; d < databases + database_count; d++) {
-        result.failed_count += d->has_failed;
-        result.verified_count += d->is_verified;
-        result.sample_count += d->sample_count;
-    }
-    fwrite(&result, sizeof result, 1, stdout);
-    for (database *d = databases; d < databases + database_count; d++) {
-        if (d->sample_count > 0) {
-            fwrite(d->samples, sizeof(sample), d->sample_count, stdout);
+    int64_t header[] = {read_clock(CLOCK_PROCESS_CPUTIME_ID), usage.ru_nvcsw + usage.ru_nivcsw};
+    fwrite(header, sizeof header, 1, stdout);
+    for (int index = 0; index < database_count; index++) {
+        database *d = databases[index];
+        d->is_log_group_requested = index == 0; // The busy databases of a process share a group.
+        pthread_mutex_lock(&d->mutex);
+        sample_list list = d->samples;
+        d->samples = (sample_list){0};
+        pthread_mutex_unlock(&d->mutex);
+        fwrite(&list.count, sizeof list.count, 1, stdout);
+        if (list.count > 0) {
+            fwrite(list.values, sizeof(sample), list.count, stdout);
         }
-        d->sample_count = 0;
+        free(list.values);
     }
     require_condition(fflush(stdout) == 0, "cannot write to standard output");
-}
-
-static void run_step(bool (*step)(database *)) {
-    current_step = step;
-    pthread_barrier_wait(&step_barrier);
-    reply result = {0};
-    if (step == generate_load) {
-        add_usage(&result, settings.measurement_start, -1);
-        add_usage(&result, settings.measurement_end, 1);
-    }
-    pthread_barrier_wait(&step_barrier);
-    write_reply(result);
-}
-
-static void read_configuration(void) {
-    double key_skew, weight = 0;
-    char is_poisson[WORD_CAPACITY];
-    require_condition(scanf("%15s %lf %15s", settings.journal_mode, &key_skew, is_poisson) == 3,
-                      "expected JOURNAL_MODE KEY_SKEW IS_POISSON");
-    settings.is_poisson = strcmp(is_poisson, "true") == 0;
-    for (int index = 0; index < database_count; index++) {
-        require_condition(scanf("%lf", &databases[index].rate) == 1,
-                          "expected a RATE for each database");
-    }
-    free(settings.key_weights);
-    settings.key_weights =
-        key_skew > 0 ? require_memory(calloc(settings.key_count, sizeof(double))) : NULL;
-    for (int rank = 0; key_skew > 0 && rank < settings.key_count; rank++) {
-        weight += pow(rank + 1, -key_skew);
-        settings.key_weights[rank] = weight;
-    }
-}
-
-static void read_times(void) {
-    int64_t start, warmup, duration;
-    require_condition(scanf("%" SCNd64 "%" SCNd64 "%" SCNd64, &start, &warmup, &duration) == 3,
-                      "expected UNIX_START WARMUP DURATION");
-    settings.load_start = start - read_clock(CLOCK_REALTIME) + read_clock(CLOCK_MONOTONIC);
-    settings.measurement_start = settings.load_start + warmup;
-    settings.measurement_end = settings.measurement_start + duration;
 }
 
 static void print_log_message(void *unused, int code, const char *message) {
@@ -156,43 +214,24 @@ static void load_extension(const char *path) {
 }
 
 int main(int argument_count, char **arguments) {
-    require_condition(argument_count > FIRST_URI_ARGUMENT,
-                      "expected EXTENSION SEED KEY_COUNT REOPENS CONNECTION_SCRIPT FILL_SCRIPT "
-                      "EVICTION_SCRIPT TRANSACTION_SCRIPT TOTALS_QUERY URI...");
+    off_t ledgers_size = lseek(LEDGER_DESCRIPTOR, 0, SEEK_END);
+    require_condition(argument_count == 2 && ledgers_size > 0,
+                      "expected the argument EXTENSION, and the ledgers as file descriptor 3");
+    ledgers = mmap(NULL, ledgers_size, PROT_READ | PROT_WRITE, MAP_SHARED, LEDGER_DESCRIPTOR, 0);
+    require_condition(ledgers != MAP_FAILED, "cannot map the ledgers");
+    database_capacity = ledgers_size / sizeof(ledger);
+    databases = require_memory(calloc(database_capacity, sizeof *databases));
+    sem_init(&set_up_slots, false, SET_UP_CONCURRENCY);
+    initialize_time();
     load_extension(arguments[1]);
-    settings = (host_settings){
-        .key_count = atoi(arguments[3]),
-        .reopens = strcmp(arguments[4], "true") == 0,
-        .connection_script = arguments[5],
-        .fill_script = arguments[6],
-        .eviction_script = arguments[7],
-        .transaction_script = arguments[8],
-        .totals_query = arguments[9],
-    };
-    require_condition(settings.key_count > 0, "expected a positive KEY_COUNT");
-    database_count = argument_count - FIRST_URI_ARGUMENT;
-    databases =
-        require_memory(aligned_alloc(_Alignof(database), database_count * sizeof *databases));
-    for (int index = 0; index < database_count; index++) {
-        databases[index] =
-            (database){.uri = arguments[FIRST_URI_ARGUMENT + index],
-                       .random_state = (strtoull(arguments[2], NULL, 10) << 24) + index};
-    }
-    start_threads();
-    for (char step[WORD_CAPACITY]; scanf("%15s", step) == 1;) {
-        if (strcmp(step, "fill") == 0) {
-            run_step(fill_database);
-        } else if (strcmp(step, "configure") == 0) {
-            read_configuration();
-            run_step(set_journal_mode);
-        } else if (strcmp(step, "load") == 0) {
-            read_times();
-            run_step(generate_load);
+    for (;;) {
+        const char *command = read_field();
+        if (strcmp(command, "add") == 0) {
+            add_database();
+        } else if (strcmp(command, "collect") == 0) {
+            write_samples();
         } else {
-            require_condition(strcmp(step, "verify") == 0,
-                              "expected fill, configure, load or verify");
-            run_step(verify_database);
+            queue_task(command);
         }
     }
-    return 0;
 }

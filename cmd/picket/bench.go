@@ -70,7 +70,7 @@ func runBench(command *cobra.Command, options *bench.Flags, printsJSON bool) err
 		return err
 	}
 	runner := bench.Runner{
-		Phases: phases, EndProcess: phases[0].ProcessCount,
+		Phases: phases,
 		NewWorkerCommand: func() *exec.Cmd {
 			worker := exec.Command(executablePath, "bench", "worker")
 			worker.Stderr = os.Stderr

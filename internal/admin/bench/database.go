@@ -36,7 +36,7 @@ type Database struct {
 
 // NewDatabase returns the database with index under options.Prefix. It is not open yet.
 func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
-	name := options.getDatabaseName(index)
+	name := options.GetDatabaseName(index)
 	dataSourceName := "file:" + url.PathEscape(name)
 	if options.ConfigPath != "" {
 		dataSourceName += "?config=" + url.PathEscape(options.ConfigPath)

@@ -1,25 +1,24 @@
 package bench
 
 import (
-	"bufio"
-	"encoding/binary"
+	"cmp"
+	"context"
 	"fmt"
-	"io"
 	"net/url"
+	"os"
 	"strings"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
 
-// hostProtocol exchanges requests and responses with bench/host, whose main.c describes the protocol.
-type hostProtocol struct {
-	input  io.Writer
-	output *bufio.Reader
+// FormatURI returns the URI with which a Host opens the database with index.
+func (o *Options) FormatURI(index int) string {
+	return fmt.Sprintf("file:%s?vfs=picket&config=%s", url.PathEscape(o.GetDatabaseName(index)), url.PathEscape(o.ConfigPath))
 }
 
-// hostReply precedes SampleCount pairs of an end offset and a latency.
-type hostReply struct{ FailedCount, VerifiedCount, CPUNanoseconds, ContextSwitchCount, SampleCount int64 }
-
-func listHostArguments(options *Options, processIndex int) []string {
+// listDatabaseFields returns the fields of the host's command "add".
+func listDatabaseFields(options *Options, uri string, seed uint64) []any {
 	transaction := []statementID{beginTransaction, insertEvent, updateAccount, commitTransaction}
 	switch options.Workload {
 	case WorkloadIndex:
@@ -38,14 +37,18 @@ func listHostArguments(options *Options, processIndex int) []string {
 	if options.Workload == WorkloadWide {
 		keyCount = options.getWideStride()
 	}
-	arguments := []string{
-		options.ExtensionPath, fmt.Sprint(options.Seed + uint64(processIndex)), fmt.Sprint(keyCount), fmt.Sprint(options.Workload == WorkloadReopen),
-		options.formatCacheScript(), strings.Join(options.listPreloadScripts(), ";"), options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options),
+	return []any{
+		seed, keyCount, options.Workload == WorkloadReopen, uri, options.formatCacheScript(), strings.Join(options.listPreloadScripts(), ";"),
+		options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options), formatCountQuery(options),
 	}
-	for index := processIndex; index < options.DatabaseCount; index += options.ProcessCount {
-		arguments = append(arguments, fmt.Sprintf("file:%s?vfs=picket&config=%s", url.PathEscape(options.getDatabaseName(index)), url.PathEscape(options.ConfigPath)))
+}
+
+// formatCountQuery returns a query for the first column of formatTotalsQuery that reads only a few pages.
+func formatCountQuery(options *Options) string {
+	if options.Workload == WorkloadWide {
+		return fmt.Sprintf("SELECT sum(counter - %d) FROM account WHERE id < %d", counterBase, options.getWideStride())
 	}
-	return arguments
+	return "SELECT max(rowid) FROM event"
 }
 
 // formatTotalsQuery returns a query over every row. A commit adds to its four columns
@@ -60,47 +63,63 @@ func formatTotalsQuery(options *Options) string {
 		(SELECT sum(hash(payload) + increments * hash(id)) FROM %s) - %t * ifnull(sum(hash(account_id)), 0) FROM event`, accounts, options.Workload != WorkloadIndex)
 }
 
-func formatHostCommand(request *workerRequest) string {
+// hostWorker runs the steps of a Runner in a Host.
+type hostWorker struct{ *Host }
+
+func (w hostWorker) runStep(ctx context.Context, request *workerRequest, response *workerResponse) error {
 	options := &request.Options
 	switch request.Step {
 	case stepSetUp:
-		return "fill"
+		for index := request.WorkerIndex; index < options.DatabaseCount; index += options.ProcessCount {
+			w.AddDatabase(options, options.FormatURI(index), index).QueueTask(TaskFill)
+		}
 	case stepConfigure:
-		keySkew := options.KeySkew
-		if options.Workload == WorkloadWide {
-			keySkew = 0
-		}
-		fields := []any{"configure", options.JournalMode, keySkew, options.IsPoisson}
-		for _, schedule := range createSchedules(options, request.WorkerIndex) {
-			fields = append(fields, schedule.rate)
-		}
-		return fmt.Sprintln(fields...)
+		w.QueueTasks(TaskSetJournalMode, options.JournalMode)
 	case stepGenerateLoad:
-		return fmt.Sprintln("load", request.StartTime.UnixNano(), int64(options.Warmup), int64(options.Duration))
-	default:
-		return "verify"
+		return w.generateLoad(ctx, request, &response.ProcessResult)
+	case stepVerify:
+		w.QueueTasks(TaskScan)
+		defer func() { response.VerifiedCount = w.countVerified() }()
 	}
+	return w.WaitForTasks(ctx)
 }
 
-func (p hostProtocol) exchangeMessages(request *workerRequest, response *workerResponse) error {
-	if _, err := fmt.Fprintln(p.input, formatHostCommand(request)); err != nil {
-		return err
+func (w hostWorker) countVerified() (count int) {
+	for _, database := range w.ListDatabases() {
+		if err := VerifyLedgers([]Ledger{database.ReadLedger()}); err != nil {
+			fmt.Fprintf(os.Stderr, "database %d: %v\n", database.Index, err)
+		} else {
+			count++
+		}
 	}
-	var reply hostReply
-	if err := binary.Read(p.output, binary.NativeEndian, &reply); err != nil {
-		return err
+	return count
+}
+
+func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, result *ProcessResult) error {
+	options, rates := &request.Options, request.Options.ComputeRates()
+	for _, database := range w.ListDatabases() {
+		database.QueueLoad(options, request.StartTime, rates[database.Index])
 	}
-	samples := make([]int64, 2*reply.SampleCount)
-	if err := binary.Read(p.output, binary.NativeEndian, samples); err != nil {
-		return err
+	latencies, measurementStart := Timeline{IntervalLength: options.TimelineInterval}, request.StartTime.Add(options.Warmup)
+	collectSamplesAt := func(offset time.Duration) (HostUsage, error) {
+		if err := clock.Sleep(ctx, time.Until(measurementStart.Add(offset))); err != nil {
+			return HostUsage{}, err
+		}
+		return w.CollectSamples(func(_ *HostDatabase, sample Sample) {
+			if !sample.IsFailure() {
+				latencies.RecordLatency(time.Unix(0, sample.EndTime).Sub(measurementStart), sample.Latency)
+			}
+		})
 	}
-	latencies := Timeline{IntervalLength: request.Options.TimelineInterval}
-	for ; len(samples) > 0; samples = samples[2:] {
-		latencies.RecordLatency(time.Duration(samples[0]), time.Duration(samples[1]))
+	initial, initialErr := collectSamplesAt(0)
+	final, finalErr := collectSamplesAt(options.Duration)
+	waitErr := w.WaitForTasks(ctx)
+	_, err := collectSamplesAt(options.Duration)
+	result.Intervals, result.CPUTime, result.ContextSwitchCount = latencies.ExportIntervals(), final.CPUTime-initial.CPUTime, final.ContextSwitchCount-initial.ContextSwitchCount
+	for _, database := range w.ListDatabases() {
+		if database.ReadLedger().ErrorCount > 0 {
+			result.FailedCount++
+		}
 	}
-	response.VerifiedCount, response.ProcessResult = int(reply.VerifiedCount), ProcessResult{
-		Intervals: latencies.ExportIntervals(), CPUTime: time.Duration(reply.CPUNanoseconds),
-		ContextSwitchCount: reply.ContextSwitchCount, FailedCount: int(reply.FailedCount),
-	}
-	return nil
+	return cmp.Or(initialErr, finalErr, waitErr, err)
 }

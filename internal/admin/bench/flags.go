@@ -23,8 +23,11 @@ const WorkloadHelp = `Workloads:
 // Flags are the command-line flags that describe a run.
 type Flags struct {
 	Options
-	flagSet    *pflag.FlagSet
-	phaseTexts []string
+	// PhaseTexts has the value of each --phase.
+	PhaseTexts []string
+	// ExtendPhaseFlags, unless it is nil, adds further flags before each of PhaseTexts is parsed.
+	ExtendPhaseFlags func(*pflag.FlagSet)
+	flagSet          *pflag.FlagSet
 }
 
 // AddFlags adds the flags to flagSet.
@@ -36,7 +39,7 @@ func AddFlags(flagSet *pflag.FlagSet) *Flags {
 	flagSet.IntVar(&f.RowCount, "rows", 10000, "rows of about 200 bytes that each database starts with")
 	flagSet.IntVar(&f.CacheKiB, "cache-kib", 0, "SQLite's page cache for each connection (default SQLite's)")
 	addPhaseFlags(flagSet, &f.Options)
-	flagSet.StringArrayVar(&f.phaseTexts, "phase", nil, "run and report a phase with these load `flags`; repeat it for consecutive phases")
+	flagSet.StringArrayVar(&f.PhaseTexts, "phase", nil, "run and report a phase with these load `flags`; repeat it for consecutive phases")
 	flagSet.Uint64Var(&f.Seed, "seed", 0, "seed of the keys, payloads and arrivals (default random)")
 	flagSet.DurationVar(&f.TimelineInterval, "timeline", 0, "also report throughput and latency for each `interval`")
 	flagSet.StringVar(&f.Prefix, "prefix", "", "name the databases PREFIX-0, PREFIX-1, ... (default random)")
@@ -72,10 +75,13 @@ func (f *Flags) ListPhases() ([]Options, error) {
 	if !f.flagSet.Changed("seed") {
 		options.Seed = uint64(rand.Uint32())
 	}
-	phases := slices.Repeat([]Options{options}, max(len(f.phaseTexts), 1))
-	for index, text := range f.phaseTexts {
+	phases := slices.Repeat([]Options{options}, max(len(f.PhaseTexts), 1))
+	for index, text := range f.PhaseTexts {
 		flags := pflag.NewFlagSet("phase", pflag.ContinueOnError)
 		addPhaseFlags(flags, &phases[index])
+		if f.ExtendPhaseFlags != nil {
+			f.ExtendPhaseFlags(flags)
+		}
 		if err := flags.Parse(strings.Fields(text)); err != nil {
 			return nil, fmt.Errorf("--phase is %q: %w", text, err)
 		}

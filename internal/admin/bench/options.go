@@ -78,17 +78,13 @@ type Options struct {
 	Keeps bool `json:"-"`
 }
 
-func (o *Options) getDatabaseName(index int) string { return fmt.Sprintf("%s-%d", o.Prefix, index) }
+// GetDatabaseName returns the name of the database with index.
+func (o *Options) GetDatabaseName(index int) string { return fmt.Sprintf("%s-%d", o.Prefix, index) }
 
 // Validate returns an error that names the first invalid flag.
 func (o *Options) Validate() error {
 	isWithin := func(value, maximum float64) bool { return value >= 0 && value <= maximum }
-	for _, check := range []struct {
-		flag     string
-		value    any
-		isValid  bool
-		expected string
-	}{
+	return CheckFlags([]FlagCheck{
 		{"workload", o.Workload, slices.Contains([]Workload{WorkloadSmall, WorkloadReopen, WorkloadIndex, WorkloadWide, WorkloadRead, WorkloadCold}, o.Workload), workloadNames},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
@@ -112,9 +108,22 @@ func (o *Options) Validate() error {
 		{"duration", o.Duration, o.Duration > 0, "more than 0s"},
 		{"timeline", o.TimelineInterval, o.TimelineInterval == 0 || o.TimelineInterval >= 10*time.Millisecond, "at least 10ms"},
 		{"prefix", `""`, o.Prefix != "", "the prefix of the databases"},
-	} {
-		if !check.isValid {
-			return fmt.Errorf("--%s is %v, expected %s", check.flag, check.value, check.expected)
+	})
+}
+
+// FlagCheck is a condition on the value of a command-line flag.
+type FlagCheck struct {
+	Flag     string
+	Value    any
+	IsValid  bool
+	Expected string
+}
+
+// CheckFlags returns an error for the first of checks that is not valid.
+func CheckFlags(checks []FlagCheck) error {
+	for _, check := range checks {
+		if !check.IsValid {
+			return fmt.Errorf("--%s is %v, expected %s", check.Flag, check.Value, check.Expected)
 		}
 	}
 	return nil

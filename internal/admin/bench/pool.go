@@ -2,106 +2,100 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os/exec"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
-type workerProtocol interface {
-	exchangeMessages(*workerRequest, *workerResponse) error
+type workerProcess interface {
+	// runStep returns soon after ctx ends.
+	runStep(ctx context.Context, request *workerRequest, response *workerResponse) error
+	// Close waits until the process has cleaned up.
+	Close() error
 }
 
-// gobProtocol exchanges requests and responses with RunWorker.
-type gobProtocol struct {
+// driverWorker exchanges requests and responses with RunWorker.
+type driverWorker struct {
+	command   *exec.Cmd
+	input     io.Closer
 	requests  *gob.Encoder
 	responses *gob.Decoder
 }
 
-func (p gobProtocol) exchangeMessages(request *workerRequest, response *workerResponse) error {
-	if err := p.requests.Encode(request); err != nil {
+func (w driverWorker) runStep(ctx context.Context, request *workerRequest, response *workerResponse) error {
+	defer context.AfterFunc(ctx, func() { _ = w.input.Close() })()
+	if err := w.requests.Encode(request); err != nil {
 		return err
 	}
-	return p.responses.Decode(response)
+	return w.responses.Decode(response)
 }
 
-type workerProcess struct {
-	index    int
-	command  *exec.Cmd
-	input    io.Closer
-	protocol workerProtocol
+func (w driverWorker) Close() error {
+	_ = w.input.Close() // Closing twice is harmless.
+	return w.command.Wait()
 }
 
-type workerPool []*workerProcess
+func startWorker(command *exec.Cmd, options *Options) (workerProcess, error) {
+	if options.ExtensionPath != "" {
+		host, err := StartHost(command, options.ExtensionPath)
+		return hostWorker{host}, err
+	}
+	input, output, err := startWithPipes(command)
+	return driverWorker{command, input, gob.NewEncoder(input), gob.NewDecoder(output)}, err
+}
 
-func (p *workerPool) startWorker(command *exec.Cmd, options *Options, index int) error {
+func startWithPipes(command *exec.Cmd) (io.WriteCloser, io.Reader, error) {
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
+		return nil, nil, err
 	}
-	var protocol workerProtocol = gobProtocol{gob.NewEncoder(input), gob.NewDecoder(output)}
-	if options.ExtensionPath != "" {
-		protocol, command.Args = hostProtocol{input, bufio.NewReader(output)}, append(command.Args, listHostArguments(options, index)...)
-	}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start worker %d: %w", index, err)
-	}
-	*p = append(*p, &workerProcess{index, command, input, protocol})
-	return nil
+	return input, bufio.NewReader(output), command.Start()
 }
 
+type workerPool []workerProcess
+
 // callAll sends request to every worker and waits for the responses. The first error cancels all workers.
-func (p *workerPool) callAll(ctx context.Context, request workerRequest) ([]workerResponse, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, p.closeInputs)()
-	responses := make([]workerResponse, len(*p))
-	var group errgroup.Group
-	for index, process := range *p {
+func (p workerPool) callAll(ctx context.Context, request workerRequest) ([]workerResponse, error) {
+	responses := make([]workerResponse, len(p))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, process := range p {
 		group.Go(func() error {
-			err := process.sendRequest(request, &responses[index])
-			if err != nil {
-				cancel(err)
+			ownRequest := request
+			ownRequest.WorkerIndex = index
+			if err := process.runStep(groupContext, &ownRequest, &responses[index]); err != nil {
+				return fmt.Errorf("call worker %d: %w", index, err)
 			}
-			return err
+			if responses[index].Error != "" {
+				return errors.New(responses[index].Error)
+			}
+			return nil
 		})
 	}
-	if group.Wait() != nil {
-		return nil, context.Cause(ctx)
+	if err := group.Wait(); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return responses, nil
 }
 
-func (w *workerProcess) sendRequest(request workerRequest, response *workerResponse) error {
-	request.WorkerIndex = w.index
-	if err := w.protocol.exchangeMessages(&request, response); err != nil {
-		return fmt.Errorf("call worker %d: %w", w.index, err)
-	}
-	if response.Error != "" {
-		return errors.New(response.Error)
-	}
-	return nil
-}
-
-func (p *workerPool) closeInputs() {
-	for _, process := range *p {
-		_ = process.input.Close() // Closing twice is harmless.
-	}
-}
-
 // stopWorkers waits until the workers have cleaned up.
-func (p *workerPool) stopWorkers() error {
-	p.closeInputs()
-	var errs []error
-	for index, process := range *p {
-		if err := process.command.Wait(); err != nil {
-			errs = append(errs, fmt.Errorf("worker %d: %w", index, err))
-		}
+func (p workerPool) stopWorkers() error {
+	errs := make([]error, len(p))
+	var group sync.WaitGroup
+	for index, process := range p {
+		group.Go(func() {
+			if err := process.Close(); err != nil {
+				errs[index] = fmt.Errorf("worker %d: %w", index, err)
+			}
+		})
 	}
+	group.Wait()
 	return errors.Join(errs...)
 }

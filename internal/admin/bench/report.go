@@ -114,13 +114,18 @@ func (m *Measurement) CreateReport() *Report {
 		VerifiedCount: m.VerifiedCount, IsVerified: m.VerifiedCount == m.Options.DatabaseCount,
 	}
 	report.addLatencies(m)
-	if report.CommitCount > 0 {
-		report.addClientUsage(m.Processes)
-		report.addNodeUsage(m.Nodes)
-		report.addMachineUsage(m.Machines)
-	}
+	report.AddUsage(m)
 	report.addProblems(m.Processes)
 	return report
+}
+
+// AddUsage divides the work in m by CommitCount.
+func (r *Report) AddUsage(m *Measurement) {
+	if r.CommitCount > 0 {
+		r.addClientUsage(m.Processes)
+		r.addNodeUsage(m.Nodes)
+		r.addMachineUsage(m.Machines)
+	}
 }
 
 func (r *Report) addLatencies(m *Measurement) {
@@ -187,11 +192,9 @@ func (r *Report) addMachineUsage(machines []MachineUsage) {
 }
 
 func (r *Report) addProblems(processes []ProcessResult) {
-	var failedCount, lateCount, idleCount int
+	var failedCount, idleCount int
 	for _, process := range processes {
-		if failedCount += process.FailedCount; process.IsLate {
-			lateCount++
-		}
+		failedCount += process.FailedCount
 		if len(process.Intervals) == 0 && (r.Rate == 0 || r.CommitCount == 0) {
 			idleCount++
 		}
@@ -202,9 +205,7 @@ func (r *Report) addProblems(processes []ProcessResult) {
 		}
 	}
 	addProblem(r.DatabaseCount-r.VerifiedCount, "databases are not verified")
-	addProblem(failedCount, "databases have stopped after an error")
-	addProblem(r.ProcessCount-len(processes), "processes have no result")
-	addProblem(lateCount, "processes were not ready by the end of the warmup")
+	addProblem(failedCount, "databases have returned an error")
 	addProblem(idleCount, "processes have measured no transaction: raise --duration or --rate")
 }
 

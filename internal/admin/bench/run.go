@@ -13,24 +13,16 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
 
-const (
-	// startDelay lets every worker receive the start time before it passes.
-	startDelay = 100 * time.Millisecond
-	// phaseGap separates the phases of a run with a fixed start.
-	phaseGap = time.Second
-)
+// startDelay lets every worker receive the start time before it passes.
+const startDelay = 100 * time.Millisecond
 
 // Runner runs phases one after another, on the databases that the first describes, and then verifies those.
 type Runner struct {
 	Phases []Options
-	// The processes from FirstProcess up to, but excluding, EndProcess run on this machine.
-	FirstProcess, EndProcess int
 	// NewWorkerCommand returns a command that calls RunWorker, or with Options.ExtensionPath one that runs bench/host.
 	NewWorkerCommand func() *exec.Cmd
-	// SampleNodes returns the counters of the nodes that this machine accounts for.
+	// SampleNodes returns the counters of the nodes.
 	SampleNodes func(context.Context) []NodeSample
-	// StartTime, unless it is zero, aligns the phases with those of other machines.
-	StartTime time.Time
 	// InjectFault is called at the start of the measurement of a phase that has a Fault, with the previous phase's result.
 	InjectFault    func(fault string, previous *Measurement) error
 	ReportProgress func(step string)
@@ -53,39 +45,35 @@ type ProcessResult struct {
 	Intervals          []*hdrhistogram.Snapshot
 	CPUTime            time.Duration
 	ContextSwitchCount int64
-	// FailedCount is the number of databases whose load has ended with an error, in this phase or before.
+	// FailedCount is the number of databases that have returned an error, in this phase or before.
 	FailedCount int
-	// IsLate reports that the process was not ready when the measurement began.
-	IsLate bool
 }
 
 // Run returns the measurements of the phases that have completed, also after an error.
 func (r *Runner) Run(ctx context.Context) (measurements []Measurement, err error) {
 	var workers workerPool
 	defer func() { err = errors.Join(err, workers.stopWorkers()) }()
-	for index := r.FirstProcess; index < r.EndProcess; index++ {
-		if err := workers.startWorker(r.NewWorkerCommand(), &r.Phases[0], index); err != nil {
-			return nil, err
+	for index := range r.Phases[0].ProcessCount {
+		process, err := startWorker(r.NewWorkerCommand(), &r.Phases[0])
+		if err != nil {
+			return nil, fmt.Errorf("start worker %d: %w", index, err)
 		}
+		workers = append(workers, process)
 	}
 	r.ReportProgress("preparing the databases")
 	if _, err := workers.callAll(ctx, workerRequest{Step: stepSetUp, Options: r.Phases[0]}); err != nil {
 		return nil, err
 	}
-	startTime := r.StartTime
 	for _, phase := range r.Phases {
 		if _, err := workers.callAll(ctx, workerRequest{Step: stepConfigure, Options: phase}); err != nil {
 			return measurements, err
 		}
 		r.ReportProgress(fmt.Sprintf("running for %v after a warmup of %v", phase.Duration, phase.Warmup))
-		if r.StartTime.IsZero() {
-			startTime = time.Now().Add(startDelay)
-		}
-		measurement, err := r.runPhase(ctx, &workers, workerRequest{Step: stepGenerateLoad, Options: phase, StartTime: startTime}, measurements)
+		measurement, err := r.runPhase(ctx, workers, workerRequest{Step: stepGenerateLoad, Options: phase, StartTime: time.Now().Add(startDelay)}, measurements)
 		if err != nil {
 			return measurements, err
 		}
-		measurements, startTime = append(measurements, measurement), startTime.Add(phase.Warmup+phase.Duration+phaseGap)
+		measurements = append(measurements, measurement)
 	}
 
 	r.ReportProgress("reopening and verifying the databases")
@@ -98,16 +86,16 @@ func (r *Runner) Run(ctx context.Context) (measurements []Measurement, err error
 	return measurements, err
 }
 
-func (r *Runner) runPhase(ctx context.Context, workers *workerPool, request workerRequest, previous []Measurement) (Measurement, error) {
+func (r *Runner) runPhase(ctx context.Context, workers workerPool, request workerRequest, previous []Measurement) (Measurement, error) {
 	options, result := &request.Options, Measurement{Options: request.Options}
 	measurementStart := request.StartTime.Add(options.Warmup)
-	isLate, loadEnded := time.Now().After(measurementStart), make(chan struct{})
+	loadEnded := make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(loadEnded)
 		responses, err := workers.callAll(ctx, request)
 		for index, response := range responses {
-			response.Index, response.IsLate = r.FirstProcess+index, isLate
+			response.Index = index
 			result.Processes = append(result.Processes, response.ProcessResult)
 		}
 		return err
@@ -116,7 +104,7 @@ func (r *Runner) runPhase(ctx context.Context, workers *workerPool, request work
 		if err := clock.Sleep(ctx, time.Until(measurementStart)); err != nil {
 			return err
 		}
-		initialMachine, initialNodes := sampleMachine(), r.SampleNodes(ctx)
+		finishUsage := StartUsage(ctx, r.SampleNodes)
 		if options.Fault != "" {
 			if err := r.InjectFault(options.Fault, &previous[len(previous)-1]); err != nil {
 				return err
@@ -129,21 +117,9 @@ func (r *Runner) runPhase(ctx context.Context, workers *workerPool, request work
 			<-loadEnded
 			result.Elapsed = time.Since(measurementStart)
 		}
-		result.Machines = []MachineUsage{{
-			HasNodes: len(initialNodes) > 0, HasClients: len(*workers) > 0,
-			Increases: sampleMachine().subtractCounters(initialMachine), LoadAverage: readLoadAverage(),
-		}}
-		result.Nodes = subtractSamples(r.SampleNodes(ctx), initialNodes)
+		finishUsage(&result, true)
 		return nil
 	})
 	err := group.Wait()
 	return result, err
-}
-
-// AddMachine adds another machine's measurement of the same phase.
-func (m *Measurement) AddMachine(other *Measurement) {
-	m.Processes = append(m.Processes, other.Processes...)
-	m.Nodes = append(m.Nodes, other.Nodes...)
-	m.Machines = append(m.Machines, other.Machines...)
-	m.VerifiedCount += other.VerifiedCount
 }

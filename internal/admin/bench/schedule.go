@@ -52,18 +52,25 @@ type schedule struct {
 	periodCount float64
 }
 
-// createSchedules returns those of one process. Database i is in process i % ProcessCount, and has rank i / ProcessCount there.
+// ComputeRates returns each database's transactions per second. Database i is in process i % ProcessCount, and has rank i / ProcessCount there.
+func (o *Options) ComputeRates() []float64 {
+	rates, totalWeight := make([]float64, o.DatabaseCount), 0.0
+	for index := range rates {
+		rates[index] = math.Pow(float64(index/o.ProcessCount+1), -o.DatabaseSkew) * math.Pow(float64(index%o.ProcessCount+1), -o.ProcessSkew)
+		totalWeight += rates[index]
+	}
+	for index, weight := range rates {
+		rates[index] = o.Rate * float64(o.DatabaseCount) * weight / totalWeight
+	}
+	return rates
+}
+
+// createSchedules returns those of one process.
 func createSchedules(options *Options, processIndex int) (schedules []schedule) {
-	getWeight := func(index int) float64 {
-		return math.Pow(float64(index/options.ProcessCount+1), -options.DatabaseSkew) * math.Pow(float64(index%options.ProcessCount+1), -options.ProcessSkew)
-	}
-	count, totalWeight := float64(options.DatabaseCount), 0.0
-	for index := range options.DatabaseCount {
-		totalWeight += getWeight(index)
-	}
-	for index := processIndex; index < options.DatabaseCount; index += options.ProcessCount {
+	rates := options.ComputeRates()
+	for index := processIndex; index < len(rates); index += options.ProcessCount {
 		schedules = append(schedules, schedule{
-			rate: options.Rate * count * getWeight(index) / totalWeight, burstSize: options.BurstSize, isPoisson: options.IsPoisson, phase: float64(index) / count,
+			rate: rates[index], burstSize: options.BurstSize, isPoisson: options.IsPoisson, phase: float64(index) / float64(len(rates)),
 		})
 	}
 	return schedules

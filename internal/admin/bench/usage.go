@@ -72,6 +72,12 @@ type MachineUsage struct {
 	LoadAverage          float64
 }
 
+// GetBusyFraction returns the share of the cores' time that was not idle, stolen time included.
+func (m *MachineUsage) GetBusyFraction() float64 {
+	busyTime := m.Increases["cpu_us"] + m.Increases["stolen_cpu_us"]
+	return busyTime / max(busyTime+m.Increases["idle_cpu_us"], 1)
+}
+
 // FetchNodeSamples asks each node of clusterMap for its counters.
 func FetchNodeSamples(ctx context.Context, network transport.Network, clusterMap *placement.Map) []NodeSample {
 	samples := make([]NodeSample, len(clusterMap.Nodes))
@@ -92,11 +98,25 @@ func FetchNodeSamples(ctx context.Context, network transport.Network, clusterMap
 	return samples
 }
 
+// StartUsage samples this machine and the nodes. The result samples them again, and stores their work since then in a measurement.
+func StartUsage(ctx context.Context, sampleNodes func(context.Context) []NodeSample) func(result *Measurement, hasClients bool) {
+	initialMachine, initialNodes := sampleMachine(), sampleNodes(ctx)
+	return func(result *Measurement, hasClients bool) {
+		result.Machines = []MachineUsage{{
+			HasNodes: len(initialNodes) > 0, HasClients: hasClients,
+			Increases: sampleMachine().subtractCounters(initialMachine), LoadAverage: readLoadAverage(),
+		}}
+		result.Nodes = subtractSamples(sampleNodes(ctx), initialNodes)
+	}
+}
+
 func subtractSamples(final, initial []NodeSample) []NodeUsage {
 	usages := make([]NodeUsage, len(final))
 	for index, sample := range final {
 		usages[index].Index = sample.Index
-		if sample.Counters != nil && initial[index].Counters != nil && sample.BootID == initial[index].BootID {
+		// A sample of the metrics has no boot ID.
+		hasRestarted := sample.BootID != initial[index].BootID || sample.Counters[RecordCounter] < initial[index].Counters[RecordCounter]
+		if sample.Counters != nil && initial[index].Counters != nil && !hasRestarted {
 			usages[index].Increases, usages[index].FinalValues = sample.Counters.subtractCounters(initial[index].Counters), sample.Counters
 		}
 	}
@@ -120,7 +140,7 @@ func readLoadAverage() float64 {
 	return 0
 }
 
-// sampleMachine omits the counters that it cannot read.
+// sampleMachine returns the kernel's counters, without those that it cannot read.
 func sampleMachine() Counters {
 	counters := Counters{}
 	if fileSystem, err := procfs.NewDefaultFS(); err == nil {

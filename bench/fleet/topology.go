@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// newChildCommand returns a process that shares this one's output and does not outlive it.
+func newChildCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// topology describes the servers of a new cluster.
+type topology struct {
+	directory, picketPath string
+	hosts, monitors       []string
+	nodeCount, firstPort  int
+}
+
+// writeConfiguration passes initFlags to `picket cluster init`.
+func (t *topology) writeConfiguration(ctx context.Context, initFlags []string) error {
+	if len(t.hosts) == 0 {
+		return errors.New("--hosts is empty, expected at least one host")
+	}
+	arguments := append([]string{"cluster", "init", "--dir", t.directory}, initFlags...)
+	for index := range t.nodeCount {
+		hostIndex := index % len(t.hosts)
+		// Each node emulates a host of the fleet, however few machines run them.
+		arguments = append(arguments, "--node", fmt.Sprintf("%s:%d,rack=rack-%d,host=host-%d", t.hosts[hostIndex], t.firstPort+index/len(t.hosts), hostIndex%rackCount, index))
+	}
+	for _, monitor := range t.monitors {
+		arguments = append(arguments, "--monitor", monitor)
+	}
+	return runQuietly(ctx, t.picketPath, arguments...)
+}
+
+func newInitCommand() *cobra.Command {
+	var t topology
+	command := &cobra.Command{
+		Use:   "init --dir DIR --hosts HOST,... --monitors HOST:PORT,... [-- FLAGS OF picket cluster init]",
+		Short: "Write the configuration of --nodes storage nodes, spread over --hosts",
+		RunE: func(command *cobra.Command, initFlags []string) error {
+			return t.writeConfiguration(command.Context(), initFlags)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&t.directory, "dir", "", "`directory` for the configuration, which every machine needs a copy of")
+	flags.StringVar(&t.picketPath, "picket", "picket", "`path` of the picket command")
+	flags.StringSliceVar(&t.hosts, "hosts", nil, "storage machines; host i is in rack i modulo 10")
+	flags.StringSliceVar(&t.monitors, "monitors", nil, "addresses of the monitors")
+	flags.IntVar(&t.nodeCount, "nodes", 120, "number of storage nodes")
+	flags.IntVar(&t.firstPort, "port", deployment.DefaultNodePort, "port of the first node on each host")
+	return command
+}
+
+// serverHost is a machine with the indexes of its nodes and monitors.
+type serverHost struct {
+	name    string
+	indexes map[transport.Role][]int
+}
+
+// listHosts returns the hosts of the nodes in order, and then those that have only a monitor.
+func listHosts(directory deployment.Directory) (hosts []serverHost, err error) {
+	settings, err := config.Load[config.Monitor](directory.GetConfigPath(deployment.GetServerName(transport.RoleMonitor, 0)))
+	if err != nil {
+		return nil, err
+	}
+	addServer := func(role transport.Role, index int, address string) {
+		name, _, splitErr := net.SplitHostPort(address)
+		hostIndex := slices.IndexFunc(hosts, func(host serverHost) bool { return host.name == name })
+		if err = errors.Join(err, splitErr); hostIndex < 0 {
+			hostIndex, hosts = len(hosts), append(hosts, serverHost{name, map[transport.Role][]int{}})
+		}
+		hosts[hostIndex].indexes[role] = append(hosts[hostIndex].indexes[role], index)
+	}
+	for index, node := range settings.InitialMap.Nodes {
+		addServer(transport.RoleNode, index, node.Address)
+	}
+	for index, monitor := range settings.Monitors {
+		addServer(transport.RoleMonitor, index, monitor.Address)
+	}
+	return hosts, err
+}
