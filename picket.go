@@ -5,7 +5,7 @@
 //
 // The data source name is a database name, taken literally up to the first '?',
 // or a "file:" URI with a percent-encoded name. Its parameters are config,
-// lock_timeout, and those of SQLite and mattn/go-sqlite3.
+// lock_timeout, owner_address, takeover, and those of SQLite and mattn/go-sqlite3.
 //
 // The process owns a database while it has a connection to it. Close the
 // sql.DB before exiting, or the next owner has to wait for the lease to expire.
@@ -125,7 +125,7 @@ func (c *connector) Driver() driver.Driver { return c.driver }
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	database, err := sqlitevfs.Acquire(ctx, c.request)
 	if err != nil {
-		return nil, addResultCode(err, sqlitevfs.GetOpenResultCode(err))
+		return nil, convertOpenError(err)
 	}
 	connection, err := c.driver.SQLite.Open(c.uri)
 	if err != nil {

@@ -84,7 +84,11 @@ func formatDetails(details *catalog.Details) []string {
 }
 
 func formatOwner(lease catalog.Lease) string {
-	return fmt.Sprintf("pid %d on %s", lease.ProcessID, escapeText(lease.Host))
+	text := fmt.Sprintf("pid %d on %s", lease.ProcessID, escapeText(lease.Host))
+	if lease.Address != "" {
+		text += ", address " + escapeText(lease.Address)
+	}
+	return text
 }
 
 func formatPlacement(location catalog.Placement) string {

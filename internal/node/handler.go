@@ -68,6 +68,8 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.replyWhenDurable(sequence, err)
 	case *wire.Renew:
 		c.queueReply(n.renewLeases(peer, request), nil)
+	case *wire.Handover:
+		n.handleHandover(c, request)
 	case *wire.Probe:
 		c.queueReply(n.probeLock(request))
 	case *wire.ReportActivity:

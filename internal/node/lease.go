@@ -11,14 +11,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// maxHostSize is the limit in bytes of wire.Owner.Host.
-const maxHostSize = 255
-
 // lease joins a stored database with its volatile state.
 type lease struct {
 	acceptor.Lease
 	database *logstore.Database
 	emptyLog acceptor.EmptyLog
+	// released is closed by the next release. It is nil unless a wire.HandoverAwait has waited for that.
+	released chan struct{}
 }
 
 // findLease returns the lease of the voter's database, or nil if the node has no lock object for it.
@@ -100,8 +99,8 @@ func (n *Node) probeLock(request *wire.Probe) (*wire.LockState, error) {
 }
 
 func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequence, error) {
-	if len(request.Owner.Host) > maxHostSize {
-		return nil, 0, fmt.Errorf("%w: host name of %d bytes, limit %d", wire.StatusInvalid, len(request.Owner.Host), maxHostSize)
+	if size := max(len(request.Owner.Host), len(request.Owner.Address)); size > wire.MaxOwnerTextSize {
+		return nil, 0, fmt.Errorf("%w: host name or address of %d bytes, limit %d", wire.StatusInvalid, size, wire.MaxOwnerTextSize)
 	}
 	v, err := n.lockHomeVoter(&request.Route)
 	if err != nil {
@@ -129,28 +128,31 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.RenewResult {
 	result := &wire.RenewResult{Statuses: make([]wire.Status, len(request.Claims)), CheckpointLSNs: make([]uint64, len(request.Claims))}
 	for index := range request.Claims {
-		checkpointLSN, err := n.renewLease(peer, &request.Claims[index])
+		checkpointLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index])
 		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), checkpointLSN
+		if hasHandoverRequest {
+			result.HandoverIndexes = append(result.HandoverIndexes, uint32(index))
+		}
 	}
 	return result
 }
 
-func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) (checkpointLSN uint64, err error) {
+func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) (checkpointLSN uint64, hasHandoverRequest bool, err error) {
 	if err := authorizeName(peer, claim.Name); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	v, err := n.lockHomeVoter(&claim.Route)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer v.mutex.Unlock()
 	l, err := v.admitOwner(claim)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	l.RenewUntil(v.now + v.leaseDuration)
 	_, checkpoint, _ := l.database.GetState()
-	return checkpoint.LSN, nil
+	return checkpoint.LSN, l.HasHandoverRequest(claim.Epoch, v.now), nil
 }
 
 func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
@@ -172,6 +174,9 @@ func (l *lease) releaseLock(token uint64) (wal.Sequence, error) {
 	if !acceptor.CanRelease(lock, token) {
 		return l.database.GetSequence(), nil
 	}
-	lock.IsReleased = true
+	if lock.IsReleased = true; l.released != nil {
+		close(l.released)
+		l.released = nil
+	}
 	return l.database.SetLock(lock)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/fault/recorder"
@@ -35,7 +36,7 @@ var faults = slices.Concat(nodeFaults, monitorFaults)
 var nodeFaults = []fault{
 	{"kill one or two nodes", func(i *injector) { i.killServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause one or two nodes", func(i *injector) { i.pauseServers(i.chooseNodes(1 + rand.IntN(2))) }},
-	{"pause a majority of every group", (*injector).pauseMajority},
+	{"pause a majority of every group", func(i *injector) { i.pauseMajority(sleepDuringFault) }},
 	{"kill every server", func(i *injector) { i.killServers(slices.Concat(i.cluster.ListNodes(), i.cluster.ListMonitors())) }},
 	{"wipe a node and a monitor", func(i *injector) { i.wipeServers(append(i.chooseNodes(1), i.chooseMonitor())) }},
 	{"roll back a node's disk", func(i *injector) { i.rollBackDisk(i.chooseNodes(1)[0]) }},
@@ -99,11 +100,19 @@ func (i *injector) pauseServers(servers []*harness.Server) {
 	applyToServers(servers, (*harness.Server).Resume)
 }
 
-func (i *injector) pauseMajority() {
+// longOutage gives the running commits an unknown outcome.
+var longOutage = fault{"pause a majority beyond the timeout of a commit", func(i *injector) {
+	defer i.recorder.DelayProcessFaults()()
+	time.Sleep(2 * *lease) // The successors of killed writers open their databases.
+	i.pauseMajority(func() { time.Sleep(timing.OperationTimeout + rand.N(time.Second)) })
+	time.Sleep(time.Second)
+}}
+
+func (i *injector) pauseMajority(wait func()) {
 	nodes := i.chooseNodes(max(2, len(i.cluster.ListNodes())-2))
 	applyToServers(nodes, (*harness.Server).Pause)
 	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
-	sleepDuringFault()
+	wait()
 	i.recorder.AddEvent(outage)
 	applyToServers(nodes, (*harness.Server).Resume)
 }

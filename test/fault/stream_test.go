@@ -37,12 +37,13 @@ func TestStreamsUnderFaults(t *testing.T) {
 	stopSampling := startCounterSampling(t, cluster)
 	// A process needs about a second to choose a group, so its sessions are longer.
 	options := recorder.Options{UsesStreams: true, DatabaseCount: *streamDatabaseCount, TimeScale: max(getTimeScale(), 2*time.Second)}
-	events, roundCount := recordHistory(t, cluster, network, nodeFaults, options)
+	events, roundCount := recordHistory(t, cluster, network, append([]fault{longOutage}, nodeFaults...), options)
 	counters, scale := stopSampling(), *streamDatabaseCount*roundCount
 	checkHistory(t, events, history.Options{
 		Lease: *lease, TimeScale: options.TimeScale, HasThreeNodes: *streamNodeCount == 3,
 		MinCommitCount: minStreamCommitCount * scale, MinTakeoverCount: scale,
 		MinMoveCount: minMoveCount * scale, MinMovedTakeoverCount: scale / 4,
+		MinSettlementCount: roundCount, MinHandoverCount: roundCount,
 	})
 	t.Logf("node counters: %v", counters)
 	require.GreaterOrEqual(t, counters["shared_frames"], uint64(minSharedFrameCount*scale), "shared_frames")

@@ -103,7 +103,8 @@ type session struct {
 	state   history.State
 	content []byte
 	// unsettled is the commit whose outcome the session can still learn, or nil.
-	unsettled *unsettledCommit
+	unsettled           *unsettledCommit
+	isHandoverRequested atomic.Bool
 }
 
 // openSession also reads the state of the database. If that fails it closes the volume again.
@@ -113,6 +114,7 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 	if options.LockTimeout != nil {
 		extraTime += *options.LockTimeout
 	}
+	options.NotifyHandoverRequest = func() { s.isHandoverRequested.Store(true) }
 	model.addOpen(s.record)
 	s.record.Start = c.cluster.takeInstant()
 	err := c.runOperation("open "+model.name, extraTime, func() (err error) {
@@ -180,6 +182,15 @@ func (s *session) closeSession() error {
 	s.client.cluster.addCount("fetched blocks", status.FetchedBlockCount)
 	s.client.logger.Info("closing " + s.model.name)
 	return s.runOperation("close", func() error { return s.volume.Close(s.client.ctx) })
+}
+
+// tryHandover reports whether it has closed the session for a requester.
+func (s *session) tryHandover() bool {
+	if !s.isHandoverRequested.Swap(false) || !s.volume.HandOver(s.client.ctx, func() {}) {
+		return false
+	}
+	s.client.cluster.addCount("handovers", 1)
+	return true
 }
 
 // deleteDatabase cannot tell a failure to delete from a failure to free the space, so the session must then be closed.

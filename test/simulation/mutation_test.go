@@ -29,6 +29,12 @@ func listMutations() []mutation {
 			Path: "internal/client/logwriter/barrier.go", Function: "AppendBarrier",
 			Statement: "if len(recovery.Records) > 0 { return w.rewriteLastRecord(recovery) }",
 		}, "TestRuleOpenEndsWithBarrier", "state after an open on ABC"},
+		{"barrier of a settlement", harness.Patch{
+			Path: "internal/client/logwriter/own_record.go", Function: "appendOwnRecord", Statement: "if w.abandonedCommit.LSN > 0 { return nil }",
+		}, "TestSettledOutcomeIsFinal", "state after an open on ABC"},
+		{"reservation of a handover", harness.Patch{
+			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "return nil",
+		}, "TestHandoverReservesLease", "the old owner's next open"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},

@@ -144,7 +144,7 @@ func (w *worker) runSessions() {
 		if w.model.isAwaitingPurge() {
 			continue
 		}
-		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8)}
+		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8), RequestsHandover: w.random.drawBool(0.15)}
 		if w.random.drawBool(0.5) {
 			options.LockTimeout = new(w.random.drawDuration(2*w.cluster.Lease, 4))
 		}
@@ -160,6 +160,9 @@ func (w *worker) runSession(s *session) {
 	for range w.random.drawSkewed(w.maxOperationCount, 3) {
 		if !w.sleepRandomly(w.maxIdleTime, 14) {
 			w.requireProgress(s)
+			return
+		}
+		if s.tryHandover() {
 			return
 		}
 		var err error

@@ -1,12 +1,8 @@
 package sqlite_test
 
 import (
-	"context"
-	"database/sql"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,72 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
-
-// executor is a connection through either interface, with the Execute of sqlclient.Client.
-type executor func(statements ...string) (string, error)
-
-// startExecutors returns one connection for each of databases, all in one process. logPath has the standard error of the extension's.
-func startExecutors(t *testing.T, cluster *harness.Cluster, clientInterface harness.Interface, configPath string, databases []string) (executors []executor, logPath string) {
-	t.Helper()
-	if clientInterface == harness.Driver {
-		for _, database := range databases {
-			executors = append(executors, newDriverExecutor(t, configPath, database))
-		}
-		return executors, ""
-	}
-	command := cluster.NewCommand(harness.RequirePython(t), append([]string{"-c", sqlclient.ExtensionScript, harness.BuildExtension(t)}, databases...)...)
-	log, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
-	require.NoError(t, err)
-	command.Env, command.Stderr = append(command.Env, "PICKET_CONFIG="+configPath), log
-	clients, err := sqlclient.StartClients(command, len(databases))
-	require.NoError(t, errors.Join(err, log.Close()))
-	t.Cleanup(clients[0].Kill)
-	for _, client := range clients {
-		executors = append(executors, client.Execute)
-	}
-	return executors, log.Name()
-}
-
-// newDriverExecutor pins its connection, so that the pool cannot replace it.
-func newDriverExecutor(t *testing.T, configPath, database string) executor {
-	pool := openPoolWithConfig(t, configPath, database)
-	pool.SetMaxIdleConns(0)
-	var pinned *sql.Conn
-	execute := func(statements ...string) (output string, err error) {
-		if len(statements) == 0 && pinned != nil {
-			err, pinned = pinned.Close(), nil
-		} else if len(statements) > 0 && pinned == nil {
-			pinned, err = pool.Conn(t.Context())
-		}
-		for index := 0; index < len(statements) && err == nil; index++ {
-			output, err = sqlclient.QueryRows(context.Background(), pinned, statements[index])
-		}
-		if err != nil {
-			return "", &sqlclient.Error{Code: int(getCode(err)), Message: fmt.Sprintf("%v (last cause: %v)", err, picket.GetLastError())}
-		}
-		return output, nil
-	}
-	t.Cleanup(func() { _, _ = execute() })
-	return execute
-}
-
-func (e executor) expectOutput(t *testing.T, expected string, statements ...string) {
-	t.Helper()
-	output, err := e(statements...)
-	require.NoError(t, err)
-	require.Equal(t, expected, output)
-}
-
-func (e executor) expectCode(t *testing.T, expected int, statements ...string) {
-	t.Helper()
-	_, err := e(statements...)
-	assert.Equal(t, expected, sqlclient.GetCode(err), "%.100q returned %v", statements, err)
-}
 
 // refuseRequests makes the nodes behind proxies refuse records, or else grants and seals, by giving them an old generation.
 func refuseRequests(proxies []*harness.MessageProxy, refusesRecords, refusesGrants bool) {
@@ -131,6 +65,8 @@ type settlementCase struct {
 	startsWithWriter     bool
 	writer, idle, reader executor
 }
+
+func (c *settlementCase) String() string { return c.database }
 
 func listSettlementCases(prefix string) (cases []*settlementCase) {
 	const setExclusive = "PRAGMA locking_mode=EXCLUSIVE"
@@ -214,6 +150,9 @@ func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 			name := fmt.Sprintf("%s-stored-%t", clientInterface, isStored)
 			proxies, configPath := cluster.StartMessageProxies()
 			cases := listSettlementCases(name)
+			superseded := *cases[0]
+			superseded.database += "-superseded"
+			cases = append(cases, &superseded)
 			var databases []string
 			for _, c := range cases {
 				databases = append(databases, c.database, c.database, c.database)
@@ -228,9 +167,8 @@ func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 					if logPath != "" {
 						checkFailureLog(t, logPath, len(cases))
 					}
-					for _, c := range cases {
-						t.Run(c.database, func(t *testing.T) { c.checkConnections(t, isStored) })
-					}
+					runConcurrently(t, cases[:len(cases)-1], func(t *testing.T, c *settlementCase) { c.checkConnections(t, isStored) })
+					checkSuccessorEndsOwner(t, cluster, &superseded)
 				})
 			})
 		}
@@ -242,16 +180,10 @@ const rollbackInterval = 50 * time.Millisecond
 
 // failCommits leaves each case's record on no node, or with isStored on two nodes that are part of every later majority.
 func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.MessageProxy, isStored bool) {
-	for _, c := range cases {
-		c.prepareCommit(t)
-	}
+	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) { c.prepareCommit(t) })
 	refuseRequests(proxies[:2], !isStored, false)
 	refuseRequests(proxies[2:], true, false)
-	var commits sync.WaitGroup
-	for _, c := range cases {
-		commits.Go(func() { c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT") })
-	}
-	commits.Wait()
+	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) { c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT") })
 	time.Sleep(rollbackInterval)
 	refuseRequests(proxies[:3], false, false)
 	refuseRequests(proxies[3:], false, true)
@@ -262,4 +194,14 @@ func checkFailureLog(t *testing.T, path string, failureCount int) {
 	require.NoError(t, err)
 	assert.Contains(t, string(log), wire.StatusStaleGeneration.Error())
 	assert.Less(t, strings.Count(string(log), "\n"), failureCount/2)
+}
+
+// An owner with an unknown outcome does not renew its lease, so the successor needs no handover.
+func checkSuccessorEndsOwner(t *testing.T, cluster *harness.Cluster, c *settlementCase) {
+	successor := openConnection(t, cluster, c.database+"?lock_timeout=1m")
+	successor.close()
+	for _, connection := range []executor{c.idle, c.writer, c.idle} {
+		connection.expectCode(t, sqlclient.CodeIOError, c.query)
+		connection.expectCode(t, sqlclient.CodeIOError, "PRAGMA picket_check_connection")
+	}
 }

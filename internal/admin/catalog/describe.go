@@ -34,6 +34,7 @@ type Lease struct {
 	State            LeaseState `json:"state"`
 	Host             string     `json:"host"`
 	ProcessID        int        `json:"process_id"`
+	Address          string     `json:"address"`
 	RemainingSeconds float64    `json:"remaining_seconds"`
 }
 
@@ -109,7 +110,7 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 
 func summarizeState(state wire.LockState) Summary {
 	owner := state.Lock.Owner
-	lease := Lease{State: LeaseExpired, Host: owner.Host, ProcessID: owner.ProcessID}
+	lease := Lease{State: LeaseExpired, Host: owner.Host, ProcessID: owner.ProcessID, Address: owner.Address}
 	if state.Lock.IsReleased {
 		lease.State = LeaseReleased
 	} else if state.RemainingLease > 0 {

@@ -23,22 +23,20 @@ type Grant struct {
 
 // Acquire takes a new epoch. It wraps ErrLocked if another owner or contender has the lease, and tells watcher what it saw.
 func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (grant Grant, err error) {
-	watcher.holders = nil
+	watcher.holders, l.handoverToken = nil, watcher.handover.token
 	err = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		if err := l.manager.repeatRelease(ctx, view, l.Name); err != nil {
 			return err
 		}
-		majority := view.Groups[l.HomeGroup].CountMajority()
-		probes := l.ProbeLock(view)
-		if err := probes.AwaitSuccesses(ctx, majority); err != nil {
-			return watcher.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
+		probes, err := watcher.probeOwner(ctx, l, view)
+		if err != nil {
+			return err
 		}
-		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1)
+		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1)
 		if !creates && l.GetEpoch() == 0 && MergeStates(ListStates(probes.Successes, probes.Failures)).Lock.Epoch == 0 {
 			return cluster.MarkPermanent(ErrNotFound)
 		}
 		l.updateState(func(s *state) { s.epoch, s.isAcquiring = epoch, true })
-		var err error
 		if grant, err = l.ConfirmEpoch(ctx, view); errors.Is(err, wire.StatusLeaseHeld) {
 			return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrLocked, err))
 		}
@@ -67,7 +65,7 @@ func (l *Lease) FinishAcquisition() {
 func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint64) (grant Grant, err error) {
 	grant = Grant{Epoch: epoch, Term: StartTerm(l.Client)}
 	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner}
+		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner, HandoverToken: l.handoverToken}
 	})
 	grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector)
 	return grant, err

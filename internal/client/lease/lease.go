@@ -46,18 +46,22 @@ type Log interface {
 	CheckGroupHealth()
 }
 
-// Lease is the ownership of one database. It is safe for concurrent use, and its exported fields are read-only.
+// Lease is the ownership of one database. It is safe for concurrent use, and its exported fields are read-only from Acquire on.
 type Lease struct {
 	Client    *cluster.Client
 	Name      string
 	Owner     wire.Owner
 	Layout    placement.Layout
 	HomeGroup placement.GroupIndex
+	// NotifyHandoverRequest is called for each reply that reports a request for a handover. It must not block.
+	NotifyHandoverRequest func()
 
 	manager *Manager
 	log     Log
 	// awaitsAllStates lets recovery read more than the first majority, of which one member is corrupt.
 	awaitsAllStates bool
+	// handoverToken is that of the open's request for a handover, or 0.
+	handoverToken uint64
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
 	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.
@@ -78,8 +82,9 @@ func (m *Manager) NewLease(name string, awaitsAllStates bool) *Lease {
 	layout := client.GetView().Layout
 	l := &Lease{
 		Client: client, Name: name, Layout: layout, HomeGroup: layout.GetLockGroup(name),
-		Owner:   wire.Owner{Token: client.GenerateToken(), Host: client.Host, ProcessID: client.ProcessID},
-		manager: m, awaitsAllStates: awaitsAllStates, reacquisitionLock: semaphore.NewWeighted(1),
+		Owner:                 wire.Owner{Token: client.GenerateToken(), Host: client.Host, ProcessID: client.ProcessID},
+		NotifyHandoverRequest: func() {},
+		manager:               m, awaitsAllStates: awaitsAllStates, reacquisitionLock: semaphore.NewWeighted(1),
 	}
 	l.state.Store(&state{})
 	return l

@@ -163,6 +163,9 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
 	}
 	for index, attempt := range b.renewals {
 		attempt.lease.checkNoCloneCheckpoint(result.CheckpointLSNs[index])
+		if _, isListed := slices.BinarySearch(result.HandoverIndexes, uint32(index)); isListed {
+			attempt.lease.NotifyHandoverRequest()
+		}
 		switch status := result.Statuses[index]; {
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
 			attempt.lease.updateState(func(s *state) { s.extendTerm(term) })

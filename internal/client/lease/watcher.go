@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -37,7 +36,8 @@ type Watcher struct {
 	// expiry is when a majority of responses grants a new epoch, unless the owner renews.
 	expiry time.Time
 	// delay doubles with each pause.
-	delay time.Duration
+	delay    time.Duration
+	handover handoverRequest
 }
 
 // PrefetchFunc reads the log of an owner that is probably dead. responses holds the states of a home majority.
@@ -46,6 +46,15 @@ type PrefetchFunc func(ctx context.Context, responses []fanout.Response)
 // NewWatcher returns the watcher for all attempts of one open.
 func (m *Manager) NewWatcher() *Watcher {
 	return &Watcher{manager: m, observations: map[placement.NodeID]ownerObservation{}, delay: timing.FirstRetryDelay}
+}
+
+// probeOwner succeeds if a majority would grant l a new epoch.
+func (w *Watcher) probeOwner(ctx context.Context, l *Lease, view *cluster.View) (*fanout.Collector, error) {
+	majority, probes := view.Groups[l.HomeGroup].CountMajority(), l.ProbeLock(view)
+	if err := probes.AwaitSuccesses(ctx, majority); err != nil {
+		return nil, w.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
+	}
+	return probes, nil
 }
 
 // explainRefusal returns ErrLocked if a majority answered the probes, and otherwise cause.
@@ -81,7 +90,7 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 	slices.Sort(remainingLeases)
 	w.responses, w.holders = slices.Concat(probes.Successes, holders), holders
 	w.expiry = time.Now().Add(remainingLeases[max(majority-len(probes.Successes), 1)-1])
-	return cluster.MarkPermanent(fmt.Errorf("%w: process %d on %q, epoch %d", ErrLocked, holder.Owner.ProcessID, holder.Owner.Host, holder.Epoch))
+	return cluster.MarkPermanent(&LockedError{holder})
 }
 
 // HasSeenOwner reports whether another owner's lease has refused the latest attempt.

@@ -15,6 +15,9 @@ import (
 func (r *round) handleRefusals(node placement.NodeID, reply *wire.Reply) (refusals []wire.Refusal) {
 	if result, isResult := reply.Body.(*wire.AppendResult); isResult {
 		refusals = result.Refusals
+		for _, index := range result.HandoverIndexes {
+			r.progress[index].writer.lease.NotifyHandoverRequest()
+		}
 	} else if reply.Status == wire.StatusOK {
 		return nil
 	}

@@ -27,6 +27,13 @@ type OpenOptions struct {
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
 	// Open waits out a dead owner and gives up when it sees a live one renew.
 	LockTimeout *time.Duration
+	// RequestsHandover asks a live owner to release the lease. Without a LockTimeout, Open waits GetDefaultLockTimeout for that.
+	RequestsHandover bool
+	// NotifyHandoverRequest, unless it is nil, is called repeatedly while another open requests a handover of this one's lease.
+	// It must not block. The owner may then call Session.AcceptHandover.
+	NotifyHandoverRequest func()
+	// OwnerAddress becomes wire.Owner.Address.
+	OwnerAddress string
 }
 
 // Open takes the lease of a database, fences all earlier owners, and returns the commits that the stripes may lack.
@@ -46,21 +53,40 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	return session, recovery, nil
 }
 
+// FindOwner returns the error that an open of name would get from its owner now, or nil if it has none. It needs one round trip.
+func (c *Client) FindOwner(ctx context.Context, name string) (*LockedError, error) {
+	if err := c.cluster.EnsureMap(ctx); err != nil {
+		return nil, err
+	}
+	return c.leases.FindOwner(ctx, name)
+}
+
 // GetDefaultLockTimeout returns the longest wait of an open without a LockTimeout. The client must have a map.
 func (c *Client) GetDefaultLockTimeout() time.Duration {
 	return c.cluster.GetView().LeaseDuration + timing.OperationTimeout
 }
 
-func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions, progress *logreader.Progress) (*Session, *Recovery, error) {
+func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions, progress *logreader.Progress) (_ *Session, _ *Recovery, err error) {
+	if options.RequestsHandover && options.LockTimeout == nil {
+		options.LockTimeout = new(c.GetDefaultLockTimeout())
+	}
 	deadline := time.Now().Add(c.GetDefaultLockTimeout())
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
 	watcher := c.leases.NewWatcher()
+	defer func() {
+		if err != nil {
+			_ = watcher.WithdrawHandover(ctx, name) // Otherwise the request expires.
+		}
+	}()
 	var recoveryDeadline time.Time
 	hasSeenCorruption := false
 	for {
 		session := c.newSession(name, hasSeenCorruption)
+		if session.lease.Owner.Address = options.OwnerAddress; options.NotifyHandoverRequest != nil {
+			session.lease.NotifyHandoverRequest = options.NotifyHandoverRequest
+		}
 		grant, err := session.lease.Acquire(ctx, options.Creates, watcher)
 		switch {
 		case err == nil:
@@ -81,14 +107,21 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 				// The session that failed was never the caller's, so the chain omits ErrFailed.
 				return nil, nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 			}
-		case !errors.Is(err, ErrLocked), time.Now().After(deadline):
+		case !errors.Is(err, ErrLocked):
 			return nil, nil, err
+		case !time.Now().Before(deadline):
+			if watcher.WithdrawHandover(ctx, name) == nil {
+				return nil, nil, err
+			}
+			deadline, options.RequestsHandover = time.Now().Add(wire.HandoverLifetime), false
 		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
 		// Once one member has seen a renewal, the others are about to.
 		if !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0 {
 			err = clock.Sleep(ctx, watcher.GetNextDelay())
+		} else if options.RequestsHandover {
+			err = watcher.RequestHandover(ctx, session.lease, deadline)
 		} else {
 			err = watcher.AwaitChange(ctx, session.lease, deadline, func(ctx context.Context, responses []fanout.Response) {
 				logreader.PrefetchLog(ctx, session.lease, responses, progress)

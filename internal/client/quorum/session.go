@@ -27,6 +27,8 @@ type SessionStatus struct {
 }
 
 type (
+	// LockedError is ErrLocked with the lock of the owner.
+	LockedError = lease.LockedError
 	// Commit is the content of a record.
 	Commit = logwriter.Commit
 	// Recovery is the state of a database that a new owner finds.
@@ -114,6 +116,9 @@ func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint)
 
 // GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint.
 func (s *Session) GetCheckpointRequests() <-chan struct{} { return s.writer.GetCheckpointRequests() }
+
+// AcceptHandover returns nil if the lease is reserved for another open. Close should then follow at once.
+func (s *Session) AcceptHandover(ctx context.Context) error { return s.lease.AcceptHandover(ctx) }
 
 // MoveLogHome prepares for Close, and returns the position that replaces head.
 func (s *Session) MoveLogHome(head wire.Position) wire.Position { return s.writer.MoveLogHome(head) }

@@ -112,8 +112,7 @@ void picket_finish_call(picket_request *request) { wait_for_completion(request, 
 
 // Reports whether the glue may answer a call from the state in shared.h.
 bool picket_may_bypass_go(const picket_file *file) {
-    return !picket_is_forked(NULL) && !file->state->needs_go &&
-           picket_is_current(file->state) &&
+    return !picket_is_forked(NULL) && !file->state->needs_go && picket_is_current(file->state) &&
            (file->wal == NULL || !file->wal->state->is_unconfirmed);
 }
 

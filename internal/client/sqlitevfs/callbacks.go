@@ -131,8 +131,11 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.discardTransaction()
 		return nil
 	}),
-	C.OP_CHECK_FAILURE:   handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
-	C.OP_CHECK_LEASE:     handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.startTransaction() }),
+	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
+	C.OP_CHECK_LEASE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
+		f.database.awaitHandover()
+		return f.startTransaction()
+	}),
 	C.OP_END_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.reportReads()

@@ -51,6 +51,19 @@ int picket_check_synced(abi_file *database) {
     return CALL_FILE(file, OP_CHECK_SYNCED);
 }
 
+void picket_publish_journal(abi_file *database, bool has_header) {
+    if (picket_is_database(database)) {
+        picket_database_state *state = ((picket_file *)database)->state->database;
+        __atomic_store_n(&state->has_journal, has_header, __ATOMIC_RELAXED);
+    }
+}
+
+static void set_exclusive(picket_file *file, bool is_exclusive) {
+    __atomic_fetch_add(&file->state->database->exclusive_count, is_exclusive - file->is_exclusive,
+                       __ATOMIC_RELAXED);
+    file->is_exclusive = is_exclusive;
+}
+
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     if (picket_is_forked(file->vfs)) { // A thread of the parent may have held the mutex.
@@ -60,6 +73,7 @@ static int close_database(abi_file *base) {
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
     picket_unlock_database(base, ABI_LOCK_NONE);
+    set_exclusive(file, false);
     picket_finish_scan_report(file);
     void *queue = file->state->queue;
     int code = CALL_FILE(file, OP_CLOSE);
@@ -122,6 +136,10 @@ static int handle_pragma(picket_file *file, char **arguments) {
         value[0] = '?';
         int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
         return code == ABI_OK ? ABI_NOTFOUND : code;
+    }
+    if (strcasecmp(name, "locking_mode") == 0 && value != NULL &&
+        strcasecmp(value, file->is_exclusive ? "normal" : "exclusive") == 0) {
+        set_exclusive(file, !file->is_exclusive);
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
         int code = picket_check_connection(file);

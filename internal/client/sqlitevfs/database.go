@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -24,6 +26,8 @@ type Database struct {
 	referenceCount int // Guarded by the registry's mutex.
 	// hasLockTimeout is false if the first connection's open has the default policy.
 	hasLockTimeout bool
+	// requestsHandover is set if that open asks the owner for a handover.
+	requestsHandover bool
 
 	opened    chan struct{} // Closed once volume or openError is set.
 	volume    *volume.Volume
@@ -39,6 +43,8 @@ type Database struct {
 	// unsettledCommit is nil unless the status has statusUnsettled. commitMutex guards it.
 	unsettledCommit *unknownCommit
 	settlements     singleflight.Group
+
+	handover handoverState
 
 	state databaseState
 	wal   sharedWAL
@@ -59,6 +65,7 @@ func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, opti
 		close(d.opened)
 	}()
 	defer panics.Capture(&d.openError)
+	options.NotifyHandoverRequest = d.notifyHandoverRequest
 	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
 	if d.openError == nil {
 		d.publishVolume()
@@ -66,6 +73,23 @@ func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, opti
 	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
 		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
 	}
+}
+
+// checkPendingOpen keeps an open with lock_timeout=0 from waiting for another connection's, if that waits for another process.
+func (d *Database) checkPendingOpen(ctx context.Context, lockTimeout *time.Duration) error {
+	if lockTimeout == nil || *lockTimeout > 0 {
+		return nil
+	}
+	select {
+	case <-d.opened:
+		return nil
+	default:
+	}
+	locked, err := d.key.manager.FindOwner(ctx, d.key.name)
+	if host, _ := os.Hostname(); locked != nil && (locked.Owner.ProcessID != os.Getpid() || locked.Owner.Host != host) {
+		return locked
+	}
+	return err
 }
 
 // waitForOpen waits for another connection's open. If d is unusable and the error is
@@ -124,6 +148,10 @@ func (d *Database) GetFailure() error {
 }
 
 func (d *Database) setFailure(err error) {
+	// A close during a request gives the lease to the requester too.
+	if d.handover.usesTakeover.Load() && (errors.Is(err, quorum.ErrTakenOver) || d.getStatus().Load()&statusHandover != 0) {
+		processRegistry.lostDatabases.Store(d.key, nil)
+	}
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)
 	}
@@ -164,6 +192,9 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 		return err
 	}
 	err := transaction.Commit()
+	if d.getStatus().Load()&statusHandover != 0 {
+		d.handover.hasCommitted.Store(true)
+	}
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
 		d.unsettledCommit = &unknownCommit{}
 		d.getStatus().Or(statusUnsettled)

@@ -39,9 +39,10 @@ typedef struct picket_file {
     picket_wal *wal;          // NULL in the rollback modes.
     const char *journal_name; // SQLite's own copy.
     LIST_ENTRY(picket_file) link;
-    bool has_writes;  // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
-    bool is_deferred; // The commit in progress has COMMIT_DEFERRED.
-    bool is_undoable; // The commit in progress has a super-journal, and is stored.
+    bool has_writes;   // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
+    bool is_deferred;  // The commit in progress has COMMIT_DEFERRED.
+    bool is_undoable;  // The commit in progress has a super-journal, and is stored.
+    bool is_exclusive; // From PRAGMA locking_mode.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     int queue_capacity;
     picket_write_filter written;
@@ -174,6 +175,7 @@ bool picket_is_database(const abi_file *file);
 picket_file *picket_find_database(const char *journal_name);
 int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);
+void picket_publish_journal(abi_file *database, bool has_header);
 int picket_open_wal(picket_file *database, picket_wal *wal);
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);
 int picket_get_temporary_path(picket_vfs *vfs, char **path);

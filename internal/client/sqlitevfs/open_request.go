@@ -1,6 +1,7 @@
 package sqlitevfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
@@ -16,12 +19,14 @@ import (
 )
 
 const (
-	configParameter      = "config"
-	lockTimeoutParameter = "lock_timeout"
+	configParameter       = "config"
+	lockTimeoutParameter  = "lock_timeout"
+	ownerAddressParameter = "owner_address"
+	takeoverParameter     = "takeover"
 )
 
 var (
-	picketParameters = []string{configParameter, lockTimeoutParameter}
+	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, takeoverParameter}
 	// foreignParameters reach the VFS although they are meant for another layer.
 	// So do those of the Go drivers, which start with an underscore.
 	foreignParameters = []string{
@@ -79,7 +84,21 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 		}
 		options.LockTimeout = &timeout
 	}
-	return options, request.validateParameters()
+	return options, cmp.Or(request.validateParameters(), request.parseOwnerOptions(&options))
+}
+
+func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error {
+	takeover, address := request.Parameters.Get(takeoverParameter), request.Parameters.Get(ownerAddressParameter)
+	options.RequestsHandover, options.OwnerAddress = takeover == "1", address
+	switch {
+	case request.Parameters.Has(takeoverParameter) && takeover != "0" && takeover != "1":
+		return fmt.Errorf("takeover is %q, expected 0 or 1", takeover)
+	case options.RequestsHandover && request.Parameters.Get("mode") == "ro":
+		return errors.New("takeover=1 needs a connection that can write, but mode is ro")
+	case len(address) > wire.MaxOwnerTextSize || !utf8.ValidString(address) || strings.ContainsFunc(address, unicode.IsControl):
+		return fmt.Errorf("owner_address is %.300q, expected at most %d bytes of UTF-8 text without control characters", address, wire.MaxOwnerTextSize)
+	}
+	return nil
 }
 
 // findConfigPath returns the absolute path of client.json.

@@ -38,6 +38,10 @@ type registry struct {
 	managersByFingerprint map[string]*volume.Manager
 	databases             map[databaseKey]*Database
 
+	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
+	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
+	lostDatabases sync.Map
+
 	failureCount atomic.Uint64
 	// memoryBudget is the sum of the managers' budgets, in bytes.
 	memoryBudget atomic.Int64
@@ -71,23 +75,40 @@ func loadError(pointer *atomic.Pointer[error]) error {
 	return nil
 }
 
-func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
-	options, err := request.parseOptions()
+// FindOwner returns the error that the owner of the database of request gives to other processes, or nil if it has no owner.
+func FindOwner(ctx context.Context, request OpenRequest) (*quorum.LockedError, error) {
+	manager, _, err := processRegistry.resolveRequest(request)
 	if err != nil {
 		return nil, err
+	}
+	return manager.FindOwner(ctx, request.Name)
+}
+
+func (r *registry) resolveRequest(request OpenRequest) (*volume.Manager, quorum.OpenOptions, error) {
+	options, err := request.parseOptions()
+	if err != nil {
+		return nil, options, err
 	}
 	configPath, err := request.findConfigPath()
 	if err != nil {
-		return nil, err
+		return nil, options, err
 	}
 	manager, err := r.getManager(configPath)
+	return manager, options, err
+}
+
+func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
+	manager, options, err := r.resolveRequest(request)
 	if err != nil {
 		return nil, err
 	}
 	key := databaseKey{manager, request.Name}
-	startTime, lockTimeout := time.Now(), options.LockTimeout
+	startTime, lockTimeout, usesTakeover := time.Now(), options.LockTimeout, options.RequestsHandover
 	for {
-		database, isNew := r.addReference(key, options.LockTimeout != nil)
+		database, isNew := r.addReference(key, &options)
+		if usesTakeover {
+			database.handover.usesTakeover.Store(true)
+		}
 		if isNew {
 			database.openVolume(ctx, manager, options)
 			if database.openError != nil {
@@ -95,13 +116,17 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			}
 			return database, nil
 		}
+		if err := database.checkPendingOpen(ctx, lockTimeout); err != nil {
+			return nil, errors.Join(err, database.Release())
+		}
 		isUsable, err := database.waitForOpen(ctx)
 		if isUsable {
 			return database, nil
 		}
 		// The other connection may have given up on the owner sooner than this one would.
 		isLocked := errors.Is(err, quorum.ErrLocked)
-		waitsLonger := isLocked && database.hasLockTimeout && time.Since(startTime) < manager.GetDefaultLockTimeout()
+		waitsLonger := isLocked && (database.hasLockTimeout || options.RequestsHandover && !database.requestsHandover) &&
+			time.Since(startTime) < manager.GetDefaultLockTimeout()
 		if lockTimeout != nil {
 			options.LockTimeout = new(max(*lockTimeout-time.Since(startTime), 0))
 			waitsLonger = isLocked && *options.LockTimeout > 0
@@ -153,13 +178,17 @@ func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, 
 	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, Logger: logger, TemporaryDirectory: getHostVariable("TMPDIR")}), nil
 }
 
-func (r *registry) addReference(key databaseKey, hasLockTimeout bool) (database *Database, isNew bool) {
+// addReference also clears options.RequestsHandover for a database that the process has lost.
+func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions) (database *Database, isNew bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if _, isLost := r.lostDatabases.Load(key); isLost {
+		options.RequestsHandover = false
+	}
 	database = r.databases[key]
 	if isNew = database == nil; isNew {
 		database = newDatabase(key)
-		database.hasLockTimeout = hasLockTimeout
+		database.hasLockTimeout, database.requestsHandover = options.LockTimeout != nil, options.RequestsHandover
 		r.databases[key] = database
 	}
 	database.referenceCount++

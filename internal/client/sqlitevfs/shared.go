@@ -29,6 +29,7 @@ const (
 
 	statusFailed    uint32 = C.STATUS_FAILED
 	statusUnsettled uint32 = C.STATUS_UNSETTLED
+	statusHandover  uint32 = C.STATUS_HANDOVER
 	generationUnit  uint32 = C.STATUS_GENERATION_UNIT
 )
 

@@ -57,13 +57,16 @@ typedef struct {
 
 // The parts of picket_database_state.status. The bits from STATUS_GENERATION_UNIT on count the
 // commits with an unknown outcome; see settle.go.
-enum { STATUS_FAILED = 1, STATUS_UNSETTLED = 2, STATUS_GENERATION_UNIT = 8 };
+enum { STATUS_FAILED = 1, STATUS_UNSETTLED = 2, STATUS_HANDOVER = 4, STATUS_GENERATION_UNIT = 8 };
 
 // Of a Database. The words that change are atomic.
 typedef struct {
     picket_volume_state volume;
     uint32_t status;
     uint32_t locks; // See locks.c.
+    // These show handover.go a transaction for which SQLite takes no lock.
+    uint32_t exclusive_count; // The connections with locking_mode=EXCLUSIVE.
+    uint32_t has_journal;     // A rollback journal has a header.
 } picket_database_state;
 
 enum { SHARED_FRAME_COUNT = 2048, PAGE_CLASS_COUNT = 512 };

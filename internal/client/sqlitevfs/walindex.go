@@ -96,6 +96,9 @@ func (f *file) lockIndex(slots slotSet, isExclusive bool) (err error) {
 		err = errInterrupted
 	case !isFirstLock && isExclusive:
 	case !isExclusive || f.isInterrupted():
+		if isFirstLock {
+			f.database.awaitHandover()
+		}
 		err = f.startTransaction()
 	}
 	if err != nil {

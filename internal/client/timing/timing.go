@@ -67,6 +67,19 @@ const (
 	RenewalDelaysPerLease = 25
 )
 
+// The owner's side of a handover. Package wire has the durations that the nodes share.
+const (
+	// HandoverPollInterval separates two checks for a running transaction.
+	HandoverPollInterval = 2 * time.Millisecond
+	// HandoverNoticeLifetime is how long they continue without another report of the request.
+	HandoverNoticeLifetime = 4 * time.Second
+	// At the start of each HandoverDrainPeriod, new transactions wait for the running ones. That wait grows by HandoverDrainStep each time.
+	HandoverDrainPeriod = time.Second
+	HandoverDrainStep   = 50 * time.Millisecond
+	// ExclusiveHandoverDelay is the wait for the commit of a transaction that locking_mode=EXCLUSIVE hides.
+	ExclusiveHandoverDelay = 200 * time.Millisecond
+)
+
 // The commit log.
 const (
 	// A replica is late when it has taken twice as long as the write's latest

@@ -15,6 +15,7 @@ type Lease struct {
 	// lock's: a catch-up can store the lock of a contender while an owner with a lower epoch is alive.
 	holderToken  uint64
 	renewalCount uint64
+	handover     *handover
 }
 
 // GetRemaining returns how long the lease of lock still excludes other owners.
@@ -68,7 +69,7 @@ func (l *Lease) CheckAcquire(lock wire.Lock, request *wire.Acquire, now time.Dur
 	if request.Epoch < lock.Epoch || request.Epoch == lock.Epoch && !isSameOwner || isSameOwner && lock.IsReleased {
 		return fmt.Errorf("%w: cannot grant epoch %d of %q after epoch %d", wire.StatusStaleEpoch, request.Epoch, request.Name, lock.Epoch)
 	}
-	return nil
+	return l.checkReservation(lock, request, now)
 }
 
 // AdmitClaim fails unless claim is current. Only the winner of a majority sends a claim, so a

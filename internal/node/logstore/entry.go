@@ -60,7 +60,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	if version == 0 || version > formatVersion {
 		c.Reject("entry has format version %d, expected 1 to %d", version, formatVersion)
 	}
-	hasOrigin := e.codeKind(c)
+	flags := e.codeKind(c)
 	codec.CodeInteger(c, &e.group)
 	codec.CodeString(c, &e.name)
 	switch e.kind {
@@ -68,9 +68,12 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &e.databaseID)
 		(*storedLock)(&e.lock).codeFields(c)
 		(*storedCheckpoint)(&e.checkpoint).codeFields(c)
-		if hasOrigin {
+		if flags&originFlag != 0 {
 			codec.CodeString(c, &e.checkpoint.Origin)
 			codec.CodeInteger(c, &e.checkpoint.CloneTime)
+		}
+		if flags&addressFlag != 0 {
+			codec.CodeString(c, &e.lock.Owner.Address)
 		}
 	case kindRecord, kindLostRecord:
 		(*storedRecord)(&e.logEntry).codeFields(c)
@@ -89,16 +92,23 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	}
 }
 
-// codeKind sets a flag in the kind of a state whose checkpoint is followed by an origin.
-func (e *entry) codeKind(c *codec.Codec) (hasOrigin bool) {
-	const originFlag = 0x40
+// The flags in the kind of a state say which of the optional fields follow its checkpoint.
+const (
+	originFlag  entryKind = 0x40
+	addressFlag entryKind = 0x20
+)
+
+func (e *entry) codeKind(c *codec.Codec) (flags entryKind) {
 	kind := e.kind
 	if e.checkpoint.Origin != "" {
 		kind |= originFlag
 	}
+	if e.lock.Owner.Address != "" {
+		kind |= addressFlag
+	}
 	codec.CodeInteger(c, &kind)
-	e.kind = kind &^ originFlag
-	return kind != e.kind
+	e.kind = kind &^ (originFlag | addressFlag)
+	return kind &^ e.kind
 }
 
 // decodeEntry returns an entry whose payloads alias data.

@@ -65,11 +65,14 @@ func (r *Refusal) CodeFields(c *codec.Codec) {
 // AppendResult lists the records of an Append that were not stored.
 type AppendResult struct {
 	Refusals []Refusal
+	// HandoverIndexes lists the stored records whose owner is asked for a Handover. They make a reply need this body too.
+	HandoverIndexes []uint32
 }
 
 // CodeFields implements codec.Value.
 func (a *AppendResult) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &a.Refusals)
+	codec.CodeSlice(c, &a.HandoverIndexes, codec.CodeInteger)
 }
 
 // GetType implements Message.

@@ -15,13 +15,19 @@ type Owner struct {
 	Token     uint64
 	Host      string
 	ProcessID int
+	// Address tells other processes where to send their requests for the database. It is opaque, and may be empty.
+	Address string
 }
+
+// MaxOwnerTextSize is the limit in bytes of Owner.Host and of Owner.Address.
+const MaxOwnerTextSize = 255
 
 // CodeFields implements codec.Value.
 func (o *Owner) CodeFields(c *codec.Codec) {
 	codec.CodeFixed64(c, &o.Token)
 	codec.CodeString(c, &o.Host)
 	codec.CodeInteger(c, &o.ProcessID)
+	codec.CodeString(c, &o.Address)
 }
 
 // Lock is the durable part of a lease on one member.
@@ -142,6 +148,8 @@ type Acquire struct {
 	Route
 	Epoch uint64
 	Owner Owner
+	// HandoverToken is the Token of the sender's Handover, or 0.
+	HandoverToken uint64
 }
 
 // CodeFields implements codec.Value.
@@ -149,6 +157,7 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 	a.Route.CodeFields(c)
 	codec.CodeInteger(c, &a.Epoch)
 	a.Owner.CodeFields(c)
+	codec.CodeInteger(c, &a.HandoverToken)
 }
 
 // GetType implements Message.
@@ -186,12 +195,15 @@ type RenewResult struct {
 	Statuses []Status
 	// CheckpointLSNs has the member's checkpoint for each claim that it has granted, and 0 for the others.
 	CheckpointLSNs []uint64
+	// HandoverIndexes lists the claims whose owner is asked for a Handover.
+	HandoverIndexes []uint32
 }
 
 // CodeFields implements codec.Value.
 func (r *RenewResult) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &r.Statuses, codec.CodeInteger)
 	codec.CodeSlice(c, &r.CheckpointLSNs, codec.CodeInteger)
+	codec.CodeSlice(c, &r.HandoverIndexes, codec.CodeInteger)
 }
 
 // GetType implements Message.

@@ -23,13 +23,14 @@ type Rule string
 
 // The rules.
 const (
-	P1      Rule = "P1"
-	P2      Rule = "P2"
-	P3      Rule = "P3"
-	P4      Rule = "P4"
-	P5      Rule = "P5"
-	P6      Rule = "P6"
-	Traffic Rule = "traffic"
+	P1       Rule = "P1"
+	P2       Rule = "P2"
+	P3       Rule = "P3"
+	P4       Rule = "P4"
+	P5       Rule = "P5"
+	P6       Rule = "P6"
+	Handover Rule = "handover"
+	Traffic  Rule = "traffic"
 )
 
 // Options describe the run that a history is from.
@@ -43,6 +44,8 @@ type Options struct {
 	ClockTolerance time.Duration
 	// A history with fewer acknowledged commits, takeovers, moves or takeovers of moved logs violates Traffic.
 	MinCommitCount, MinTakeoverCount, MinMoveCount, MinMovedTakeoverCount int
+	// So does one with fewer settlements or handovers.
+	MinSettlementCount, MinHandoverCount int
 }
 
 // Violation is evidence that a rule does not hold.
@@ -91,6 +94,8 @@ func Check(events []*Event, options Options) (Summary, []Violation) {
 		}
 		owners := c.listOwners(databaseEvents)
 		c.checkTakeovers(databaseEvents, owners)
+		c.checkHandovers(databaseEvents, owners)
+		c.countSettlements(databaseEvents)
 		if log := c.buildLog(name, databaseEvents, owners); log != nil {
 			c.checkTransactions(databaseEvents, log)
 			c.checkReads(databaseEvents, log)
@@ -120,6 +125,8 @@ func (c *checker) checkTraffic() {
 		{"takeovers", summary.TakeoverCount, c.MinTakeoverCount},
 		{"moves of a log", summary.MoveCount, c.MinMoveCount},
 		{"takeovers of a moved log", summary.MovedTakeoverCount, c.MinMovedTakeoverCount},
+		{"settlements", summary.SettlementCount, c.MinSettlementCount},
+		{"handovers", summary.HandoverCount, c.MinHandoverCount},
 		{"WAL commits", summary.WALCommitCount, 1},
 		{"rollback journal commits", summary.CommitCount - summary.WALCommitCount, 1},
 		{"multi-stripe commits", summary.MultiStripeCommitCount, 1},

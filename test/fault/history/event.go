@@ -30,6 +30,8 @@ const (
 	// Configure leaves the rows unchanged: PRAGMA, VACUUM or the creation of the schema.
 	Configure Kind = "configure"
 	Close     Kind = "close"
+	// Diagnose follows a failed operation of its connection.
+	Diagnose Kind = "diagnose"
 	// Audit is a Read after all writers of its recorder have ended.
 	Audit Kind = "audit"
 )
@@ -73,6 +75,10 @@ type Event struct {
 
 	// Epoch is that of an Open.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// RequestsHandover marks an Open with takeover=1.
+	RequestsHandover bool `json:"requests_handover,omitempty"`
+	// Cause is the connection's last error, which a Diagnose has read.
+	Cause string `json:"cause,omitempty"`
 	// LogGroup is the group of the next record, if the operation has read the status. After an Open it is the home group.
 	LogGroup *uint32 `json:"log_group,omitempty"`
 	// Transaction is the ID that a transaction wrote or a read returned. An empty database has 0.

@@ -107,6 +107,8 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 			c.addViolation(P3, "a read returned a transaction that had not started", read, log.transactions[position])
 		case firstObservers[position+1] != nil && c.isBefore(firstObservers[position+1], read):
 			c.addViolation(P3, "a read lacks a commit that had been acknowledged or read", read, firstObservers[position+1])
+		case position+1 < len(log.transactions) && c.isBefore(log.transactions[position+1], read):
+			c.addViolation(P3, "a failed commit is applied after a read that lacked it", read, log.transactions[position+1])
 		}
 	}
 }

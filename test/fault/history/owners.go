@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -63,13 +64,16 @@ func (c *checker) checkFences(events []*Event, log *commitLog, owners ownerList)
 	}
 }
 
-// checkTakeovers counts the opens whose predecessor had not started to close, and checks the time
+// checkTakeovers counts the opens whose predecessor had neither handed over nor started to close, and checks the time
 // from each kill to the next open. A contender that is killed in its open may hold a new lease, so it restarts the limit.
 func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 	closes := map[int64]*Event{}
+	isHandedOver := map[int64]bool{}
 	var opensAndKills []*Event
 	for _, event := range events {
-		if event.Kind == Close {
+		if strings.Contains(event.Cause, handoverCause) {
+			isHandedOver[event.Session] = true
+		} else if event.Kind == Close {
 			closes[event.Session] = event
 		} else if event.Kind == Kill || event.Kind == Open && event.Code == CodeOK {
 			opensAndKills = append(opensAndKills, event)
@@ -77,6 +81,9 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 	}
 	endsOutsideHome := c.countMoves(events)
 	for index := 1; index < len(owners.opens); index++ {
+		if isHandedOver[owners.opens[index-1].Session] {
+			continue
+		}
 		if closing := closes[owners.opens[index-1].Session]; closing == nil || c.isBefore(owners.opens[index], closing) {
 			c.summary.TakeoverCount++
 			if endsOutsideHome[owners.opens[index-1].Session] {
@@ -104,7 +111,8 @@ func (c *checker) measureOpenableTime(events []*Event, owners ownerList, start, 
 	exemptions := slices.DeleteFunc(slices.Concat(c.disruptions, events), func(event *Event) bool {
 		isOverlapping := event.End > start && event.Start < end
 		_, isOwner := owners.indexes[event.Session]
-		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Close && !isOwner
+		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Diagnose ||
+			event.Kind == Close && !isOwner
 	})
 	slices.SortFunc(exemptions, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
 	for _, exemption := range exemptions {

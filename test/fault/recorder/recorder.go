@@ -45,6 +45,9 @@ type Recorder struct {
 	options   Options
 	startTime time.Time
 
+	// processFaultMutex is held while no writer is to be killed.
+	processFaultMutex sync.RWMutex
+
 	mutex sync.Mutex
 	// output keeps its first error, which Run returns.
 	output *bufio.Writer
@@ -67,6 +70,17 @@ func (r *Recorder) AddEvent(event *history.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	_, _ = r.output.Write(append(line, '\n'))
+}
+
+// DelayProcessFaults lets the writers outlive an outage that is longer than their sessions.
+func (r *Recorder) DelayProcessFaults() (resumeFaults func()) {
+	r.processFaultMutex.Lock()
+	return r.processFaultMutex.Unlock
+}
+
+func (r *Recorder) awaitProcessFaults() {
+	r.processFaultMutex.RLock()
+	defer r.processFaultMutex.RUnlock()
 }
 
 // Run runs the writers until ctx ends, and then audits every database.

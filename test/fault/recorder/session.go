@@ -39,6 +39,7 @@ func (s *session) runWorkload(ctx context.Context) {
 	injectFault := func(delay time.Duration, inject func()) {
 		fault.Go(func() {
 			time.Sleep(delay)
+			w.recorder.awaitProcessFaults()
 			inject()
 		})
 	}
@@ -103,7 +104,9 @@ func (s *session) recordStatus(connection int) bool {
 }
 
 func (s *session) openDatabase() bool {
-	if s.isOpen = s.writer.executeOperation(s.newEvent(history.Open, 0), decodeOutput, "PRAGMA picket_status"); !s.isOpen {
+	event := s.newEvent(history.Open, 0)
+	event.RequestsHandover = s.writer.requestsHandover
+	if s.isOpen = s.writer.executeOperation(event, decodeOutput, "PRAGMA picket_status"); !s.isOpen {
 		time.Sleep(openRetryDelay)
 		return false
 	}
@@ -149,6 +152,8 @@ func (s *session) runOperation(connection int) bool {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if !s.hasFailed && !s.executeRandomOperation(connection) {
+		setCause := func(output string, event *history.Event) { event.Cause = output }
+		s.writer.executeOperation(s.newEvent(history.Diagnose, connection), setCause, "PRAGMA picket_last_error")
 		// A connection that still reads after an error must have the right state, and goes on.
 		// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
 		s.hasFailed = !s.configureConnection(connection, nil, "SAVEPOINT cleanup", "ROLLBACK") || !s.readHead(history.Read, connection)

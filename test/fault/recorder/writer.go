@@ -31,17 +31,23 @@ type process struct {
 // writer runs the sessions of one database in a process. Each connection has its own thread.
 type writer struct {
 	*process
-	database    database
-	connections [2]*sqlclient.Client
+	database         database
+	connections      [2]*sqlclient.Client
+	requestsHandover bool
 }
 
 func startProcess(recorder *Recorder, databases []database) (*process, error) {
 	options := &recorder.options
 	arguments := []string{"-S", "-c", sqlclient.ExtensionScript, options.ExtensionPath}
-	for _, database := range databases {
+	requestsHandover := make([]bool, len(databases))
+	for index, database := range databases {
 		// Half of the writers wait for a live owner's lease, and the others get SQLITE_BUSY.
 		uri := database.name + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
-		arguments = append(arguments, uri, uri)
+		firstURI := uri
+		if requestsHandover[index] = rand.IntN(5) == 0; requestsHandover[index] {
+			firstURI = fmt.Sprintf("%s?takeover=1&lock_timeout=%dms", database.name, rand.N(2*options.Lease).Milliseconds())
+		}
+		arguments = append(arguments, firstURI, uri)
 	}
 	command := exec.Command(options.PythonPath, arguments...)
 	command.Env = append(os.Environ(), "PICKET_CONFIG="+chooseElement(options.ConfigPaths))
@@ -53,7 +59,7 @@ func startProcess(recorder *Recorder, databases []database) (*process, error) {
 	}
 	p := &process{recorder: recorder, handle: command.Process}
 	for index, database := range databases {
-		p.writers = append(p.writers, &writer{p, database, [2]*sqlclient.Client(clients[2*index:])})
+		p.writers = append(p.writers, &writer{p, database, [2]*sqlclient.Client(clients[2*index:]), requestsHandover[index]})
 	}
 	return p, nil
 }

@@ -1,0 +1,81 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// handoverRequest has the fields of an open's wire.Handover. It is zero until the first one is sent.
+type handoverRequest struct {
+	token, epoch uint64
+	// groups have the request, and start with the home group. It is empty after a withdrawal.
+	groups []placement.LogGroup
+}
+
+func (r *handoverRequest) sendStep(client *cluster.Client, address cluster.LogAddress, step wire.HandoverStep) (replies *fanout.Collector, majority int) {
+	view := client.GetView()
+	return client.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+		return &wire.Handover{Route: route, Step: step, Epoch: r.epoch, Token: r.token}
+	}), view.GetLogGroup(address).CountMajority()
+}
+
+// RequestHandover asks the owner of the database of l for its lease. It returns when that is released
+// or has expired, when the request needs repeating, or at deadline. It requires HasSeenOwner.
+func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.Time) error {
+	waitCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), time.Until(w.expiry), wire.HandoverWaitTimeout))
+	defer cancel()
+	request, home := &w.handover, MergeStates(ListStates(w.responses))
+	if request.token == 0 {
+		request.token = l.Client.GenerateToken()
+	}
+	request.epoch, request.groups = home.Lock.Epoch, nil
+	// The home group tells the owner in its next renewal, and the group at the end of the log in its next commit.
+	for group, last := placement.HomeGroup, home.Last; !slices.Contains(request.groups, group); group = last.Next {
+		request.groups = append(request.groups, group)
+		replies, majority := request.sendStep(l.Client, cluster.LogAddress{Name: l.Name, Group: group}, wire.HandoverRequest)
+		_ = replies.AwaitSuccesses(waitCtx, majority) // The next call repeats the request.
+		last = MergeStates(append(ListStates(replies.Successes), &wire.LockState{Last: last})).Last
+	}
+	replies, majority := request.sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAwait)
+	if replies.AwaitSuccesses(waitCtx, majority) != nil {
+		_ = clock.Sleep(waitCtx, w.GetNextDelay()) // Only the end of ctx is an error.
+	}
+	return ctx.Err()
+}
+
+// WithdrawHandover ends the request for the database called name, if there is one. After an
+// error the owner may have accepted it, and then releases the lease within wire.HandoverLifetime.
+func (w *Watcher) WithdrawHandover(ctx context.Context, name string) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.ReleaseTimeout)
+	defer cancel()
+	for _, group := range w.handover.groups {
+		replies, majority := w.handover.sendStep(w.manager.client, cluster.LogAddress{Name: name, Group: group}, wire.HandoverWithdraw)
+		if group == placement.HomeGroup {
+			err = replies.AwaitSuccesses(ctx, majority)
+		}
+	}
+	w.handover.groups = nil
+	return err
+}
+
+// AcceptHandover returns nil if another open still waits for the lease, which is then reserved for it.
+// The owner should release the lease at once. After an error it continues.
+func (l *Lease) AcceptHandover(ctx context.Context) error {
+	if !l.IsValid() {
+		return fmt.Errorf("%w: the lease of %q is not valid", cluster.ErrUnavailable, l.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wire.HandoverWaitTimeout)
+	defer cancel()
+	replies, majority := new(handoverRequest).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
+	return replies.AwaitSuccesses(ctx, majority)
+}

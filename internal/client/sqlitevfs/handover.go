@@ -1,0 +1,122 @@
+package sqlitevfs
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
+
+var errHandedOver = fmt.Errorf("%w: %w: the database was handed over to a process that opened it with takeover=1", quorum.ErrFailed, quorum.ErrTakenOver)
+
+// handoverState is the owner's side of a handover. While one is requested, the status has statusHandover, so
+// each transaction starts in Go. The database is released at the first instant without a running transaction.
+//
+// A transaction that this misses gets an error, and commits nothing: safety needs only commitMutex, and the failure before the release.
+type handoverState struct {
+	// request is nil unless the status has statusHandover. mutex makes both change together.
+	mutex   sync.Mutex
+	request *handoverRequest
+	// hasCommitted is set by a commit that ends during the request.
+	hasCommitted atomic.Bool
+	// usesTakeover is set if any connection's URI has takeover=1.
+	usesTakeover atomic.Bool
+}
+
+// handoverRequest has the times of the first and the latest reply that reported a request.
+type handoverRequest struct{ firstTime, latestTime time.Time }
+
+func (d *Database) notifyHandoverRequest() {
+	h, now := &d.handover, time.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.request == nil {
+		h.request = &handoverRequest{firstTime: now}
+		h.hasCommitted.Store(false)
+		d.getStatus().Or(statusHandover)
+		go func() {
+			defer panics.Recover(func(err error) { d.setFailure(fmt.Errorf("%w: %w", quorum.ErrFailed, err)) })
+			for <-d.opened; d.openError == nil && d.tryHandover() != nil; {
+				time.Sleep(timing.HandoverPollInterval)
+			}
+		}()
+	}
+	h.request.latestTime = now
+}
+
+// getHandoverRequest returns a copy, or nil.
+func (d *Database) getHandoverRequest() *handoverRequest {
+	d.handover.mutex.Lock()
+	defer d.handover.mutex.Unlock()
+	if d.handover.request == nil {
+		return nil
+	}
+	return new(*d.handover.request)
+}
+
+func (d *Database) endHandoverRequest() {
+	d.handover.mutex.Lock()
+	defer d.handover.mutex.Unlock()
+	d.handover.request = nil
+	d.getStatus().And(^statusHandover)
+}
+
+// awaitHandover precedes a transaction. Overlapping transactions would prevent a handover forever, so for a part of each
+// period a new one waits for the others. It must not wait for long: they may depend on it, and the request may time out.
+func (d *Database) awaitHandover() {
+	for request := d.tryHandover(); request != nil; request = d.tryHandover() {
+		age := time.Since(request.firstTime)
+		drainDuration := min((1+age/timing.HandoverDrainPeriod)*timing.HandoverDrainStep, timing.HandoverDrainPeriod/2)
+		if age%timing.HandoverDrainPeriod >= drainDuration || time.Since(request.latestTime) > 2*timing.HandoverDrainPeriod {
+			return
+		}
+		time.Sleep(timing.HandoverPollInterval)
+	}
+}
+
+// tryHandover returns the request if that still waits for a transaction.
+func (d *Database) tryHandover() *handoverRequest {
+	request := d.getHandoverRequest()
+	switch {
+	case request == nil:
+		return nil
+	case d.GetFailure() != nil || time.Since(request.latestTime) > timing.HandoverNoticeLifetime:
+		d.endHandoverRequest()
+		return nil
+	case d.hasRunningTransaction(request):
+		return request
+	}
+	if d.handOverVolume() {
+		_ = d.closeVolume() // This only removes d from the registry.
+	}
+	return nil
+}
+
+func (d *Database) handOverVolume() bool {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if d.getHandoverRequest() == nil {
+		return false // Another goroutine has made the attempt.
+	}
+	defer d.endHandoverRequest()
+	return d.volume.HandOver(context.Background(), func() { d.setFailure(errHandedOver) })
+}
+
+func (d *Database) hasRunningTransaction(request *handoverRequest) bool {
+	if getAtomic(&d.state.exclusive_count).Load() > 0 {
+		// SQLite keeps its locks between transactions, and in WAL mode or with a journal in memory nothing else shows one.
+		return !d.handover.hasCommitted.Load() &&
+			(getAtomic(&d.state.has_journal).Load() != 0 || time.Since(request.firstTime) < timing.ExclusiveHandoverDelay)
+	}
+	d.wal.mutex.Lock()
+	defer d.wal.mutex.Unlock()
+	if d.wal.handleCount > 0 {
+		return d.wal.isLockedByOthers(0)
+	}
+	return getAtomic(&d.state.locks).Load() != 0
+}

@@ -1,0 +1,58 @@
+package acceptor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// handover is the latest wire.HandoverRequest that a member has admitted for a database.
+type handover struct {
+	token, epoch            uint64
+	expiry                  time.Duration
+	isAccepted, isWithdrawn bool
+}
+
+// HasHandoverRequest reports whether the owner of epoch is asked to release the lease.
+func (l *Lease) HasHandoverRequest(epoch uint64, now time.Duration) bool {
+	h := l.handover
+	return h != nil && !h.isWithdrawn && now < h.expiry && epoch <= h.epoch
+}
+
+// RequestHandover starts or prolongs request. Of two requests the higher token prevails, so that the members agree on one.
+func (l *Lease) RequestHandover(lock wire.Lock, request *wire.Handover, now time.Duration) {
+	h := l.handover
+	if h != nil && h.token == request.Token && h.isWithdrawn || l.HasHandoverRequest(lock.Epoch, now) && (h.isAccepted || h.token > request.Token) {
+		return
+	}
+	l.handover = &handover{token: request.Token, epoch: request.Epoch, expiry: now + wire.HandoverLifetime}
+}
+
+// WithdrawHandover ends request for good, unless the owner has accepted it.
+func (l *Lease) WithdrawHandover(lock wire.Lock, request *wire.Handover, now time.Duration) error {
+	switch h := l.handover; {
+	case h != nil && h.token == request.Token && h.isAccepted:
+		return fmt.Errorf("%w: the owner of %q has accepted the handover", wire.StatusConflict, request.Name)
+	case !l.HasHandoverRequest(lock.Epoch, now) || h.token == request.Token:
+		l.handover = &handover{token: request.Token, isWithdrawn: true}
+	}
+	return nil
+}
+
+// AcceptHandover reserves the lease of the database called name for the requester.
+func (l *Lease) AcceptHandover(name string, lock wire.Lock, now time.Duration) error {
+	if !l.HasHandoverRequest(lock.Epoch, now) {
+		return fmt.Errorf("%w: no handover of %q is requested", wire.StatusNotFound, name)
+	}
+	l.handover.isAccepted, l.handover.expiry = true, now+wire.HandoverLifetime
+	return nil
+}
+
+// checkReservation refuses request if the owner has released lock while another process was asking for it.
+func (l *Lease) checkReservation(lock wire.Lock, request *wire.Acquire, now time.Duration) error {
+	if lock.IsReleased && l.HasHandoverRequest(lock.Epoch, now) && request.HandoverToken != l.handover.token {
+		return fmt.Errorf("%w: %q is reserved for a handover, for another %v", wire.StatusLeaseHeld, request.Name, l.handover.expiry-now)
+	}
+	return nil
+}

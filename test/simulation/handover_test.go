@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// requestHandover starts an open in a new process. The function that it returns waits for the result.
+func (s *scenario) requestHandover(lockTimeout *time.Duration) (requester *client, wait func() (*session, error)) {
+	var opened *session
+	requester = s.startLimitedClient(memberLetters)
+	waitForOpen := startOperation(func() (err error) {
+		opened, err = requester.openSession(s.model, quorum.OpenOptions{RequestsHandover: true, LockTimeout: lockTimeout})
+		return err
+	})
+	return requester, func() (*session, error) {
+		err := waitForOpen()
+		return opened, err
+	}
+}
+
+func (s *scenario) awaitHandoverRequest(owner *session) {
+	s.requireSuccess("learn of the request", s.waitUntil(func() error { return checkEqual(owner.isHandoverRequested.Load(), true) }))
+}
+
+// The owner gets no answer to a renewal, so only the group of its moved log can tell it.
+func TestHandoverRequestTravelsWithCommits(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		owner := s.openMovedOwner(memberLetters)
+		s.commitMove(owner, secondOffset)
+		owner.requireCommit(2, "in the second group")
+		s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Renew{}, &wire.WriteShard{}}})
+		start := time.Now()
+		_, wait := s.requestHandover(nil)
+		for !owner.tryHandover() {
+			owner.requireCommit(1, fmt.Sprint(time.Since(start)))
+		}
+		successor, err := wait()
+		s.requireSuccess("open", err)
+		s.requireEqual("state after the handover", successor.state, owner.state)
+		successor.requireCommit(1, "successor")
+		s.requireEqual("time above 100 ms", max(time.Since(start)-100*time.Millisecond, 0), time.Duration(0))
+	})
+}
+
+func TestHandoverReservesLease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		requester, wait := s.requestHandover(nil)
+		s.awaitHandoverRequest(owner)
+		unblock := s.blockMessages(selector{client: requester.name})
+		s.requireEqual("the owner has handed over", owner.tryHandover(), true)
+		_, err := owner.client.openSession(s.model, quorum.OpenOptions{LockTimeout: new(wire.HandoverLifetime / 2)})
+		s.requireError("the old owner's next open", err, quorum.ErrLocked)
+		unblock()
+		_, err = wait()
+		s.requireSuccess("the requester's open", err)
+	})
+}
+
+func TestEndedHandoverRequestShortensNoLease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		_, wait := s.requestHandover(new(s.Lease))
+		_, err := wait()
+		s.requireError("open with a timeout", err, quorum.ErrLocked)
+		s.awaitHandoverRequest(owner)
+		s.requireEqual("handover after a timeout", owner.tryHandover(), false)
+
+		requester, wait := s.requestHandover(nil)
+		s.awaitHandoverRequest(owner)
+		requester.killProcess()
+		_, _ = wait()
+		time.Sleep(wire.HandoverLifetime * 11 / 10)
+		s.requireEqual("handover to a dead process", owner.tryHandover(), false)
+
+		s.requireFailedOpen(memberLetters, quorum.ErrLocked)
+		owner.requireCommit(1, "after")
+		s.requireEqual("an ordinary open has requested a handover", owner.isHandoverRequested.Load(), false)
+		s.requireEqual("epoch", owner.volume.GetStatus().Epoch, owner.record.Epoch)
+	})
+}
+
+// The owner accepts before the timeout, and releases after it.
+func TestAcceptedHandoverOutlastsTimeout(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner, deadline := s.openOn(memberLetters), time.Now().Add(s.Lease)
+		_, wait := s.requestHandover(new(s.Lease))
+		time.Sleep(time.Until(deadline) - 100*time.Millisecond)
+		s.requireEqual("the owner has handed over", owner.volume.HandOver(s.ctx, func() { time.Sleep(500 * time.Millisecond) }), true)
+		_, err := wait()
+		s.requireSuccess("open", err)
+	})
+}
+
+func TestOwnerIsFoundInOneRoundTrip(t *testing.T) {
+	const address = "app-7:8080"
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{Creates: true, OwnerAddress: address})
+		s.requireSuccess("open", err)
+		s.cutPower(s.nodes[:s.NodeCount])()
+		s.requireHealth()
+		contender := s.startLimitedClient(memberLetters)
+		_, err = contender.quorumClient.FetchMap(s.ctx)
+		s.requireSuccess("fetch the map", err)
+		_, requestCount := s.addFilter(simnet.Deliver, selector{client: contender.name})
+		_, err = contender.openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0)), RequestsHandover: true})
+		locked, isLocked := errors.AsType[*quorum.LockedError](err)
+		s.requireEqual("the error names the owner", isLocked && locked.Owner.Address == address, true)
+		s.requireEqual("number of requests", requestCount.Load(), int64(len(memberLetters)))
+	})
+}

@@ -1,0 +1,228 @@
+package sqlite_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+const insertItem = "INSERT INTO item(value) VALUES ('x')"
+
+// startCommits returns after 20 commits. They continue until one fails, for which wait waits.
+func startCommits(t testing.TB, owner executor, statements ...string) (wait func() (commitCount int64, lastCommitTime time.Time)) {
+	t.Helper()
+	var count atomic.Int64
+	var lastTime time.Time
+	var commits sync.WaitGroup
+	commits.Go(func() {
+		_, err := owner(statements...)
+		for ; err == nil; _, err = owner(statements...) {
+			lastTime = time.Now()
+			count.Add(1)
+		}
+		assert.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), "%v", err)
+	})
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if count.Load() < 20 {
+			return errors.New("the owner has fewer than 20 commits")
+		}
+		return nil
+	})
+	return func() (int64, time.Time) {
+		commits.Wait()
+		return count.Load(), lastTime
+	}
+}
+
+func expectHandedOver(t *testing.T, owner executor) {
+	t.Helper()
+	owner.expectCode(t, sqlclient.CodeIOError, insertItem)
+	cause, err := owner("PRAGMA picket_last_error")
+	require.NoError(t, err)
+	require.Contains(t, cause, "handed over")
+}
+
+type handoverMode struct {
+	clientInterface          harness.Interface
+	journalMode, lockingMode string
+}
+
+func (m handoverMode) String() string {
+	return fmt.Sprintf("%s-%s-%s", m.clientInterface, m.journalMode, m.lockingMode)
+}
+
+func TestHandover(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var modes []handoverMode
+	for _, clientInterface := range interfaces {
+		for _, journalMode := range journalModes {
+			modes = append(modes, handoverMode{clientInterface, journalMode, "normal"}, handoverMode{clientInterface, journalMode, "exclusive"})
+		}
+	}
+	runConcurrently(t, modes, func(t *testing.T, mode handoverMode) {
+		settings := []string{"PRAGMA locking_mode=" + mode.lockingMode, "PRAGMA journal_mode=" + mode.journalMode}
+		startProcess := func(parameters string) executor {
+			return cluster.StartClient(mode.clientInterface, mode.String()+"?takeover=1"+parameters).Execute
+		}
+		first, second, third := startProcess(""), startProcess(""), startProcess("")
+		first.expectOutput(t, "", append(settings, createItems)...)
+		waitForCommits := startCommits(t, first, "BEGIN", countItems, insertItem, "COMMIT")
+		second.expectOutput(t, mode.journalMode, settings...)
+		rowCount, _ := waitForCommits()
+		second.expectOutput(t, fmt.Sprint(rowCount), countItems)
+		expectHandedOver(t, first)
+
+		first.expectOutput(t, "")
+		first.expectCode(t, sqlclient.CodeBusy, countItems)
+
+		if mode.lockingMode == "normal" || mode.journalMode != "wal" {
+			second.expectOutput(t, "", "BEGIN", insertItem)
+			startProcess("&lock_timeout=1500ms").expectCode(t, sqlclient.CodeBusy, countItems)
+			second.expectOutput(t, "", "COMMIT", insertItem)
+			rowCount += 2
+		}
+
+		third.expectOutput(t, fmt.Sprint(rowCount), countItems)
+		third.expectOutput(t, "ok", "PRAGMA integrity_check")
+		expectHandedOver(t, second)
+	})
+}
+
+// The pool always has a running transaction, and reconnects with takeover=1.
+func TestHandoverFromBusyPool(t *testing.T) {
+	t.Parallel()
+	const database = "orders?takeover=1&_journal_mode=WAL"
+	cluster := startCluster(t)
+	pool := openPool(t, cluster, database)
+	_, err := pool.Exec(createItems)
+	require.NoError(t, err)
+	var readers sync.WaitGroup
+	for index := range 4 {
+		reader := takeConnection(t, pool)
+		readers.Go(func() {
+			defer func() { _ = reader.Close() }()
+			for {
+				if _, err := reader.ExecContext(t.Context(), "BEGIN;"+countItems); err != nil {
+					return
+				}
+				time.Sleep(time.Duration(20+index) * time.Millisecond)
+				_, err := reader.ExecContext(t.Context(), "PRAGMA shrink_memory;"+countItems+"; COMMIT")
+				assert.NoError(t, err, "the handover has ended a running transaction")
+			}
+		})
+	}
+	successor := cluster.StartClient(harness.Driver, database)
+	successor.MustExecute(insertItem)
+	readers.Wait()
+	locked, isLocked := errors.AsType[*picket.LockedError](pool.Ping())
+	require.True(t, isLocked)
+	require.Equal(t, successor.GetProcessID(), locked.ProcessID)
+	successor.MustExecute(insertItem)
+}
+
+func TestFindOwner(t *testing.T) {
+	t.Parallel()
+	const address = "https://app-7:8443"
+	cluster := startCluster(t)
+	dataSourceName := "orders?config=" + cluster.ClientConfigPath
+	process := cluster.StartClient(harness.Extension, "orders?owner_address="+address)
+	process.MustExecute(createItems)
+
+	owner, err := picket.GetOwner(t.Context(), dataSourceName)
+	require.NoError(t, err)
+	require.Equal(t, picket.Owner{Address: address, Host: owner.Host, ProcessID: process.GetProcessID()}, *owner)
+	_, err = cluster.StartClient(harness.Extension, "orders?lock_timeout=0").Execute(countItems)
+	require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err))
+	require.ErrorContains(t, err, address)
+	require.Contains(t, string(cluster.MustRunPicket("db", "info", "orders")), "address "+address)
+	require.Contains(t, string(cluster.MustRunPicket("db", "info", "orders", "--json")), strconv.Quote(address))
+
+	// An open with lock_timeout=0 does not wait for another open of its process either.
+	waitingPool, waitingResult := openPool(t, cluster, "orders?lock_timeout=10m"), make(chan error, 1)
+	go func() { waitingResult <- waitingPool.PingContext(t.Context()) }()
+	for range 20 {
+		err = openPool(t, cluster, "orders?lock_timeout=0").Ping()
+		locked, isLocked := errors.AsType[*picket.LockedError](err)
+		require.True(t, isLocked, "%v", err)
+		require.Equal(t, *owner, locked.Owner)
+		require.Equal(t, sqlite3.ErrBusy, getCode(err))
+	}
+	process.MustClose()
+	require.NoError(t, errors.Join(<-waitingResult, waitingPool.Close()))
+	owner, err = picket.GetOwner(t.Context(), dataSourceName)
+	require.NoError(t, err)
+	require.Nil(t, owner)
+
+	for parameters, expected := range map[string]string{"takeover=yes": "expected 0 or 1", "takeover=1&mode=ro": "mode is ro", "owner_address=a%0Ab": "control characters"} {
+		require.ErrorContains(t, openPool(t, cluster, "orders?"+parameters).Ping(), expected)
+	}
+}
+
+// BenchmarkHandover reports the median and the maximum of three times: from a committing owner's last commit
+// to its successor's first, from the request to that commit with an idle owner, and of an open with lock_timeout=0.
+func BenchmarkHandover(b *testing.B) {
+	cluster := harness.StartCluster(b)
+	for _, megabyteCount := range []int{1, 1000} {
+		name := fmt.Sprint(megabyteCount, "MB")
+		loader := openConnection(b, cluster, name+"?_journal_mode=WAL")
+		loader.executeStatements(createItems, insertItems("item", 1000*megabyteCount, 1000))
+		loader.close()
+		update := fmt.Sprintf("UPDATE item SET value = hex(randomblob(8)) || substr(value, 17) WHERE id = (SELECT 1 + abs(random()) %% %d)", 1000*megabyteCount)
+		for _, clientInterface := range interfaces {
+			b.Run(fmt.Sprint(name, "/", clientInterface), func(b *testing.B) {
+				durations := map[string][]time.Duration{}
+				for b.Loop() {
+					measureHandovers(b, cluster, clientInterface, name, update, durations)
+				}
+				for metric, samples := range durations {
+					slices.Sort(samples)
+					b.ReportMetric(samples[len(samples)/2].Seconds()*1000, metric+"-median-ms")
+					b.ReportMetric(slices.Max(samples).Seconds()*1000, metric+"-max-ms")
+				}
+			})
+		}
+	}
+}
+
+func measureHandovers(b *testing.B, cluster *harness.Cluster, clientInterface harness.Interface, name, update string, durations map[string][]time.Duration) {
+	var processes []*harness.Client
+	for _, parameter := range []string{"takeover=1", "takeover=1", "takeover=1", "lock_timeout=0"} {
+		process := cluster.StartClient(clientInterface, name+"?"+parameter)
+		defer process.Kill()
+		process.MustClose() // This waits for the start of the process.
+		processes = append(processes, process)
+	}
+	processes[0].MustExecute(update)
+	start := time.Now()
+	processes[1].MustExecute(update)
+	durations["idle"] = append(durations["idle"], time.Since(start))
+	for index := range 2 { // The first open connects to the nodes.
+		start = time.Now()
+		_, err := processes[3].Execute(update)
+		if require.Equal(b, sqlclient.CodeBusy, sqlclient.GetCode(err)); index > 0 {
+			durations["refusal"] = append(durations["refusal"], time.Since(start))
+		}
+	}
+	waitForCommits := startCommits(b, processes[1].Execute, update)
+	time.Sleep(time.Second + rand.N(5*time.Second)) // The log grows until the next checkpoint.
+	processes[2].MustExecute(update)
+	end := time.Now()
+	_, lastCommitTime := waitForCommits()
+	durations["gap"] = append(durations["gap"], end.Sub(lastCommitTime))
+	processes[2].MustClose()
+}
