@@ -86,6 +86,7 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 	owner.MustExecute(createTable, insertRows(1, 10))
 	for _, name := range ownNames {
 		startLimitedClient(name).MustExecute(createTable, insertRows(1, 10))
+		cluster.MustRunPicket("snapshot", "list", name, "--config", configPath)
 	}
 	_, err := startLimitedClient(foreignName).Execute(selectRows)
 	expectError(t, err, expectedError)
@@ -112,7 +113,14 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 			&wire.SetCheckpoint{Guard: guard}, &wire.ReadLog{Route: route},
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
 			&wire.WriteHint{WriteShard: wire.WriteShard{Guard: guard}}, &wire.ReadHint{Name: foreignName}, &wire.ListRecentBlocks{Route: route},
+			&wire.PinShard{Route: route}, &wire.ReadPinnedBlocks{ReadBlocks: wire.ReadBlocks{Route: route}}, &wire.MeasureSnapshots{Route: route},
+			&wire.ListRelatives{Name: foreignName}, &wire.Probe{Route: wire.Route{Name: placement.GetSnapshotName(foreignName, "label")}},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
+		for _, name := range ownNames {
+			fork := &wire.WriteShard{Part: wire.ShardPart{Source: wire.ForkSource{Name: foreignName}}}
+			fork.Name = placement.GetShardName(name, foreignName)
+			expectDenied(t, network, endpoint, fork)
+		}
 		result, err := transport.Fetch[*wire.RenewResult](t.Context(), network, endpoint, transport.ClassControl, &wire.Renew{Claims: []wire.Claim{claim}})
 		require.NoError(t, err)
 		expectEqual(t, "status of the renewal", result.Statuses[0], wire.StatusDenied)

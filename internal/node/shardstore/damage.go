@@ -94,9 +94,9 @@ func (s *Store) PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) e
 	}
 	// Damage such as a truncated file continues in the next window.
 	damaged := getWindowSpan(first-first%windowSize, maxBlockCount)
-	lostCount, _, err := s.verifyWindow(shard, damaged.first)
+	lostCount, err := s.verifyWindow(shard, damaged.first)
 	if err == nil {
-		_, _, err = s.verifyWindow(shard, damaged.end)
+		_, err = s.verifyWindow(shard, damaged.end)
 	}
 	if err == nil && lostCount > 0 {
 		return fmt.Errorf("%w: %v still has %d lost blocks near block %d", wire.StatusCorrupt, key, lostCount, firstBlock)
@@ -173,17 +173,26 @@ func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, bloc
 	if first == 0 {
 		shard.evictRunIndexes()
 	}
-	_, blockCount, err = s.verifyWindow(shard, first)
+	blockCount, err = s.readWindow(shard, first, s.scrubWindow)
 	return shard.getBlockIndex(first + slot(blockCount)), blockCount, err
 }
 
-func (s *Store) verifyWindow(shard *shard, first slot) (lostCount, blockCount int, err error) {
+func (s *Store) verifyWindow(shard *shard, first slot) (lostCount int, err error) {
+	_, err = s.readWindow(shard, first, func(w *window, blocks span) {
+		w.loadTable(blocks, selectAll)
+		lostCount = s.loadContent(w, w.getBuffer())
+	})
+	return lostCount, err
+}
+
+// readWindow calls read for the blocks from first to the end of its window, if there are any.
+func (s *Store) readWindow(shard *shard, first slot, read func(*window, span)) (blockCount int, err error) {
 	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readOnce, func(w *window, blocks span) error {
 		if blocks.first < blocks.end {
-			w.loadTable(blocks, selectAll)
-			lostCount, blockCount = s.loadContent(w, w.getBuffer()), blocks.getSize()
+			blockCount = blocks.getSize()
+			read(w, blocks)
 		}
 		return nil
 	})
-	return lostCount, blockCount, err
+	return blockCount, err
 }

@@ -33,3 +33,11 @@ func (s *Store) ListRunPaths(key Key) (paths []string) {
 	}
 	return paths
 }
+
+// SaveHeader returns a function that logs the shard's current header again.
+func (s *Store) SaveHeader(key Key) (restore func() error) {
+	saved := s.findShard(key).getHeader()
+	return func() error {
+		return s.modifyShard(key, func(shard *shard) error { return s.commitChange(shard, saved, nil) })
+	}
+}

@@ -1,6 +1,7 @@
 package shardstore_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -265,4 +266,46 @@ func TestForkNeedsPinOfSameFamily(t *testing.T) {
 	r.pinVersion()
 	require.ErrorIs(t, r.WritePart("unrelated", testKey.Shard, 1, parts[0]), wire.StatusInvalid)
 	require.ErrorIs(t, source.WriteParts(r.Store, parts[0]), wire.StatusInvalid)
+}
+
+func (r *replica) scrubShards(histories ...*shardtest.History) {
+	for _, history := range histories {
+		for block, count := uint64(0), 1; count > 0; {
+			var err error
+			block, count, err = r.VerifyBlocks(history.Key, block)
+			require.NoError(r.t, err)
+		}
+	}
+}
+
+// The source is the first user of the frozen file, and has replaced the damaged block.
+func TestScrubReadsSharedWindowForOneUser(t *testing.T) {
+	t.Parallel()
+	r, source := createForkSource(t, 48)
+	path, offset, _ := r.GetBlockLocation(testKey, 46)
+	clone := r.requireFork(source, "clone")
+	require.NoError(t, r.rewriteTail(source, 46))
+	r.scrubShards(source, clone)
+	require.NoError(t, r.fileSystem.FlipBit(path, offset))
+	group := testLayout.GetShardGroup(testKey.Name, testKey.Shard)
+	r.scrubShards(clone)
+	require.Empty(t, r.ListDamagedShards(group))
+	r.scrubShards(source, clone)
+	require.Equal(t, []shardstore.Key{clone.Key}, r.ListDamagedShards(group))
+}
+
+// The log keeps the clone's entries, but has lost the one that froze the source's file.
+func TestSourceThatMissesItsFreezeCannotChangeClone(t *testing.T) {
+	t.Parallel()
+	r, source := createForkSource(t, 48)
+	require.NoError(t, r.FoldAll())
+	restoreHeader := r.SaveHeader(testKey)
+	clone := r.requireFork(source, "clone")
+	require.NoError(t, restoreHeader())
+	r.restartOn(r.fileSystem.Crash())
+	require.Zero(t, r.getState().AppliedLSN)
+	source.Commit(48, 12)
+	require.NoError(t, source.WriteBatch(r.Store, 0))
+	require.NoError(t, r.FoldAll())
+	require.NoError(t, errors.Join(source.VerifyCurrent(r.Store), clone.VerifyCurrent(r.Store)))
 }

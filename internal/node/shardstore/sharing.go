@@ -20,6 +20,8 @@ type fileReferences struct {
 
 type frozenFileUsers struct {
 	references []*frozenFile
+	// intactWindows has the windows that their latest scrub has found intact.
+	intactWindows big.Int
 	// cleanerCount keeps the name from being reused while freeWindows works on the file.
 	cleanerCount int
 }
