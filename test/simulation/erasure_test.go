@@ -37,7 +37,7 @@ func TestPromiseDeletedBytesLeaveFiles(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, func(changed *settings) {
-				if changed.Layout.GroupCount = moveGroupCount; test.usesRunFiles {
+				if changed.Layout.GroupCount, changed.DiskAuditPeriod = moveGroupCount, 1000; test.usesRunFiles {
 					changed.FoldMode, changed.ShardMemoryBudget = shardstore.FoldToRunFiles, 1
 				}
 			}, func(s *scenario) {

@@ -16,6 +16,9 @@ func listPurgeMutations() []mutation {
 		{"owner's check for a purge", harness.Patch{
 			Path: "internal/client/lease/purged.go", Function: "checkNotPurged", Statement: "return nil",
 		}, "TestRulePurgeKeepsOwnerFenced", "commit of the earlier owner"},
+		{"owner's check for its purged tombstone", harness.Patch{
+			Path: "internal/client/lease/purged.go", Function: "checkNotPurged", Statement: "for _, state := range ListStates(grant.Responses) { state.Floors.Purged = 0 }",
+		}, "TestRuleOwnerBuildsOnNoPurgedTombstone", "lease of the deleter"},
 		{"denial in a catch-up", harness.Patch{
 			Path: "internal/node/catchup/purged.go", Function: "IsPurged", Statement: "return false",
 		}, "TestRuleOldDiskRevivesNoPurgedDatabase", "open on ABC"},

@@ -72,6 +72,28 @@ func (s *scenario) waitForPurge() {
 	s.requireSuccess("objects of the deleted database", s.waitUntil(func() error { return checkEqual(s.countObjects(), 0) }))
 }
 
+// raiseFloors purges another database, which has twice the LSNs of createSecrets.
+func (s *scenario) raiseFloors() {
+	original := s.model
+	s.model = s.addDatabase("deleted")
+	s.createSecrets()
+	s.createSecrets()
+	s.deleteOn(memberLetters)
+	s.waitForPurge()
+	s.model = original
+}
+
+// purgeOnlyOnABC creates a database, calls deleteDatabase, and leaves the tombstone on D and E.
+func (s *scenario) purgeOnlyOnABC(deleteDatabase func()) {
+	s.createSecrets()
+	s.raiseFloors()
+	s.blockPurges("DE")
+	deleteDatabase()
+	time.Sleep(purgeTime)
+	s.requireEqual("checkpoints on A and D differ", s.readLog('A').Checkpoint.LSN < s.readLog('D').Checkpoint.LSN, true)
+	s.blockPurges("ABC")
+}
+
 func (s *scenario) findSecrets() (paths []string) {
 	for _, host := range s.nodes {
 		host.changeDisk(func(fileSystem *memdisk.FileSystem) {
@@ -122,12 +144,12 @@ func TestPurgeLeavesNoObjectAndKeepsHealth(t *testing.T) {
 func TestRulePurgeNeedsTombstoneOnEveryMember(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
 		s.createSecrets()
+		s.raiseFloors()
 		s.blockPurges("E")
 		unblockLists := s.blockMessages(selectTypes("E", &wire.ListLocks{}))
 		s.deleteOn("ABCD")
 		time.Sleep(purgeTime)
 		unblockLists()
-		s.blockMessages(selectTypes("E", &wire.ReadLog{}))
 		time.Sleep(purgeTime)
 		s.requireFailedOpen("CDE", quorum.ErrNotFound)
 	})
@@ -210,22 +232,34 @@ func TestRuleNewDatabaseOutranksOldDisk(t *testing.T) {
 	}
 }
 
-// Only D and E still have the tombstone. The creator finds it or not, and the next owner does the opposite.
+// Only D and E still have the tombstone. A creator that crashes finds it or not, and the next owner does the opposite.
 func TestRulePartialPurgeAllowsCreation(t *testing.T) {
 	for creatorMembers, successorMembers := range map[string]string{"ABD": "ABC", "ABC": "CDE"} {
 		t.Run(creatorMembers, func(t *testing.T) {
 			runPurgeScenario(t, func(s *scenario) {
-				s.createSecrets()
-				s.deleteOn(memberLetters)
-				time.Sleep(s.Lease * 3 / 4)
-				s.blockPurges("DE")
-				time.Sleep(purgeTime)
-				s.requireEqual("checkpoints on A and D differ", s.readLog('A').Checkpoint.LSN < s.readLog('D').Checkpoint.LSN, true)
-				s.blockPurges("ABC")
-				s.verifyOn(successorMembers, s.commitAndCrash(creatorMembers))
+				s.purgeOnlyOnABC(func() { s.deleteOn(memberLetters) })
+				s.failSkip(creatorMembers, "")
+				s.verifyOn(creatorMembers, s.commitAndCrash(successorMembers))
 			})
 		})
 	}
+}
+
+// An owner is cut off after its deletion, and then reaches one member that still has the tombstone.
+func TestRuleOwnerBuildsOnNoPurgedTombstone(t *testing.T) {
+	runPurgeScenario(t, func(s *scenario) {
+		var owner *session
+		var reconnect func()
+		s.purgeOnlyOnABC(func() {
+			owner = s.openOn(memberLetters)
+			s.requireSuccess("delete", owner.deleteDatabase())
+			reconnect = s.blockMessages(selector{client: owner.client.name})
+		})
+		s.blockMessages(selector{client: owner.client.name, members: "CE"})
+		reconnect()
+		time.Sleep(purgeTime)
+		s.requireError("lease of the deleter", owner.checkLease(), quorum.ErrFailed)
+	})
 }
 
 // failSkip kills a creator whose checkpoint that skips LSNs has reached only receivers.
@@ -267,13 +301,9 @@ func TestRuleInterruptedSkipTrimsNoCommit(t *testing.T) {
 // The floors rise above a live database that D and E have never heard of.
 func TestRuleFloorsDenyNoLiveDatabase(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
-		live, owner := s.model, s.openOn("ABC")
+		owner := s.openOn("ABC")
 		s.requireSuccess("fill the stripes", owner.fillBlocks(0, 8, 'l'))
-		s.model = s.addDatabase("deleted")
-		s.createSecrets()
-		s.deleteOn(memberLetters)
-		s.waitForPurge()
-		s.model = live
+		s.raiseFloors()
 		s.blockPurges("DE")
 		for _, letter := range "ABC" {
 			s.getMember(letter).cutPower()
