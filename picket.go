@@ -108,7 +108,7 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 	parameters.Set("vfs", "picket")
 	// SQLite shares a cache by name alone, so a new connection would join a failed one, or one to another cluster.
 	parameters.Set("cache", "private")
-	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc"}
+	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
 	// SQLite does not decode '+' as a space.
 	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
 }

@@ -16,7 +16,7 @@ func newExportCommand(flags *databaseFlags) *cobra.Command {
 		Use:   "export NAME FILE",
 		Short: "Write a database to a plain SQLite file",
 		Long: `Write a database to FILE, which appears complete and verified or not at all.
-The export takes the lease, so a database that a live process has open is refused.`,
+The export takes no lease. It holds one committed state, also while the owner commits.`,
 		Example: "  picket db export orders orders.db",
 		Args:    requireArguments(2, 2),
 		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {

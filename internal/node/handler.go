@@ -72,6 +72,16 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		n.handleHandover(c, request)
 	case *wire.Probe:
 		c.queueReply(n.probeLock(request))
+	case *wire.ProbeLog:
+		c.queueReply(n.probeLog(request))
+	case *wire.PinChunks:
+		c.queueReply(nil, n.pinChunks(request))
+	case *wire.ConfirmRecord:
+		if request.Source == 0 {
+			c.replyWhenDurable(n.confirmRecord(request, nil))
+		} else {
+			c.replyInBackground(func() (wire.Message, error) { return nil, n.copyAndConfirmRecord(request) })
+		}
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.GetMap:
@@ -103,6 +113,8 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return nil, n.fenceShard(request)
 	case *wire.WriteShard:
 		return nil, n.writeShard(request)
+	case *wire.FinishTakeover:
+		return nil, n.finishTakeover(request)
 	case *wire.PinShard:
 		return n.pinShard(request)
 	case *wire.ReadPinnedBlocks:

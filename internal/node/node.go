@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
@@ -112,6 +113,9 @@ type Node struct {
 	copySlots chan struct{}
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
+	// takeoverSlots limits the calls of finishTakeover, and takeoverCount gives each its own token.
+	takeoverSlots *semaphore.Weighted
+	takeoverCount atomic.Uint64
 	// warningLimiter limits the warnings about failed catch-ups.
 	warningLimiter *rate.Limiter
 
@@ -149,6 +153,7 @@ func Start(options Options) (*Node, error) {
 		copySlots:        make(chan struct{}, copyConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),
+		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
 	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {

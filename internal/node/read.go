@@ -43,14 +43,16 @@ func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter 
 	return readErr
 }
 
+func (v *voter) checkLogRead(route *wire.Route) error {
+	if v.isHome {
+		return nil
+	}
+	return v.checkReading(route.Reading, acceptor.GetRetention(v.leaseDuration))
+}
+
 func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPage, error) {
 	page := &wire.LogPage{IsLastPage: true}
-	checkVoter := func(v voter) error {
-		if v.isHome {
-			return nil
-		}
-		return v.checkReading(request.Reading, acceptor.GetRetention(v.leaseDuration))
-	}
+	checkVoter := func(v voter) error { return v.checkLogRead(&request.Route) }
 	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *logstore.Database) (err error) {
 		if database != nil {
 			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)

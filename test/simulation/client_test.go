@@ -84,7 +84,7 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 		return nil
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
-	isAllowed := slices.ContainsFunc([]error{quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead},
+	isAllowed := slices.ContainsFunc([]error{quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, quorum.ErrPinLost, wire.StatusShardAhead},
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {

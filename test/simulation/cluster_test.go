@@ -35,6 +35,8 @@ const (
 
 // settings are the parameters of a cluster.
 type settings struct {
+	// HasReaders gives each client of the random workload a reader of each database.
+	HasReaders           bool
 	NodeCount, RackCount int
 	Layout               placement.Layout
 	Lease                time.Duration
@@ -100,6 +102,7 @@ func runCluster(t *testing.T, seed uint64, createSettings func(generator) settin
 		run(c, random)
 		for _, model := range c.databases {
 			c.checkSuccess("history of "+model.name, history.Check(model.opens, !c.HasClockFaults))
+			c.checkSuccess("reads of "+model.name, history.CheckReads(model.opens, model.readStates))
 		}
 	})
 }

@@ -36,6 +36,8 @@ type database struct {
 	// contentHashes has every state that a client has tried to commit, and lastEmptiedState is lastState at the last attempt to empty the database.
 	contentHashes                           map[history.State]uint64
 	lastAcknowledgedState, lastEmptiedState history.State
+	// readStates has what the readers without a lease have seen.
+	readStates []history.State
 }
 
 func (c *cluster) addDatabase(name string) *database {

@@ -71,6 +71,7 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
+		c.HasReaders = seed%7 >= 5
 		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2 || seed%25 == 4)
 		c.requireSuccess("commit before the faults", c.waitUntil(func() error {
 			if count := c.commitCount.Load(); count < warmUpCommitCount {

@@ -98,6 +98,9 @@ func (w *workload) restartClient(index int) {
 		var workers sync.WaitGroup
 		for _, model := range w.cluster.databases {
 			workers.Go((&worker{workload: w, client: started, model: model, random: workerRandom.forkGenerator()}).runSessions)
+			if w.cluster.HasReaders {
+				workers.Go((&worker{workload: w, client: started, model: model, random: workerRandom.forkGenerator()}).runFollowers)
+			}
 		}
 		if w.hasClones {
 			w.runCloner(started, workerRandom.forkGenerator())

@@ -68,5 +68,12 @@ func (c *Catalog) stageClone(ctx context.Context, source Reference, clone *volum
 
 // runWithSource calls read with one committed state of source.
 func (c *Catalog) runWithSource(ctx context.Context, source Reference, read func(*volume.Volume) error) error {
-	return source.explainNotFound(c.runWithVolume(ctx, source.getLockName(), quorum.OpenOptions{}, read))
+	database, err := c.volumes.OpenReader(ctx, source.getLockName())
+	if err != nil {
+		return source.explainNotFound(err)
+	}
+	if _, err = database.BeginRead(ctx); err == nil {
+		err = read(database)
+	}
+	return errors.Join(source.explainNotFound(err), database.Close(ctx))
 }

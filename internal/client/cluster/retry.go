@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -72,4 +73,15 @@ func (c *Client) waitForRetry(ctx context.Context, view *View, delay time.Durati
 	case <-c.ctx.Done():
 	}
 	return ctx.Err() == nil && c.ctx.Err() == nil
+}
+
+// RetryTransfer is RetryOperation for an attempt that moves size bytes to or from nodes.
+func (c *Client) RetryTransfer(ctx context.Context, nodes []placement.NodeID, size int, attempt func(context.Context, *View) error) error {
+	return c.StripeTransfers.RunTransfer(ctx, nodes, size, func() error {
+		return c.RetryOperation(ctx, func(_ context.Context, view *View) error {
+			attemptCtx, cancel := WithLazyTimeout(ctx, timing.TransferResendTimeout)
+			defer cancel()
+			return attempt(attemptCtx, view)
+		})
+	})
 }

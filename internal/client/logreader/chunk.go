@@ -30,29 +30,9 @@ type ChunkLocator interface {
 func ReadChunk(ctx context.Context, ownerLease *lease.Lease, locator ChunkLocator, id wire.ChunkID) (payload []byte, err error) {
 	address := cluster.LogAddress{Name: ownerLease.Name, Group: locator.FindLogGroup(id.LSN)}
 	members := placement.ListNodes(ownerLease.Client.GetView().GetLogGroup(address).Members)
-	err = ownerLease.RetryTransfer(ctx, members, estimatedChunkSize, func(ctx context.Context, view *cluster.View) error {
-		group := view.GetLogGroup(address)
-		nodes := placement.ListNodes(group.Members)
-		return ownerLease.Client.ReadFromAny(ctx, view, cluster.HedgedRead{
-			Nodes: nodes, TrafficClass: transport.ClassBulk, HedgeDelay: max(timing.ChunkHedgeDelay, ownerLease.Client.StripeTransfers.GetHedgeDelay(nodes)),
-			BuildRequest: func(node placement.NodeID) wire.Message {
-				member, _ := group.FindMember(node)
-				return &wire.ReadChunk{Route: address.GetRoute(group, member), ID: id}
-			},
-			IsSuperseded: func(failure fanout.Response) bool {
-				return errors.Is(failure.Err, wire.StatusNotFound) && id.LSN <= locator.GetCheckpointLSN()
-			},
-			Check: func(response *fanout.Response) error {
-				chunk, err := wire.GetBody[*wire.Chunk](&response.Reply)
-				if err != nil {
-					return err
-				}
-				if payload = chunk.Payload; wire.ComputeChunkChecksum(payload) != id.Checksum {
-					return fmt.Errorf("%w: chunk %016x fails its checksum", wire.StatusCorrupt, id.Checksum)
-				}
-				return nil
-			},
-		})
+	err = ownerLease.RetryTransfer(ctx, members, estimatedChunkSize, func(ctx context.Context, view *cluster.View) (err error) {
+		payload, err = fetchChunk(ctx, ownerLease.Client, view, address, id, func() bool { return id.LSN <= locator.GetCheckpointLSN() })
+		return err
 	})
 	if errors.Is(err, wire.StatusNotFound) && id.LSN > locator.GetCheckpointLSN() {
 		err = cmp.Or(checkNoForeignCheckpoint(ctx, ownerLease, locator, id.LSN), err)
@@ -76,4 +56,41 @@ func checkNoForeignCheckpoint(ctx context.Context, ownerLease *lease.Lease, loca
 		}
 	}
 	return nil
+}
+
+// ReadPinnedChunk is ReadChunk for a reader without a lease.
+func ReadPinnedChunk(ctx context.Context, client *cluster.Client, address cluster.LogAddress, id wire.ChunkID) (payload []byte, err error) {
+	members := placement.ListNodes(client.GetView().GetLogGroup(address).Members)
+	err = client.RetryTransfer(ctx, members, estimatedChunkSize, func(ctx context.Context, view *cluster.View) (err error) {
+		payload, err = fetchChunk(ctx, client, view, address, id, func() bool { return false })
+		return err
+	})
+	return payload, err
+}
+
+// fetchChunk makes one attempt. It asks no further member after one lacks the chunk, if isFreed explains that.
+func fetchChunk(ctx context.Context, client *cluster.Client, view *cluster.View, address cluster.LogAddress, id wire.ChunkID, isFreed func() bool) (payload []byte, err error) {
+	group := view.GetLogGroup(address)
+	nodes := placement.ListNodes(group.Members)
+	err = client.ReadFromAny(ctx, view, cluster.HedgedRead{
+		Nodes: nodes, TrafficClass: transport.ClassBulk, HedgeDelay: max(timing.ChunkHedgeDelay, client.StripeTransfers.GetHedgeDelay(nodes)),
+		BuildRequest: func(node placement.NodeID) wire.Message {
+			member, _ := group.FindMember(node)
+			return &wire.ReadChunk{Route: address.GetRoute(group, member), ID: id}
+		},
+		IsSuperseded: func(failure fanout.Response) bool {
+			return errors.Is(failure.Err, wire.StatusNotFound) && isFreed()
+		},
+		Check: func(response *fanout.Response) error {
+			chunk, err := wire.GetBody[*wire.Chunk](&response.Reply)
+			if err != nil {
+				return err
+			}
+			if payload = chunk.Payload; wire.ComputeChunkChecksum(payload) != id.Checksum {
+				return fmt.Errorf("%w: chunk %016x fails its checksum", wire.StatusCorrupt, id.Checksum)
+			}
+			return nil
+		},
+	})
+	return payload, err
 }

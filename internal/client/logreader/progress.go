@@ -17,9 +17,14 @@ type Progress struct {
 	payloads map[wire.Position][]byte
 }
 
+// NewProgress returns an empty progress for the database called name.
+func (l *Loader) NewProgress(name string) *Progress {
+	return &Progress{loader: l, name: name, payloads: map[wire.Position][]byte{}}
+}
+
 // ResumeProgress returns the progress that a failed open of the database called name has retained, or else an empty one.
 func (l *Loader) ResumeProgress(name string) *Progress {
-	progress := &Progress{loader: l, name: name, payloads: map[wire.Position][]byte{}}
+	progress := l.NewProgress(name)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if previous := l.retained[name]; previous != nil {

@@ -27,6 +27,10 @@ type Reader struct {
 	groups []groupResponses
 	// progress is shared by the attempts of an open. Any other reader creates its own when it first reads.
 	progress *Progress
+	// isBesideOwner says that the log may grow during the read, and that no later seal checks the result.
+	isBesideOwner bool
+	// lastEntry has the highest LSN that readGroup has returned.
+	lastEntry wire.LogEntry
 }
 
 // groupResponses holds the lock states of a majority of one group.
@@ -79,10 +83,12 @@ func (r *Reader) fetchResponses(ctx context.Context, group placement.LogGroup) (
 }
 
 func (r *Reader) buildSeal(route wire.Route, receiver placement.NodeID) wire.Message {
-	if r.sealEpoch == 0 {
+	route.Reading = r.term.Readings.GetReading(receiver).Node
+	if r.isBesideOwner {
+		return &wire.ProbeLog{Route: route}
+	} else if r.sealEpoch == 0 {
 		return &wire.Probe{Route: route}
 	}
-	route.Reading = r.term.Readings.GetReading(receiver).Node
 	return &wire.Seal{Route: route, Epoch: r.sealEpoch}
 }
 
@@ -122,7 +128,8 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	if err != nil {
 		return nil, err
 	}
-	if merged := lease.MergeStates(lease.ListStates(responses)); merged.Last.LSN <= merged.Checkpoint.LSN {
+	merged := lease.MergeStates(lease.ListStates(responses))
+	if merged.Last.LSN <= merged.Checkpoint.LSN || r.isBesideOwner && merged.Last.LSN < firstLSN {
 		return &commitlog.Union{Checkpoint: merged.Checkpoint}, nil
 	}
 	if r.progress == nil {
@@ -137,6 +144,10 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 		sources[(index+rotation)%len(sources)] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 			request.Route = address.GetRoute(group, member)
 			request.Reading = r.term.Readings.GetReading(response.Node).Node
+			if r.isBesideOwner {
+				// A later record can reach one source after its predecessor has missed the reads of the others.
+				request.LastLSN = min(request.LastLSN, merged.Last.LSN)
+			}
 			return r.progress.loader.fetchPage(ctx, response.Node, &request)
 		}
 	}
@@ -150,6 +161,9 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	r.progress.restorePayloads(union.Entries)
 	err = union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })
 	r.progress.savePayloads(union.Entries)
+	if count := len(union.Entries); count > 0 && union.Entries[count-1].Record.LSN > r.lastEntry.Record.LSN {
+		r.lastEntry = union.Entries[count-1]
+	}
 	return union, err
 }
 

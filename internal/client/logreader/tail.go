@@ -1,7 +1,9 @@
 package logreader
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -21,5 +23,5 @@ func (r *Reader) ReadTail(ctx context.Context, position wire.Position) ([]wire.R
 		return nil, err
 	}
 	home.Checkpoint.Position = position
-	return commitlog.FollowChain(home, r.sealEpoch, readGroup)
+	return commitlog.FollowChain(home, cmp.Or(r.sealEpoch, math.MaxUint64), readGroup)
 }

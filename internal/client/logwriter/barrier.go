@@ -58,3 +58,11 @@ func (w *Writer) ReplaceBrokenLog(grant lease.Grant) *logreader.Recovery {
 	w.setCommitted(base.Position, false)
 	return &logreader.Recovery{Checkpoint: base, Records: []wire.Record{w.buildRecord(Commit{}, placement.HomeGroup)}}
 }
+
+// CommitLastRecord takes only those steps of a takeover that precede its first own record.
+func (w *Writer) CommitLastRecord(ctx context.Context, recovery *logreader.Recovery) error {
+	if err := w.restoreTombstone(ctx, recovery); err != nil {
+		return err
+	}
+	return w.rewriteLastRecord(recovery)
+}

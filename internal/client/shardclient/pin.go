@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -121,11 +120,5 @@ func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.
 	if !read.isBulk() {
 		return p.cluster.RetryOperation(ctx, attempt)
 	}
-	return p.cluster.StripeTransfers.RunTransfer(ctx, p.listReceivers(), read.BlockCount*placement.BlockSize, func() error {
-		return p.cluster.RetryOperation(ctx, func(_ context.Context, view *cluster.View) error {
-			attemptCtx, cancel := cluster.WithLazyTimeout(ctx, timing.TransferResendTimeout)
-			defer cancel()
-			return attempt(attemptCtx, view)
-		})
-	})
+	return p.cluster.RetryTransfer(ctx, p.listReceivers(), read.BlockCount*placement.BlockSize, attempt)
 }

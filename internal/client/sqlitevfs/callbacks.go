@@ -17,7 +17,11 @@ import (
 )
 
 const (
+	lockNone      = C.ABI_LOCK_NONE
 	lockExclusive = C.ABI_LOCK_EXCLUSIVE
+
+	// SQLite reads the change counter only at the start of a transaction. With nolock=1, no lock precedes that.
+	changeCounterOffset = C.CHANGE_COUNTER_OFFSET
 
 	interiorIndexPageType = C.INTERIOR_INDEX_PAGE
 	interiorTablePageType = C.INTERIOR_TABLE_PAGE
@@ -112,6 +116,9 @@ var handlers = [C.OPERATION_COUNT]handler{
 	}),
 	C.OP_TRUNCATE: handleFile(C.ABI_IOERR_TRUNCATE, func(f *file, r *request) error { return f.truncate(r.getOffset()) }),
 	C.OP_GET_SIZE: handleFile(C.ABI_IOERR_FSTAT, func(f *file, r *request) error {
+		if err := f.ensureReading(); err != nil {
+			return err
+		}
 		setOutput(r, f.getSize())
 		if f.wal != nil && f.wal.state.is_backfilling {
 			return f.checkFailure() // A checkpoint never waits for the cluster.
@@ -193,6 +200,9 @@ var handlers = [C.OPERATION_COUNT]handler{
 	C.OP_LOCK_INDEX: handleFile(C.ABI_IOERR_SHMLOCK, func(f *file, r *request) error {
 		slots := slotSet(1<<r.call.size-1) << r.call.offset
 		if r.call.argument&C.ABI_SHM_UNLOCK != 0 {
+			if r.call.argument&C.ABI_SHM_EXCLUSIVE == 0 {
+				f.endRead()
+			}
 			return f.wal.unlockIndex(slots)
 		}
 		return f.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)

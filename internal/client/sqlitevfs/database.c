@@ -83,7 +83,8 @@ static int close_database(abi_file *base) {
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
-    return picket_try_read_database(file, data, size, offset)
+    bool needs_go = offset == CHANGE_COUNTER_OFFSET && file->state->is_reader;
+    return !needs_go && picket_try_read_database(file, data, size, offset)
                ? ABI_OK
                : CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
 }
@@ -120,7 +121,8 @@ static int sync_database(abi_file *base, int flags) { return picket_check_synced
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
-    if (file->state->has_transaction || !picket_may_bypass_go(file)) {
+    if (file->state->has_transaction || !picket_may_bypass_go(file) ||
+        (file->state->is_reader && !picket_has_lease(file))) {
         return CALL_FILE(file, OP_GET_SIZE, .output = size);
     }
     *size = LOAD(*file->state->database->volume.size);

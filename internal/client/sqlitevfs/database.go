@@ -28,6 +28,8 @@ type Database struct {
 	hasLockTimeout bool
 	// requestsHandover is set if that open asks the owner for a handover.
 	requestsHandover bool
+	// isReader marks the private Database of a read-only connection, which is not in the registry.
+	isReader bool
 
 	opened    chan struct{} // Closed once volume or openError is set.
 	volume    *volume.Volume
@@ -57,7 +59,7 @@ func newDatabase(key databaseKey) *Database {
 	return database
 }
 
-func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, options quorum.OpenOptions) {
+func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, error)) {
 	defer func() {
 		if d.openError != nil {
 			processRegistry.removeDatabase(d)
@@ -65,8 +67,7 @@ func (d *Database) openVolume(ctx context.Context, manager *volume.Manager, opti
 		close(d.opened)
 	}()
 	defer panics.Capture(&d.openError)
-	options.NotifyHandoverRequest = d.notifyHandoverRequest
-	d.volume, d.openError = manager.Open(ctx, d.key.name, options)
+	d.volume, d.openError = open()
 	if d.openError == nil {
 		d.publishVolume()
 	}

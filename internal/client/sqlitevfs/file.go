@@ -45,6 +45,7 @@ type file struct {
 	wal         *walHandle          // Nil in the rollback modes.
 	queueError  error               // See applyQueue.
 	prefetcher  btree.Prefetcher
+	readState
 	// ownCommit is the connection's commit with an unknown outcome, until its next transaction starts.
 	ownCommit *unknownCommit
 
@@ -85,6 +86,11 @@ func (f *file) close() error {
 }
 
 func (f *file) read(data []byte, offset int64) (err error) {
+	if f.database.isReader {
+		if isFilled, err := f.interceptRead(data, offset); isFilled || err != nil {
+			return err
+		}
+	}
 	switch {
 	case offset == 0 && f.isExclusiveWALRollback():
 		err = errRecentOutage
@@ -275,6 +281,8 @@ func (f *file) discardTransaction() {
 func (f *file) endTransaction(keepsSharedLock bool) (err error) {
 	if keepsSharedLock {
 		err = f.checkSynced()
+	} else {
+		f.endRead()
 	}
 	f.state.has_unsynced_pages = false
 	f.discardTransaction()

@@ -55,7 +55,7 @@ int picket_unlock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     picket_file_state *state = file->state;
     file->is_undoable = false;
-    int code = state->has_transaction || state->has_unsynced_pages
+    int code = state->has_transaction || state->has_unsynced_pages || state->is_reader
                    ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
                    : ABI_OK;
     if (level < state->level) {
@@ -123,7 +123,7 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
     picket_file *file = (picket_file *)base;
     file->is_deferred = false; // The release of the write lock stores a deferred commit.
     if (file->wal != NULL && slot_count == 1 && slot != CHECKPOINT_SLOT &&
-        picket_may_bypass_go(file) &&
+        !file->state->is_reader && picket_may_bypass_go(file) &&
         (flags & ABI_SHM_UNLOCK ? try_unlock_index(file->wal, slot)
                                 : try_lock_index(file, slot, flags & ABI_SHM_EXCLUSIVE))) {
         return ABI_OK;

@@ -39,6 +39,7 @@ func addSpellings(err error, name string) error {
 
 func convertRequest(source *C.picket_open_request) OpenRequest {
 	request := OpenRequest{Name: C.GoString(source.name), Parameters: url.Values{}, Creates: source.flags&C.ABI_OPEN_CREATE != 0}
+	request.IsReadOnly = source.flags&C.ABI_OPEN_READWRITE == 0
 	for index := C.int(0); ; index++ {
 		key := C.get_uri_key(source, index)
 		if key == nil {
@@ -51,7 +52,7 @@ func convertRequest(source *C.picket_open_request) OpenRequest {
 // acquireForFile is Acquire for an xOpen.
 func acquireForFile(source *C.picket_open_request) (*Database, error) {
 	request := convertRequest(source)
-	if request.Parameters.Has("vfs") || !request.Creates || source.role == C.ROLE_MAIN {
+	if request.Parameters.Has("vfs") || !request.Creates || request.isReader() || source.role == C.ROLE_MAIN {
 		return Acquire(context.Background(), request)
 	}
 	if source.role == C.ROLE_UNKNOWN {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -22,11 +23,12 @@ const (
 	configParameter       = "config"
 	lockTimeoutParameter  = "lock_timeout"
 	ownerAddressParameter = "owner_address"
+	snapshotParameter     = "snapshot"
 	takeoverParameter     = "takeover"
 )
 
 var (
-	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, takeoverParameter}
+	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, snapshotParameter, takeoverParameter}
 	// foreignParameters reach the VFS although they are meant for another layer.
 	// So do those of the Go drivers, which start with an underscore.
 	foreignParameters = []string{
@@ -43,6 +45,18 @@ type OpenRequest struct {
 	Name       string
 	Parameters url.Values
 	Creates    bool
+	IsReadOnly bool
+}
+
+func (request OpenRequest) isReader() bool {
+	return request.IsReadOnly || request.Parameters.Has(snapshotParameter)
+}
+
+func (request OpenRequest) getLockName() string {
+	if !request.Parameters.Has(snapshotParameter) {
+		return request.Name
+	}
+	return placement.GetSnapshotName(request.Name, request.Parameters.Get(snapshotParameter))
 }
 
 // recordError makes err the last error of the process, and returns it with the database's name.
@@ -76,6 +90,11 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 	options := quorum.OpenOptions{Creates: request.Creates}
 	if err := wire.ValidateName(request.Name); err != nil {
 		return options, err
+	}
+	for _, label := range request.Parameters[snapshotParameter] {
+		if err := wire.ValidateLabel(label); err != nil {
+			return options, err
+		}
 	}
 	if text := request.Parameters.Get(lockTimeoutParameter); text != "" {
 		timeout, err := time.ParseDuration(text)

@@ -103,6 +103,9 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		return nil, err
 	}
 	key := databaseKey{manager, request.Name}
+	if request.isReader() {
+		return openReader(ctx, key, request.getLockName())
+	}
 	startTime, lockTimeout, usesTakeover := time.Now(), options.LockTimeout, options.RequestsHandover
 	for {
 		database, isNew := r.addReference(key, &options)
@@ -110,7 +113,8 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			database.handover.usesTakeover.Store(true)
 		}
 		if isNew {
-			database.openVolume(ctx, manager, options)
+			options.NotifyHandoverRequest = database.notifyHandoverRequest
+			database.openVolume(ctx, func() (*volume.Volume, error) { return manager.Open(ctx, key.name, options) })
 			if database.openError != nil {
 				return nil, database.openError
 			}

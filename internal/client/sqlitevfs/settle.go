@@ -16,9 +16,6 @@ import (
 // connection's page cache. The first transaction of the new generation settles the outcome. If the commit is stored, the other
 // connections learn of it from the change counter in the database header, or from the WAL index. See journal/unknown-outcome.md.
 
-// SQLite reads the change counter only at the start of a transaction. With nolock=1, no lock precedes that.
-const changeCounterOffset = 24
-
 var (
 	errInterrupted     = errors.New("a commit with an unknown outcome has ended the transaction: roll it back, and start another")
 	errStoredExclusive = errors.New("a commit that SQLite has rolled back is stored: with locking_mode=EXCLUSIVE the connection must be reopened")
@@ -107,6 +104,9 @@ func (f *file) checkOwnCommit() error {
 
 // startTransaction handles a call after which SQLite validates its page cache.
 func (f *file) startTransaction() error {
+	if f.database.isReader {
+		return f.beginRead()
+	}
 	generation := f.database.getGeneration()
 	if err := f.database.CheckLease(); err != nil {
 		return err

@@ -52,6 +52,7 @@ func (d *Database) publishVolume() {
 func (f *file) pinState(handle uintptr) uintptr {
 	f.state.handle, f.state.database = C.uintptr_t(handle), &f.database.state
 	f.state.generation = f.database.getGeneration()
+	f.state.is_reader = C.bool(f.database.isReader)
 	f.pinner.Pin(f)
 	f.pinner.Pin(f.database)
 	f.pinner.Pin(f.database.volume)

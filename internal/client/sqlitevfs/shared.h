@@ -18,6 +18,7 @@ enum {
     LEAF_INDEX_PAGE = 10,
     LEAF_TABLE_PAGE = 13,
     MIN_PAGE_SIZE = 512,
+    CHANGE_COUNTER_OFFSET = 24,
     WAL_HEADER_SIZE = 32,
     WAL_FRAME_HEADER_SIZE = 24,
     // https://www.sqlite.org/walformat.html#wal_locks
@@ -123,6 +124,7 @@ typedef struct {
     uintptr_t handle;     // In openFiles.
     int level;            // Of its lock.
     uint32_t generation;  // The database's status, without flags, at the start of the transaction.
+    bool is_reader;       // See reader.go. Go sees the start and the end of each transaction.
     bool needs_go;        // Go must see the next call, for example after an error.
     bool has_transaction; // In a rollback mode, there are uncommitted writes, queued or not.
     // This lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an error or

@@ -70,7 +70,12 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         return picket_open_journal(vfs, NULL, (picket_journal *)file);
     }
     if (flags & ABI_OPEN_MAIN_DB) {
-        return picket_open_main_file(vfs, name, file, flags);
+        int code = picket_open_main_file(vfs, name, file, flags);
+        if (out_flags != NULL && picket_is_database(file) &&
+            ((picket_file *)file)->state->is_reader) {
+            *out_flags = (flags & ~(ABI_OPEN_READWRITE | ABI_OPEN_CREATE)) | ABI_OPEN_READONLY;
+        }
+        return code;
     }
     if (flags & ABI_OPEN_WAL) {
         abi_file *database = vfs->sqlite.database_file_object(name);

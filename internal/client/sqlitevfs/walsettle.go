@@ -33,19 +33,7 @@ func (w *sharedWAL) refreshIndexLocked() bool {
 		return false
 	}
 	defer w.unlockSlots(writeSlot)
-	order, region := binary.NativeEndian, w.index.regions[0]
-	header := slices.Clone(region[:indexChecksumOffset])
-	order.PutUint32(header[indexChangeCounterOffset:], order.Uint32(header[indexChangeCounterOffset:])+1)
-	order.PutUint32(header[indexPageCountOffset:], uint32(w.latestSize/w.pageSize))
-	var firstSum, secondSum uint32
-	for words := range slices.Chunk(header, 8) {
-		firstSum += order.Uint32(words) + secondSum
-		secondSum += order.Uint32(words[4:]) + firstSum
-	}
-	header = order.AppendUint32(order.AppendUint32(header, firstSum), secondSum)
-	// A reader that sees two different copies asks for the write lock, and reads them again.
-	copy(region[indexHeaderSize:], header)
-	copy(region, header)
+	w.rewriteIndexHeaderLocked(uint32(w.latestSize / w.pageSize))
 	w.isIndexStale = false
 	w.publishLockRulesLocked()
 	return true
@@ -57,4 +45,21 @@ func (w *sharedWAL) isFirstPageFrame(offset int64) bool {
 	defer w.mutex.Unlock()
 	frameIndex, isPage := w.findFrameLocked(offset)
 	return isPage && frameIndex < len(w.framePages) && w.framePages[frameIndex] == 0
+}
+
+// rewriteIndexHeaderLocked raises the header's change counter. With a pageCount of 0, SQLite asks for the size of the main file.
+func (w *sharedWAL) rewriteIndexHeaderLocked(pageCount uint32) {
+	order, region := binary.NativeEndian, w.index.regions[0]
+	header := slices.Clone(region[:indexChecksumOffset])
+	order.PutUint32(header[indexChangeCounterOffset:], order.Uint32(header[indexChangeCounterOffset:])+1)
+	order.PutUint32(header[indexPageCountOffset:], pageCount)
+	var firstSum, secondSum uint32
+	for words := range slices.Chunk(header, 8) {
+		firstSum += order.Uint32(words) + secondSum
+		secondSum += order.Uint32(words[4:]) + firstSum
+	}
+	header = order.AppendUint32(order.AppendUint32(header, firstSum), secondSum)
+	// A reader that sees two different copies asks for the write lock, and reads them again.
+	copy(region[indexHeaderSize:], header)
+	copy(region, header)
 }

@@ -12,16 +12,25 @@ import (
 // session is what a volume needs from the owner's side of the protocol. The
 // methods are those of quorum.Session.
 type session interface {
+	readSession
+	writeSession
+}
+
+// readSession is the part that a volume without a lease has too.
+type readSession interface {
 	GetName() string
 	GetLayout() placement.Layout
 	GetStatus() quorum.SessionStatus
 	CheckLease() error
 	GetReadDeadline() *atomic.Int64
+	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
+	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
+}
+
+type writeSession interface {
 	Append(quorum.Commit) (wire.Position, error)
 	SettleCommit(ctx context.Context, install func(wire.Record) error) error
 	WriteChunk(payload []byte) (wire.ChunkID, error)
-	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
-	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
 	StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) batch
 	SetCheckpoint(context.Context, wire.Checkpoint) error
 	GetCheckpointRequests() <-chan struct{}

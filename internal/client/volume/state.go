@@ -19,6 +19,9 @@ type committedState struct {
 	// size is memtable.head.Size. It is stored after the cache has a commit's blocks.
 	size atomic.Int64
 
+	// isFollowing keeps the memtable of a reader out of the budget, because no checkpoint of this process can free it.
+	isFollowing bool
+
 	// mutex guards memtable, and orders all changes to the cached blocks. A
 	// cached block below size has its content at memtable.head.
 	mutex    sync.Mutex
@@ -45,7 +48,9 @@ func (s *committedState) recoverState(d *database, recovery *quorum.Recovery) (e
 func (s *committedState) releaseResources() (final wire.Checkpoint, head wire.Position) {
 	s.mutex.Lock()
 	final, head = s.memtable.checkpoint, s.memtable.head
-	s.accountMemtable(s.memtable.memorySize, 0)
+	if !s.isFollowing {
+		s.accountMemtable(s.memtable.memorySize, 0)
+	}
 	s.memtable.closeSpillFiles(head.LSN)
 	s.mutex.Unlock()
 	s.manager.adjustOpenCount(s.cache, -1)

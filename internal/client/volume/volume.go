@@ -53,10 +53,12 @@ type Volume struct {
 	reader       *reader
 	committer    *committer
 	checkpointer *checkpointer
+	// follower is nil unless the volume is from OpenReader.
+	follower *quorum.Reader
 }
 
-// openSession builds the volume of a session, or closes the session.
-func (m *Manager) openSession(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
+// newVolume builds the volume of a session, or closes the session.
+func (m *Manager) newVolume(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
 	v := &Volume{database: database{manager: m, session: opened, name: opened.GetName(), layout: opened.GetLayout()}}
 	if err := v.state.recoverState(&v.database, recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
@@ -66,6 +68,15 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)
 	v.committer = newCommitter(&v.database, &v.state, v.reader, v.checkpointer)
+	return v, nil
+}
+
+// openSession is newVolume for an owner.
+func (m *Manager) openSession(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
+	v, err := m.newVolume(ctx, opened, recovery)
+	if err != nil {
+		return nil, err
+	}
 	if recovery.Checkpoint.FindBulkLoad(v.layout, recovery.Records...) != nil {
 		// While the database has an owner, only a stored checkpoint tells others which shard versions it needs.
 		v.checkpointer.isRequested = true
@@ -118,6 +129,10 @@ func (v *Volume) Delete(ctx context.Context) error {
 // An open transaction can no longer commit; the caller rolls it back.
 func (v *Volume) Close(ctx context.Context) error {
 	if v.isClosed.Swap(true) {
+		return nil
+	}
+	if v.follower != nil {
+		v.closeReader()
 		return nil
 	}
 	drainErr := v.drainMemtable(ctx)

@@ -155,11 +155,11 @@ func (t *trimmedChunks) NotifyDurable(err error) {
 
 func (t *trimmedChunks) FinishNotify() {}
 
-// trimChunksLocked removes the chunks up to lastLSN from the index.
+// trimChunksLocked removes the chunks up to lastLSN from the index. It keeps the pinned ones, unless d is dropped.
 func (d *Database) trimChunksLocked(lastLSN uint64) *trimmedChunks {
 	trimmed := &trimmedChunks{log: d.store.chunkLog}
 	for id, chunk := range d.chunks {
-		if id.LSN <= lastLSN {
+		if id.LSN <= lastLSN && (d.isDropped || d.chunkPins[id.LSN] == nil) {
 			trimmed.locations = append(trimmed.locations, chunk.location)
 			delete(d.chunks, id)
 		}

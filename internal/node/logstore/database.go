@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -29,7 +30,9 @@ type Database struct {
 	chunks  map[wire.ChunkID]indexedChunk
 	// corruptChunks are no longer in chunks. They stay listed, since a catch-up must not conclude that they were never committed.
 	corruptChunks []wire.ChunkID
-	sequence      wal.Sequence
+	// chunkPins has, by LSN, the timer that ends each pin.
+	chunkPins map[uint64]*time.Timer
+	sequence  wal.Sequence
 	// minSegment is a lower bound of the segments of the database's entries in the commit log.
 	minSegment uint64
 	isDropped  bool

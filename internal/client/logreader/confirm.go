@@ -1,0 +1,96 @@
+package logreader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+var (
+	// ErrAbandonedTakeover reports a last record that only a new epoch can decide, while nobody has the lease.
+	ErrAbandonedTakeover = errors.New("a takeover has ended before it decided the last record")
+	errRunningTakeover   = errors.New("a takeover has not decided the last record yet")
+)
+
+// decideLastRecord reports whether last is committed. If not, it was not acknowledged before the call, or changes no content.
+func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collector, previous wire.Position, last *wire.Record) (bool, error) {
+	view := r.lease.Client.GetView()
+	address := cluster.LogAddress{Name: r.lease.Name, Group: previous.Next}
+	majority := view.GetLogGroup(address).CountMajority()
+	request := wire.ConfirmRecord{Epoch: r.lastEntry.Epoch, Position: last.Position}
+	votes := r.collectVotes(ctx, view, address, request)
+	if countAbsences(votes) >= majority {
+		return false, nil
+	}
+	// Another group may have forgotten a later epoch, but the home group has not.
+	isCurrent := isEpochCurrent(ctx, homeProbes, view.Groups[r.lease.HomeGroup].CountMajority(), request.Epoch)
+	if count := len(votes.Successes); isCurrent && 0 < count && count < majority {
+		request.Source = votes.Successes[0].Node
+		votes = r.sendConfirmation(view, address, request)
+	}
+	err := errRunningTakeover
+	if isCurrent {
+		err = votes.AwaitSuccesses(ctx, majority)
+	}
+	switch changesNothing := len(last.Payload) == 0 && last.Size == previous.Size && last.Exists == previous.Exists; {
+	case err == nil, changesNothing:
+		return err == nil, nil
+	case isCurrent && !votes.HasFailure(wire.StatusStaleEpoch), lease.MergeStates(lease.ListStates(homeProbes.Successes)).RemainingLease > 0:
+		return false, fmt.Errorf("confirm the record at LSN %d: %w", last.LSN, err)
+	}
+	return false, ErrAbandonedTakeover
+}
+
+func (r *Reader) sendConfirmation(view *cluster.View, address cluster.LogAddress, request wire.ConfirmRecord) *fanout.Collector {
+	return r.lease.Client.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, receiver placement.NodeID) wire.Message {
+		request.Route, request.Reading = route, r.term.Readings.GetReading(receiver).Node
+		return new(request)
+	})
+}
+
+// collectVotes returns once a majority holds the record, a majority lacks it, or the members that would decide are late.
+func (r *Reader) collectVotes(ctx context.Context, view *cluster.View, address cluster.LogAddress, request wire.ConfirmRecord) *fanout.Collector {
+	votes, majority := r.sendConfirmation(view, address, request), view.GetLogGroup(address).CountMajority()
+	awaitCondition(ctx, votes, func() bool { return len(votes.Successes)+len(votes.Failures) >= majority })
+	ctx, cancel := cluster.WithLazyTimeout(ctx, timing.PollInterval)
+	defer cancel()
+	awaitCondition(ctx, votes, func() bool { return max(len(votes.Successes), countAbsences(votes)) >= majority })
+	return votes
+}
+
+func countAbsences(votes *fanout.Collector) (count int) {
+	for _, failure := range votes.Failures {
+		if failure.Reply.Status == wire.StatusNotFound {
+			count++
+		}
+	}
+	return count
+}
+
+// isEpochCurrent reports whether a majority of the home group has granted no epoch above epoch.
+func isEpochCurrent(ctx context.Context, homeProbes *fanout.Collector, majority int, epoch uint64) bool {
+	ctx, cancel := cluster.WithLazyTimeout(ctx, timing.LateProbeTimeout)
+	defer cancel()
+	return awaitCondition(ctx, homeProbes, func() bool {
+		return len(slices.DeleteFunc(lease.ListStates(homeProbes.Successes), func(state *wire.LockState) bool { return state.Lock.Epoch > epoch })) >= majority
+	})
+}
+
+// awaitCondition receives responses until condition holds, none is pending or ctx ends.
+func awaitCondition(ctx context.Context, collector *fanout.Collector, condition func() bool) bool {
+	for !condition() {
+		if collector.CountPending() == 0 || collector.ReceiveResponse(ctx) != nil {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,235 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// ErrPinLost reports that the nodes no longer keep the version that a reader has begun to read.
+var ErrPinLost = shardclient.ErrPinLost
+
+var errOtherVersion = errors.New("too few replicas are between the checkpoint and the last commit that the reader knows")
+
+// pinnedLog keeps the content at the end of a log readable: the shards at its checkpoint, and the chunks of its records.
+type pinnedLog struct {
+	client *cluster.Client
+	name   string
+
+	mutex sync.Mutex
+	log   Recovery
+	// shardPins is indexed by shard. It has nil for one that was never written, and is nil while nothing is pinned.
+	shardPins []*shardclient.Pin
+	// isInUse lasts from pinLog to endUse, and wasUsed until the next renewal.
+	isInUse, wasUsed bool
+	// renewalTime is on the client's clock. renewalTimer is nil while no renewal is scheduled.
+	renewalTime  time.Duration
+	renewalTimer *time.Timer
+}
+
+func (p *pinnedLog) getLog() Recovery {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.log
+}
+
+// pinLog replaces the log. It sends nothing if the earlier pins cover the new one. A new pin must fit on replicaCount replicas.
+func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) error {
+	startTime := p.client.Clock()
+	p.mutex.Lock()
+	if startTime-p.renewalTime > p.client.GetView().LeaseDuration/2 || log.GetOrigin() != p.log.GetOrigin() {
+		p.releasePinsLocked()
+	}
+	pins, pinnedLSN := make([]*shardclient.Pin, len(log.Checkpoint.ShardVersions)), uint64(0)
+	if p.isInUse, p.wasUsed = true, true; p.shardPins == nil {
+		p.renewalTime = startTime
+	} else {
+		pinnedLSN = p.log.GetLast().LSN
+	}
+	copy(pins, p.shardPins)
+	previous := p.log.Checkpoint
+	p.mutex.Unlock()
+
+	var pinners errgroup.Group
+	for index, version := range log.Checkpoint.ShardVersions {
+		shard, lastLSN := placement.ShardIndex(index), log.GetLast().LSN
+		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) || pins[shard].CountReplicas(version, lastLSN) == 0) {
+			pinners.Go(func() (err error) {
+				defer panics.Capture(&err)
+				pins[shard], err = p.pinShard(ctx, &log, shard, replicaCount)
+				return err
+			})
+		}
+	}
+	var err error
+	for replies, majority := range p.sendChunkPins(&log, pinnedLSN) {
+		err = cmp.Or(err, replies.AwaitSuccesses(ctx, majority))
+	}
+	err = cmp.Or(pinners.Wait(), err)
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		p.log, p.shardPins, pins = log, pins, p.shardPins
+		p.scheduleRenewalLocked()
+	}
+	for _, unused := range pins {
+		if unused != nil && !slices.Contains(p.shardPins, unused) {
+			unused.Release()
+		}
+	}
+	return err
+}
+
+func (p *pinnedLog) pinShard(ctx context.Context, log *Recovery, shard placement.ShardIndex, replicaCount int) (*shardclient.Pin, error) {
+	pin, err := shardclient.PinShard(ctx, p.client, placement.GetShardName(p.name, log.GetOrigin()), shard)
+	if err == nil && pin.CountReplicas(log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN) < replicaCount {
+		pin.Release()
+		return nil, fmt.Errorf("pin shard %d: %w", shard, errOtherVersion)
+	}
+	return pin, err
+}
+
+// sendChunkPins creates or renews the pin of each record above afterLSN that has chunks. It returns the required number of successes for each.
+func (p *pinnedLog) sendChunkPins(log *Recovery, afterLSN uint64) map[*fanout.Collector]int {
+	view, requests := p.client.GetView(), map[*fanout.Collector]int{}
+	for index := len(log.Records) - 1; index >= 0 && log.Records[index].LSN > afterLSN; index-- {
+		if record := &log.Records[index]; wire.GetRecordKind(record.Payload) == wire.RecordChunkIndex {
+			address := p.findAddress(log, record.LSN)
+			replies := p.client.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+				return &wire.PinChunks{Route: route, LSN: record.LSN}
+			})
+			requests[replies] = view.GetLogGroup(address).CountMajority()
+		}
+	}
+	return requests
+}
+
+func (p *pinnedLog) findAddress(log *Recovery, lsn uint64) cluster.LogAddress {
+	previous, _ := log.FindPosition(lsn - 1)
+	return cluster.LogAddress{Name: p.name, Group: previous.Next}
+}
+
+func (p *pinnedLog) endUse() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isInUse = false
+}
+
+func (p *pinnedLog) scheduleRenewalLocked() {
+	if p.renewalTimer == nil {
+		p.renewalTimer = time.AfterFunc(p.client.GetView().LeaseDuration/timing.RenewalsPerLease, p.renewPins)
+	}
+}
+
+// renewPins releases the pins of an idle reader instead, because nodes copy each block that changes under a pin.
+func (p *pinnedLog) renewPins() {
+	defer panics.Recover(func(err error) { p.client.Logger.Error("cannot renew pins", "database", p.name, "error", err) })
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.client.Clock()
+	mayHaveExpired := now-p.renewalTime > p.client.GetView().LeaseDuration/2
+	if p.renewalTimer = nil; p.shardPins == nil || p.client.GetContext().Err() != nil || !p.isInUse && (!p.wasUsed || mayHaveExpired) {
+		p.releasePinsLocked()
+		return
+	}
+	if p.wasUsed = false; !mayHaveExpired {
+		p.renewalTime = now
+	}
+	for _, pin := range p.shardPins {
+		if pin != nil {
+			pin.Renew()
+		}
+	}
+	p.sendChunkPins(&p.log, 0)
+	p.scheduleRenewalLocked()
+}
+
+// ReleasePins frees all that the reader holds on the nodes.
+func (p *pinnedLog) ReleasePins() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.releasePinsLocked()
+}
+
+// releasePinsLocked lets the pins of chunks expire, because other readers may share them.
+func (p *pinnedLog) releasePinsLocked() {
+	for _, pin := range p.shardPins {
+		if pin != nil {
+			pin.Release()
+		}
+	}
+	p.shardPins = nil
+}
+
+// BorrowPin returns the pin of a shard that has been written. It replaces a lost pin if the replicas still have that version.
+func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (pin *shardclient.Pin, release func(), err error) {
+	p.mutex.Lock()
+	log, pins := p.log, p.shardPins
+	if int(shard) < len(pins) {
+		pin = pins[shard]
+	}
+	p.mutex.Unlock()
+	if pin == nil {
+		return nil, nil, fmt.Errorf("%w: shard %d is not pinned", ErrPinLost, shard)
+	}
+	if pin.CountReplicas(log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN) > 0 {
+		return pin, func() {}, nil
+	}
+	replacement, err := p.pinShard(ctx, &log, shard, 1)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrPinLost, err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if int(shard) >= len(p.shardPins) || p.shardPins[shard] != pin {
+		return replacement, replacement.Release, nil
+	}
+	p.shardPins[shard] = replacement
+	return replacement, pin.Release, nil
+}
+
+// ReadBlocks passes one replica's answer after another to verify, until it returns nil.
+func (p *pinnedLog) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+	readAtPin := func() error {
+		// The refusal of an earlier transaction's prefetch would look like the loss of the pin.
+		if checkpointLSN := p.getLog().Checkpoint.LSN; read.MaxVersion < checkpointLSN {
+			return fmt.Errorf("%w: LSN %d precedes the checkpoint at %d", ErrPinLost, read.MaxVersion, checkpointLSN)
+		}
+		pin, release, err := p.BorrowPin(ctx, p.client.GetView().Layout.GetShard(read.FirstBlock))
+		if err != nil {
+			return err
+		}
+		defer release()
+		return pin.ReadBlocks(ctx, read, verify)
+	}
+	if err := readAtPin(); !errors.Is(err, wire.StatusPinLost) {
+		return err
+	}
+	return readAtPin()
+}
+
+// ReadChunk returns the verified content of a chunk.
+func (p *pinnedLog) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
+	payload, err := logreader.ReadPinnedChunk(ctx, p.client, p.findAddress(new(p.getLog()), id.LSN), id)
+	if errors.Is(err, wire.StatusNotFound) && !errors.Is(err, ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", ErrPinLost, err)
+	}
+	return payload, err
+}

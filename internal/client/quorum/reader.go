@@ -1,0 +1,128 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// Reader reads a database without its lease. One goroutine at a time calls BeginRead, EndRead and ReleasePins. The other methods are safe for concurrent use.
+type Reader struct {
+	// lease names the database, and is never acquired.
+	lease        *lease.Lease
+	loader       *logreader.Loader
+	readDeadline atomic.Int64
+	pinnedLog
+}
+
+// OpenReader returns a reader of an existing database. It holds nothing on the nodes until BeginRead.
+func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
+	if _, err := c.DescribeDatabase(ctx, name); err != nil {
+		return nil, err
+	}
+	return &Reader{lease: c.leases.NewLease(name, false), loader: c.logLoader, pinnedLog: pinnedLog{client: c.cluster, name: name}}, nil
+}
+
+// GetName returns the database name.
+func (r *Reader) GetName() string { return r.name }
+
+// GetLayout returns the cluster's layout.
+func (r *Reader) GetLayout() placement.Layout { return r.lease.Layout }
+
+// GetStatus returns the position of the latest BeginRead.
+func (r *Reader) GetStatus() SessionStatus {
+	last := new(r.getLog()).GetLast()
+	return SessionStatus{LSN: last.LSN, LogGroup: r.lease.Layout.ResolveLogGroup(r.name, last.Next)}
+}
+
+// GetReadDeadline returns a deadline that has passed, except between BeginRead and EndRead.
+func (r *Reader) GetReadDeadline() *atomic.Int64 { return &r.readDeadline }
+
+// BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
+func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
+	const strictPinAttemptCount = 4
+	log, progress, pinAttemptCount := r.getLog(), r.loader.NewProgress(r.name), 0
+	err := r.client.RetryOperation(ctx, func(attemptCtx context.Context, view *cluster.View) (err error) {
+		log, err = logreader.FollowLog(attemptCtx, r.lease, log, progress)
+		switch {
+		case errors.Is(err, logreader.ErrAbandonedTakeover):
+			return errors.Join(err, r.requestTakeover(attemptCtx, view))
+		case err != nil:
+			return err
+		case !log.GetLast().Exists:
+			return cluster.MarkPermanent(ErrNotFound)
+		}
+		// One replica is enough to read, but a clone needs two, and a checkpoint may be about to reach the second.
+		if pinAttemptCount++; pinAttemptCount > strictPinAttemptCount {
+			return r.pinLog(attemptCtx, log, 1)
+		}
+		return r.pinLog(attemptCtx, log, 2)
+	})
+	if err != nil {
+		r.EndRead()
+		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)
+	}
+	r.readDeadline.Store(math.MaxInt64)
+	return &log, nil
+}
+
+// EndRead lets the pins end, unless another BeginRead follows soon.
+func (r *Reader) EndRead() {
+	r.readDeadline.Store(0)
+	r.endUse()
+}
+
+// requestTakeover asks one home member after another to call FinishTakeover.
+func (r *Reader) requestTakeover(ctx context.Context, view *cluster.View) error {
+	home := view.Groups[r.lease.HomeGroup]
+	return r.client.ReadFromAny(ctx, view, cluster.HedgedRead{
+		Nodes: placement.ListNodes(home.Members), TrafficClass: transport.ClassControl, HedgeDelay: timing.MaxRetryDelay, IsPrefetch: true,
+		BuildRequest: func(node placement.NodeID) wire.Message {
+			member, _ := home.FindMember(node)
+			return &wire.FinishTakeover{Route: cluster.GetHomeAddress(r.name).GetRoute(home, member)}
+		},
+		IsSuperseded: func(fanout.Response) bool { return false },
+	})
+}
+
+// FinishTakeover commits the last record under a new epoch, if readers cannot decide it otherwise. Like a
+// takeover that ends before its barrier, it adds no record. An earlier owner can therefore still regain its lease.
+func (c *Client) FinishTakeover(ctx context.Context, name string) error {
+	if err := c.cluster.EnsureMap(ctx); err != nil {
+		return err
+	}
+	s, progress := c.newSession(name, false), c.logLoader.NewProgress(name)
+	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
+		_, err := logreader.FollowLog(ctx, s.lease, Recovery{}, progress)
+		if errors.Is(err, logreader.ErrAbandonedTakeover) {
+			return cluster.MarkPermanent(err)
+		}
+		return err
+	})
+	if !errors.Is(err, logreader.ErrAbandonedTakeover) {
+		return err
+	}
+	grant, err := s.lease.Acquire(ctx, false, c.leases.NewWatcher())
+	if err != nil {
+		return err
+	}
+	defer s.lease.ReleaseGrants(ctx)
+	defer s.lease.Close()
+	s.lease.StartRenewals()
+	log, err := logreader.SealLog(ctx, s.lease, grant, progress)
+	if err != nil {
+		return err
+	}
+	return s.writer.CommitLastRecord(ctx, log)
+}

@@ -1,0 +1,93 @@
+package sqlitevfs
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// A read-only connection has a Database of its own, without a lease. Each of its transactions brings the volume to the last
+// commit. An owner in WAL or exclusive mode leaves the change counter unchanged, so the VFS itself makes SQLite discard its page cache.
+
+const (
+	// openHeaderSize is the size of the read with which SQLite guesses the page size, before any transaction.
+	openHeaderSize = 100
+	// changedVersionByte fills the change counter, the page count and the free page count. No database has as many free pages as pages.
+	changedVersionByte = 0xfe
+)
+
+// readState is the state of a read-only connection.
+type readState struct {
+	isReading bool
+	// isCacheStale lasts until SQLite has read the change counter.
+	isCacheStale bool
+	// isRelocking lasts while SQLite, having seen a new WAL index header, releases its read lock and takes it again.
+	isRelocking bool
+}
+
+func openReader(ctx context.Context, key databaseKey, lockName string) (*Database, error) {
+	database := newDatabase(key)
+	database.referenceCount, database.isReader = 1, true
+	database.openVolume(ctx, func() (*volume.Volume, error) { return key.manager.OpenReader(ctx, lockName) })
+	if database.openError != nil {
+		return nil, database.openError
+	}
+	return database, nil
+}
+
+func (f *file) beginRead() error {
+	if err := f.database.GetFailure(); err != nil || f.isRelocking {
+		f.isRelocking = false
+		return err
+	}
+	hasChanged, err := f.database.volume.BeginRead(context.Background())
+	f.isReading, f.isCacheStale = err == nil, f.isCacheStale || hasChanged
+	if hasChanged && f.wal != nil {
+		f.isRelocking = f.wal.announceChange()
+	}
+	return err
+}
+
+func (f *file) endRead() {
+	if f.isReading && !f.isRelocking {
+		f.isReading = false
+		f.database.volume.EndRead()
+	}
+}
+
+// ensureReading starts the transaction of a read-only connection with nolock=1 or immutable=1.
+func (f *file) ensureReading() error {
+	if !f.database.isReader || f.isReading || f.wal != nil {
+		return nil
+	}
+	return f.beginRead()
+}
+
+// interceptRead precedes each read of a read-only connection, and reports whether it has filled data.
+func (f *file) interceptRead(data []byte, offset int64) (isFilled bool, err error) {
+	switch {
+	case offset == 0 && len(data) == openHeaderSize:
+		return false, nil
+	case offset != changeCounterOffset:
+		return false, f.ensureReading()
+	case f.state.level == lockNone:
+		err = f.beginRead()
+	}
+	if err != nil || !f.isCacheStale {
+		return false, err
+	}
+	f.isCacheStale = false
+	copy(data, bytes.Repeat([]byte{changedVersionByte}, len(data)))
+	return true, nil
+}
+
+// announceChange makes the connection to an empty WAL discard its page cache, unless it has no WAL index.
+func (w *sharedWAL) announceChange() (hasIndex bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if hasIndex = len(w.index.regions) > 0; hasIndex {
+		w.rewriteIndexHeaderLocked(0)
+	}
+	return hasIndex
+}

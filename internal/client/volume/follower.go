@@ -1,0 +1,109 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+)
+
+// readerSession is the session of a volume without a lease. Its writeSession is nil.
+type readerSession struct {
+	*quorum.Reader
+	writeSession
+}
+
+// CheckLease returns nil: a read transaction keeps its version whoever owns the database.
+func (readerSession) CheckLease() error { return nil }
+
+// OpenReader opens the database called name for reading, without its lease. The volume is empty until BeginRead, and has no transactions.
+func (m *Manager) OpenReader(ctx context.Context, name string) (*Volume, error) {
+	follower, err := m.client.OpenReader(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	v, err := m.newVolume(ctx, readerSession{Reader: follower}, &quorum.Recovery{})
+	if err == nil {
+		v.follower, v.state.isFollowing = follower, true
+	}
+	return v, err
+}
+
+// BeginRead brings a volume from OpenReader to a state with every commit that was acknowledged before the call.
+// It keeps that state until the next call. Reads must precede EndRead, and wrap quorum.ErrPinLost if the nodes have dropped the state.
+func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
+	if err := v.checkOpen(); err != nil {
+		return false, err
+	}
+	log, err := v.follower.BeginRead(ctx)
+	if err != nil {
+		return false, err
+	}
+	familyName := cmp.Or(log.GetOrigin(), v.name)
+	if head, _ := v.state.getHead(); head.LSN == 0 {
+		v.setFamily(familyName)
+	}
+	if familyName == v.familyName {
+		hasChanged, err = v.state.followLog(log)
+	} else {
+		err = fmt.Errorf("%w: a clone has replaced %q", quorum.ErrFailed, v.name)
+	}
+	if err != nil {
+		v.EndRead()
+	}
+	return hasChanged, err
+}
+
+// EndRead ends the reads that BeginRead has allowed.
+func (v *Volume) EndRead() { v.follower.EndRead() }
+
+func (v *Volume) closeReader() {
+	v.cancel()
+	v.reader.readAhead.waitForRequests()
+	v.state.releaseResources()
+	v.follower.ReleasePins()
+}
+
+// followLog sets the state to the end of log. It keeps the cached blocks if log has every record after the previous state.
+func (s *committedState) followLog(log *quorum.Recovery) (hasChanged bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := &s.memtable
+	previousHead, records := current.head, log.Records
+	position, _ := log.FindPosition(previousHead.LSN)
+	isContiguous := position == previousHead
+	keepsMemtable := isContiguous && log.Checkpoint.Position == current.checkpoint.Position
+	if keepsMemtable {
+		records = records[previousHead.LSN-log.Checkpoint.LSN:]
+	}
+	contents := make([]commit, len(records))
+	for index, record := range records {
+		if contents[index], err = decodePayload(record.Payload, current.layout, nil); err != nil {
+			return false, fmt.Errorf("decode record %d: %w", record.LSN, err)
+		}
+	}
+	if !isContiguous {
+		s.dropCacheLocked()
+	}
+	if !keepsMemtable {
+		*current = memtable{layout: current.layout, pools: current.pools, snapshotCount: current.snapshotCount, checkpoint: log.Checkpoint, head: log.Checkpoint.Position}
+	}
+	for index, content := range contents {
+		if records[index].LSN > previousHead.LSN && isContiguous {
+			s.applyToCacheLocked(content)
+		}
+		current.addRecord(records[index].Position, content)
+	}
+	s.size.Store(int64(current.head.Size))
+	return current.head != previousHead, nil
+}
+
+func (s *committedState) applyToCacheLocked(content commit) {
+	if content.chunks != nil {
+		s.dropCacheLocked()
+	}
+	for index := range content.changes {
+		s.cache.Update(s.getKey(content.changes[index].Index), content.changes[index].Apply)
+	}
+}
