@@ -6,7 +6,7 @@ import (
 
 // The measurements behind these limits are in journal/client-reads.md.
 const (
-	// minNeighborMissCount is the number of misses before a volume fetches neighbors, so that one query fetches none.
+	// minNeighborMissCount is the number of misses before a volume fetches neighbors or grows the cache, so that one query does neither.
 	minNeighborMissCount = 16
 	// An extent is fetched at hotExtentMissCount misses. All extents with a miss are fetched once they have denseMissCount on
 	// average, or half of that if they are few. A miss of several blocks counts as maxMissWeight misses.
@@ -77,6 +77,7 @@ func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
 	if history.missCount++; history.missCount < minNeighborMissCount {
 		return
 	}
+	r.manager.cacheSizer.reserveBlocks(r.state.cache, blockCount, 0)
 	history.lookaheadEnd = 0
 	for index := 0; index == 0 && isHot || isAscending && index <= extentLookahead; index++ {
 		r.queueExtentLocked(extent)

@@ -124,7 +124,6 @@ func (r *readAhead) recordMiss(blocks blockRange) blockRange {
 		return blocks
 	}
 	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.first))
-	r.manager.cacheSizer.reserveBlocks(r.state.cache, r.expectedBlocks.getCount(), 0)
 	r.fetchNeighborsLocked(blocks.first, r.expectedBlocks.getCount())
 	return r.expectedBlocks
 }
