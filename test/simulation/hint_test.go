@@ -41,7 +41,7 @@ func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
 func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 	for shard := range placement.ShardIndex(o.cluster.Layout.CountShards(request.Checkpoint.Size)) {
 		key := batchKey{request.Checkpoint.GetShardName(request.Name), shard, request.Checkpoint.GetShardVersion(shard)}
-		if copies := o.batchCopies[key]; copies == nil || len(copies.nodes) < placement.ReplicaCount && !copies.hadNoStandby {
+		if copies := o.batchCopies[key]; key.version > 0 && (copies == nil || len(copies.nodes) < placement.ReplicaCount && !copies.hadNoStandby) {
 			o.cluster.reportFailure("a checkpoint needs batch %+v, which is on %+v, expected three copies (P6)", key, copies)
 		}
 	}
@@ -63,7 +63,7 @@ func (s *scenario) requireRestoration(owner *session, reconnectA func()) {
 	time.Sleep(checkpointDelay)
 	s.requireEqual("records in the log", len(s.readLog('B').Entries), 0)
 	s.requireEqual("health with a lagging replica", s.evaluateStatus().Health, status.Degraded)
-	unblockReplay := s.blockMessages(selectTypes("", &wire.ReadHint{}))
+	unblockReplay := s.blockMessages(selectTypes("", &wire.ReadHint{}, &wire.ReadChanges{}))
 	s.restartOnDisk('B', nil)
 	s.restartOnDisk('C', nil)
 	reconnectA()
@@ -72,6 +72,7 @@ func (s *scenario) requireRestoration(owner *session, reconnectA func()) {
 	unblockReplay()
 	s.requireHealth()
 	s.requireSuccess("compare the replicas", s.waitUntil(func() error { return s.checkStripes(s.model.name, owner.content) }))
+	s.requireEqual("lost blocks", s.sumCounter("shard_lost_blocks"), uint64(0))
 	s.verifyOn(memberLetters, owner)
 	s.requireSuccess("drop the hints", s.waitUntil(func() error { return checkEqual(s.sumCounter("hint_log_live_bytes"), uint64(0)) }))
 }
@@ -122,9 +123,10 @@ func TestPromiseHintsSurviveLossOfCurrentReplicas(t *testing.T) {
 		"unfinished transfer": func(s *scenario, owner *session) func() {
 			reconnect := delayA(s, 0, 0)
 			commitCheckpoints(owner, 3)
-			defer time.Sleep(maxMessageAge)
-			defer reconnect()
-			return delayA(s, 0, 1)
+			reconnect()
+			reconnect = delayA(s, 0, 1)
+			s.requireSuccess("copy one page", s.waitUntil(func() error { return checkEqual(s.sumCounter("repair_pulled_bytes") > 0, true) }))
+			return reconnect
 		},
 		"stopped replica and promoted standby": func(s *scenario, owner *session) func() {
 			unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
@@ -138,7 +140,10 @@ func TestPromiseHintsSurviveLossOfCurrentReplicas(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenarioWith(t, func(changed *settings) { changed.Timeouts.Promote = 15 * time.Second }, func(s *scenario) {
+			runScenarioWith(t, func(changed *settings) {
+				foldImmediately(changed)
+				changed.Timeouts.Promote = 15 * time.Second
+			}, func(s *scenario) {
 				s.createStripes()
 				owner := s.openOn(memberLetters)
 				s.requireRestoration(owner, leaveBehind(s, owner))

@@ -58,7 +58,7 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 			}
 		}
 	}
-	getHints := sync.OnceValue(func() map[shardKey][]wire.HintRange { return stored.listHints(group.Index) })
+	getVersions := sync.OnceValue(func() map[shardKey]uint64 { return stored.computeRestorableVersions(group.Index) })
 	for _, required := range a.shards {
 		var laggingNodes []placement.NodeID
 		isLost := true
@@ -73,19 +73,11 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 			count++
 			a.addLaggingNodes(laggingNodes)
 		}
-		if isLost && !isRestorable(required, replicas, getHints()[required.shardKey]) {
+		if isLost && getVersions()[required.shardKey] < max(required.version, 1) {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
 		}
 	}
 	return count
-}
-
-// isRestorable reports whether hints take one of replicas to the required version.
-func isRestorable(required shardRequirement, replicas []map[shardKey]wire.ShardSummary, hints []wire.HintRange) bool {
-	return slices.ContainsFunc(replicas, func(shards map[shardKey]wire.ShardSummary) bool {
-		replica := shards[required.shardKey]
-		return replica.Condition != wire.ShardUnpatchable && wire.ComputeReachableVersion(replica.AppliedLSN, hints) >= required.version
-	})
 }
 
 func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {

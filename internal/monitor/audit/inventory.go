@@ -40,20 +40,6 @@ func (i inventories) listMovedLogs() map[wire.NameHash]logCopies {
 	return moved
 }
 
-// listHints returns the hints of all nodes for each shard of group, in no particular order.
-func (i inventories) listHints(group placement.GroupIndex) map[shardKey][]wire.HintRange {
-	hints := map[shardKey][]wire.HintRange{}
-	for _, groups := range i {
-		if list := groups[group]; list != nil {
-			for _, listed := range list.Hints {
-				key := shardKey{wire.HashName(listed.Name), listed.Shard}
-				hints[key] = append(hints[key], listed)
-			}
-		}
-	}
-	return hints
-}
-
 type inventoryReader struct {
 	network     transport.Network
 	getMap      func() *placement.Map

@@ -15,6 +15,8 @@ const (
 	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/shard-repair.md.
 	dutyCyclePerCore = 1.0 / 16
 	maxDutyCycle     = 1.0 / 2
+	// meanFetchCount bounds the pages that queue in front of commits on a slow network or source.
+	meanFetchCount = 2
 	// partSize bounds one write and flush beside commits, whose flushes queue behind it. It is the
 	// least that bypasses the shard log. Smaller pages share their flushes, so their store time counts in part.
 	partSize = 256 << 10
@@ -70,11 +72,10 @@ func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err
 }
 
 // finishPage replaces the reserved interval with that of a page of size bytes that took storeTime to store,
-// and fetchTime to read from a source that serves commits. Such sources get one request at a time on average,
-// so that pages form no queue in front of commits on their disks or on the network.
+// and fetchTime to read from a source that serves commits.
 func (t *throttle) finishPage(reserved time.Duration, size int, fetchTime, storeTime time.Duration) {
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
-	cycleTime := float64(fetchTime)
+	cycleTime := float64(fetchTime) / meanFetchCount
 	if t.isServingCommits() {
 		cycleTime = max(cycleTime, float64(storeTime)/t.dutyCycle)
 	}
