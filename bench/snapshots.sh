@@ -36,6 +36,8 @@ for label in 1 2 3; do
     time_step "update 1% of the rows" run_sql "db?vfs=picket" "UPDATE item SET flag = 3 WHERE id IN (SELECT value FROM generate_series(1, $row_count, 100))"
     time_step restore "$picket" snapshot restore db "$label"
 done
+time_step "rewrite 20% of the rows" run_sql "db?vfs=picket" "UPDATE item SET data = randomblob(990) WHERE id % 5 = 0"
+time_step create "$picket" snapshot create db 4
 time_step "delete the source" "$picket" db delete db --with-snapshots
 time_step "delete the clones" "$picket" db delete clone-{1,2,3}
 time_step "wait" sleep 2
