@@ -1,12 +1,17 @@
 package adoption
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
@@ -75,8 +80,9 @@ func checkClonesAreIndependent(t *testing.T, cluster *harness.Cluster, name stri
 	expectPicketError(t, cluster, "use --with-snapshots", "db", "delete", name)
 	cluster.MustRunPicket("db", "delete", name, current, "--with-snapshots")
 	expectPicketError(t, cluster, "does not exist", "snapshot", "list", name)
+	cluster.MustRunPicket("db", "clone", nested, name)
 	executeOnce(cluster, current, createTable, insertRows(1, 3))
-	for database, rowCount := range map[string]int{old: 30000, nested: 30002, current: 3} {
+	for database, rowCount := range map[string]int{old: 30000, nested: 30002, current: 3, name: 30002} {
 		expectEqual(t, "rows of "+database, executeOnce(cluster, database, selectRows), formatRows(rowCount))
 	}
 }
@@ -113,4 +119,40 @@ func checkSnapshotRefusals(t *testing.T, cluster *harness.Cluster, name string) 
 	} {
 		expectPicketError(t, cluster, arguments[0], arguments[1:]...)
 	}
+}
+
+// Each commit adds the next row, so a committed state is determined by its row count.
+func TestSnapshotsBesideCommittingOwner(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner := cluster.StartClient(harness.Driver, "orders")
+	owner.MustExecute("PRAGMA journal_mode=WAL", createTable, insertRows(1, 10000))
+	var acknowledgedCount atomic.Int64
+	var writer sync.WaitGroup
+	ctx, stopWriter := context.WithCancel(t.Context())
+	defer writer.Wait()
+	defer stopWriter()
+	writer.Go(func() {
+		for id := 10001; ctx.Err() == nil; id++ {
+			if _, err := owner.Execute(insertRows(id, id)); !assert.NoError(t, err) {
+				return
+			}
+			acknowledgedCount.Store(int64(id))
+		}
+	})
+	for uri, arguments := range map[string][]string{"orders?snapshot=live": {"snapshot", "create", "orders", "live"}, "copy": {"db", "clone", "orders", "copy"}} {
+		minCount := int(acknowledgedCount.Load())
+		cluster.MustRunPicket(arguments...)
+		maxCount := max(int(acknowledgedCount.Load()), 10000) + 1
+		rows := cluster.StartClient(harness.Extension, uri).MustExecute(selectRows)
+		rowCount := strings.Count(rows, "\n") + 1
+		require.True(t, minCount <= rowCount && rowCount <= maxCount, "%s has %d rows, expected %d to %d", uri, rowCount, minCount, maxCount)
+		expectEqual(t, "rows of "+uri, rows, formatRows(rowCount))
+	}
+	reader := cluster.StartClient(harness.Driver, "orders?snapshot=live")
+	_, err := reader.Execute("DELETE FROM item")
+	expectError(t, err, "readonly")
+	cluster.MustRunPicket("snapshot", "delete", "orders", "live")
+	_, err = reader.Execute(countRows)
+	require.Error(t, err)
 }

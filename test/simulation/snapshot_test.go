@@ -20,6 +20,9 @@ func listSnapshotMutations() []mutation {
 		{"version check of a fork", harness.Patch{
 			Path: "internal/node/shardstore/fork.go", Function: "forkPart", Statement: "part.Source.MinVersion = 0",
 		}, "TestRuleStaleReplicaRefusesFork", "wrong bytes"},
+		{"saved blocks of a fork", harness.Patch{
+			Path: "internal/node/shardstore/fork.go", Function: "restoreSavedBlocks", Statement: "return nil",
+		}, "TestRuleForkStartsFromPinnedVersion", "wrong bytes"},
 	}
 }
 
@@ -87,6 +90,25 @@ func TestRuleStaleReplicaRefusesFork(t *testing.T) {
 	})
 }
 
+// The owner's checkpoint reaches the replicas between the pin and the fork.
+func TestRuleForkStartsFromPinnedVersion(t *testing.T) {
+	runScenarioWith(t, foldImmediately, func(s *scenario) {
+		s.createStripes()
+		owner, creator, snapshot := s.openOn(memberLetters), s.startLimitedClient(memberLetters), s.newSnapshot("label")
+		owner.requireCommit(1, "only in the log")
+		expected := owner.content
+		unblock, forkCount := s.addFilter(simnet.Reset, selector{client: creator.name, types: []wire.Message{&wire.WriteShard{}}})
+		wait := startOperation(func() error { return creator.cloneDatabase(s.model, snapshot) })
+		s.requireSuccess("wait for the forks", s.waitUntil(func() error { return checkEqual(forkCount.Load() > 0, true) }))
+		owner.requireCommit(2, "after the snapshot")
+		s.requireSuccess("close", owner.closeSession())
+		unblock()
+		s.requireSuccess("create a snapshot", wait())
+		snapshot.source, snapshot.contents = nil, [][]byte{expected}
+		creator.requireDerivedContent([]*derived{snapshot})
+	})
+}
+
 func TestSnapshotWithTwoCopiesIsNotHealthy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
@@ -120,5 +142,18 @@ func TestRepairAndMoveKeepSnapshotsShared(t *testing.T) {
 		}
 		s.requireEqual("tenths of the database's size in the shard files", 10*usedSize/size, uint64(30))
 		s.startLimitedClient(memberLetters).requireDerivedContent(snapshots)
+	})
+}
+
+// No new replica copies the shards that a name had before it became a clone, so the drained node must drop them by itself.
+func TestRegressionShardsOfFormerOriginDoNotDelayDrain(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		creator, clone := s.startLimitedClient(memberLetters), &derived{Reference: catalog.Reference{Name: "clone"}}
+		former := creator.requireSession(s.addDatabase(clone.Name))
+		s.requireSuccess("use the name", errors.Join(former.fillBlocks(0, 8, 'f'), former.deleteDatabase(), former.closeSession()))
+		s.requireSuccess("clone", creator.cloneDatabase(s.model, clone))
+		s.drainMember('B')
+		s.requireHealth()
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxCloneAttemptCount bounds the attempts of a clone. One fails if a replica restarts, or a checkpoint of the source frees its chunks.
+// maxCloneAttemptCount bounds the attempts of a clone. One fails if replicas lose their pins, as in a restart.
 const maxCloneAttemptCount = 4
 
 // ErrNameInUse reports that the destination of a clone, or the label of a new snapshot, exists.
@@ -59,7 +59,7 @@ func (c *Catalog) stageClone(ctx context.Context, source Reference, clone *volum
 			load, err = clone.StageClone(ctx, content)
 			return err
 		})
-		if !errors.Is(err, wire.StatusOutOfSequence) && !errors.Is(err, wire.StatusNotFound) {
+		if !errors.Is(err, wire.StatusOutOfSequence) && !errors.Is(err, quorum.ErrPinLost) {
 			break
 		}
 	}

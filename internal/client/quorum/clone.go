@@ -30,12 +30,6 @@ func (s *Session) StartFork(ctx context.Context, pin *shardclient.Pin, minVersio
 	return s.shards.StartFork(ctx, pin, minVersion, maxVersion, target)
 }
 
-// BorrowPin pins the current version of a shard until the call of release.
-func (s *Session) BorrowPin(ctx context.Context, shard placement.ShardIndex) (pin *shardclient.Pin, release func(), err error) {
-	pin, err = shardclient.PinShard(ctx, s.lease.Client, placement.GetShardName(s.lease.Name, s.shards.GetOrigin()), shard)
-	return pin, pin.Release, err
-}
-
 // ListSnapshotStates is ListLockStates for the snapshots of one database. It reads only the home group.
 func (c *Client) ListSnapshotStates(ctx context.Context, name string) (states []wire.LockState, err error) {
 	if err := errors.Join(wire.ValidateName(name), c.cluster.EnsureMap(ctx)); err != nil {

@@ -8,25 +8,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
-	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// cloneSource is what StageClone needs from the session of its source.
-type cloneSource interface {
-	// BorrowPin returns a pin between the volume's checkpoint and its last record.
-	BorrowPin(context.Context, placement.ShardIndex) (pin *shardclient.Pin, release func(), err error)
-}
-
-// StageClone is StageBulkLoad for the committed content of source, which must not commit meanwhile. Each
+// StageClone is StageBulkLoad for the content of source, a volume from OpenReader after its BeginRead. Each
 // replica forks its shard of source, and then gets a batch with the records above the checkpoint of source.
 func (v *Volume) StageClone(ctx context.Context, source *Volume) (*BulkLoad, error) {
 	destination, isOwned := v.session.(quorumSession)
-	pins, isPinnable := source.session.(cloneSource)
-	if !isOwned || !isPinnable || v.GetSize() > 0 {
-		return nil, fmt.Errorf("clone of %q into database %q of %d bytes, expected an empty one that is open for writing", source.name, v.name, v.GetSize())
+	if !isOwned || source.follower == nil || v.GetSize() > 0 {
+		return nil, fmt.Errorf("clone of %q into database %q of %d bytes, expected a reader and an empty, owned database", source.name, v.name, v.GetSize())
 	}
 	if err := v.checkOpen(); err != nil {
 		return nil, err
@@ -40,7 +32,7 @@ func (v *Volume) StageClone(ctx context.Context, source *Volume) (*BulkLoad, err
 		err = load.appendIntent(ctx)
 	}
 	if err == nil {
-		err = (&shardCloner{source: source, pins: pins, content: content, destination: destination, target: load.target}).forkShards(ctx)
+		err = (&shardCloner{source: source, content: content, destination: destination, target: load.target}).forkShards(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("clone %q into %q: %w", source.name, v.name, err)
@@ -88,7 +80,6 @@ func (d *database) setFamily(familyName string) {
 // shardCloner writes the shards of one clone.
 type shardCloner struct {
 	source      *Volume
-	pins        cloneSource
 	content     snapshot
 	destination quorumSession
 	target      wire.Position
@@ -122,7 +113,7 @@ func (c *shardCloner) startBatch(ctx context.Context, plan *batchPlan) (batch, e
 	if plan.base == 0 {
 		return c.destination.StartBatch(plan.shard, 0, c.target), nil // The records have every block.
 	}
-	pin, release, err := c.pins.BorrowPin(ctx, plan.shard)
+	pin, release, err := c.source.follower.BorrowPin(ctx, plan.shard)
 	if err != nil {
 		return nil, err
 	}

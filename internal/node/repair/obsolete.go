@@ -166,3 +166,9 @@ func (r *Repairer) isTaskObsolete(ctx context.Context, t *task) bool {
 	return own.AppliedLSN == 0 && version > 0 &&
 		r.confirmObsolete(ctx, wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, Epoch: t.epoch, MaxWrittenLSN: version})
 }
+
+// isHandoverObsolete keeps a former holder from waiting for replicas that isTaskObsolete stops. It spares
+// the home group a request for each shard of an ordinary move, which has blocks and is on some of the replicas.
+func (r *Repairer) isHandoverObsolete(ctx context.Context, own wire.ShardState, replicaVersions []uint64) bool {
+	return (slices.Max(replicaVersions) == 0 || own.BlockCount == 0 && slices.Min(replicaVersions) == 0) && r.confirmObsolete(ctx, own)
+}

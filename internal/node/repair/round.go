@@ -146,6 +146,8 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		err := r.store.DropShard(key, slices.Min(versions))
 		if err == nil {
 			r.dropCount.Add(1)
+		} else if errors.Is(err, wire.StatusShardAhead) && r.isHandoverObsolete(ctx, state, versions) {
+			err = r.store.DropObsoleteShard(state)
 		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
 			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
 		}

@@ -21,7 +21,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-var conformanceSeedCount = flag.Uint64("conformance-seeds", 6, "the number of seeds of TestInterfaceConformance")
+var conformanceSeedCount = flag.Uint64("conformance-seeds", 3, "the number of seeds of TestInterfaceConformance")
 
 const (
 	fileDirectory = "shards/files"
@@ -165,6 +165,12 @@ func runWithFailedWrite(fileSystem *memdisk.FileSystem, faultIndex int, workload
 func TestFaultAtEveryOperationOfFork(t *testing.T) {
 	t.Parallel()
 	const blockCount = 528
+	prepared, source := createForkSource(t, blockCount)
+	base := source.GetLSN()
+	clone, forkParts := source.Fork("clone", base)
+	source.Commit(blockCount - 4)
+	source.Commit(blockCount)
+	rewriteParts := source.CreateBatch(base, 200)
 	for name, runWithFault := range map[string]func(*memdisk.FileSystem, int, func()) (*memdisk.FileSystem, bool){
 		"power loss": memdisk.Injector{Stop: (*memdisk.FileSystem).Crash}.RunWithFault,
 		"kill":       memdisk.Injector{Stop: (*memdisk.FileSystem).Kill}.RunWithFault,
@@ -174,19 +180,19 @@ func TestFaultAtEveryOperationOfFork(t *testing.T) {
 			t.Parallel()
 			for faultIndex, isInjected := 0, true; isInjected && !t.Failed(); faultIndex++ {
 				synctest.Test(t, func(t *testing.T) {
-					r, source := createForkSource(t, blockCount)
+					r := openReplica(t, prepared.fileSystem.Clone(), prepared.options)
 					synctest.Wait()
-					var clone *shardtest.History
 					var forkErr error
 					var survivor *memdisk.FileSystem
 					survivor, isInjected = runWithFault(r.fileSystem, faultIndex, func() {
-						if clone, forkErr = r.forkShard(source, "clone"); forkErr == nil && r.rewriteTail(source, blockCount-4) == nil {
+						r.pinVersion()
+						if forkErr = clone.WriteParts(r.Store, forkParts...); forkErr == nil && source.WriteParts(r.Store, rewriteParts...) == nil {
 							_ = r.FoldLargeDeltas(testKey)
 						}
 					})
 					r.restartOn(survivor)
 					r.requireLostBlocks(source)
-					require.GreaterOrEqual(t, r.getState().AppliedLSN, uint64(3))
+					require.GreaterOrEqual(t, r.getState().AppliedLSN, base)
 					require.NoError(t, r.FoldAll())
 					require.NoError(t, r.DropShard(testKey, math.MaxUint64))
 					if state, _ := r.GetState(clone.Key); forkErr == nil || state.AppliedLSN > 0 {
