@@ -8,8 +8,8 @@ import (
 const (
 	// minNeighborMissCount is the number of misses before a volume fetches neighbors or grows the cache, so that one query does neither.
 	minNeighborMissCount = 16
-	// An extent is fetched at hotExtentMissCount misses. All extents with a miss are fetched once they have denseMissCount on
-	// average, or half of that if they are few. A miss of several blocks counts as maxMissWeight misses.
+	// An extent is fetched at hotExtentMissCount misses. All extents with a miss are fetched once they have denseMissCount on average.
+	// For both, a miss of several blocks counts as maxMissWeight misses. Up to maxAwaitedExtentCount extents need only two misses each.
 	hotExtentMissCount = 12
 	denseMissCount     = 4
 	maxMissWeight      = 2
@@ -29,9 +29,10 @@ const (
 // missHistory finds the extents in which a volume misses repeatedly. An extent is the range of findTransfer.
 type missHistory struct {
 	missCount int
-	// countsByExtent has the misses by the first block of their extent, or hotExtentMissCount for a queued extent. countedMissCount is the number of those misses.
-	countsByExtent   map[uint64]uint8
-	countedMissCount int
+	// countsByExtent has the misses by the first block of their extent, or hotExtentMissCount for a queued extent.
+	countsByExtent map[uint64]uint8
+	// These count those misses without and with their weights.
+	countedMissCount, weightedMissCount int
 	// candidates are the first blocks of the extents in countsByExtent that may not be queued.
 	candidates []uint64
 	// lastExtent is that of the previous miss, and runLength the number of consecutive misses in it.
@@ -49,7 +50,7 @@ func (h *missHistory) countMiss(extent blockRange, weight int) (isHot bool) {
 		h.lastExtent, h.runLength = extent, 1
 	}
 	if h.countsByExtent == nil || len(h.countsByExtent) >= maxMissedExtentCount {
-		h.countsByExtent, h.countedMissCount, h.candidates, h.queue = map[uint64]uint8{}, 0, nil, nil
+		h.countsByExtent, h.countedMissCount, h.weightedMissCount, h.candidates, h.queue = map[uint64]uint8{}, 0, 0, nil, nil
 	}
 	count := int(h.countsByExtent[extent.first])
 	// One lookup often misses twice in an extent: in an interior page and its leaf, or in a leaf and its overflow page.
@@ -59,14 +60,15 @@ func (h *missHistory) countMiss(extent blockRange, weight int) (isHot bool) {
 	if count == 0 {
 		h.candidates = append(h.candidates, extent.first)
 	}
-	h.countedMissCount += weight
+	h.countedMissCount++
+	h.weightedMissCount += weight
 	h.countsByExtent[extent.first] = uint8(min(count+weight, hotExtentMissCount-1))
 	return count+weight >= hotExtentMissCount
 }
 
 func (h *missHistory) isDense() bool {
 	extentCount := len(h.countsByExtent)
-	return h.countedMissCount >= denseMissCount*extentCount || extentCount <= maxAwaitedExtentCount && 2*h.countedMissCount >= denseMissCount*extentCount
+	return h.weightedMissCount >= denseMissCount*extentCount || extentCount <= maxAwaitedExtentCount && h.countedMissCount >= 2*extentCount
 }
 
 // fetchNeighborsLocked records a miss of block whose request has blockCount blocks, and starts the speculative requests that are due.

@@ -18,7 +18,7 @@ const (
 )
 
 // MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
-const MaxPointReadBlockCount = 4
+const MaxPointReadBlockCount = 16
 
 // pointReadBuffer holds the Data of a point read.
 type pointReadBuffer = [MaxPointReadBlockCount * blockSize]byte
