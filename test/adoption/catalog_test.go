@@ -68,7 +68,12 @@ func TestLiveOwnerIsShownAndNeverDisplaced(t *testing.T) {
 
 	expected := fmt.Sprintf("process %d on %q", owner.GetProcessID(), host)
 	expectPicketError(t, cluster, expected, "db", "delete", "orders")
-	expectPicketError(t, cluster, expected, "db", "export", "orders", filepath.Join(t.TempDir(), "export"))
+	path := filepath.Join(t.TempDir(), "export")
+	cluster.MustRunPicket("db", "export", "orders", path)
+	expectPicketError(t, cluster, expected, "db", "import", path, "orders", "--overwrite")
+	afterExport := queryPicket[catalog.Details](t, cluster, "info", "orders")
+	expectEqual(t, "epoch and owner after the export", fmt.Sprint(afterExport.Epoch, afterExport.Lease.ProcessID), fmt.Sprint(details.Epoch, owner.GetProcessID()))
+	expectEqual(t, "size of the export", len(readFile(t, path)), 8192)
 	owner.MustExecute(insertRows(1, 1))
 	owner.MustClose()
 	expectEqual(t, "lease state", queryPicket[catalog.Details](t, cluster, "info", "orders").Lease.State, catalog.LeaseReleased)

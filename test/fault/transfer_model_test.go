@@ -21,6 +21,15 @@ type content struct {
 
 func (c content) isEmpty() bool { return c.FileSize == 0 && c.CommitIDs == "" }
 
+// modelState is one possible state of a name. An export takes no lease, so it leaves open an outcome that it does not see.
+type modelState struct {
+	content
+	// pending differs from content while a failed operation's record can still become the last commit.
+	pending content
+}
+
+func newDecidedState(decided content) modelState { return modelState{decided, decided} }
+
 type operationKind string
 
 const (
@@ -30,6 +39,8 @@ const (
 	kindDelete    operationKind = "delete"
 	kindList      operationKind = "list"
 	kindCommit    operationKind = "commit"
+	// kindOpen takes the lease of an existing database, and changes nothing.
+	kindOpen operationKind = "open"
 )
 
 type outcome string
@@ -75,31 +86,51 @@ func (o *operation) listEffects(state content) []content {
 		return []content{{}}
 	case o.Kind == kindCommit:
 		return []content{{Exists: true, RowHash: state.RowHash, CommitIDs: fmt.Sprintf("%s%d,", state.CommitIDs, o.ID)}}
-	case o.Kind == kindExport && state == o.Content:
+	case o.Kind == kindExport && state == o.Content, o.Kind == kindOpen && state.Exists:
 		return []content{state}
 	}
 	return nil
 }
 
 // listSuccessors returns the states that o, with the given outcome, can leave after one of states.
-func (o *operation) listSuccessors(states []content, result outcome) (successors []content) {
-	for _, state := range states {
-		isUnknown := result == outcomeFailed || result == outcomeKilled
-		if isUnknown || result == outcomeAcknowledged || result == outcomeUnconfirmed {
-			successors = append(successors, o.listEffects(state)...)
-		}
-		if isUnknown || result == outcomeRefused || result == outcomeExists && !state.isEmpty() || result == outcomeNotFound && !state.Exists {
+func (o *operation) listSuccessors(states []modelState, result outcome) (successors []modelState) {
+	isUnknown := result == outcomeFailed || result == outcomeKilled
+	mayLackLease := isUnknown || result == outcomeRefused
+	for _, state := range addPendingContents(states) {
+		isDecided := state.pending == state.content
+		if mayLackLease || result == outcomeExists && isDecided && !state.isEmpty() || result == outcomeNotFound && !state.Exists && (isDecided || o.Kind == kindExport) {
 			successors = append(successors, state)
-			if o.Kind == kindCommit {
-				state.Exists = true // SQLite's open creates the database.
+		}
+		if !isDecided && o.Kind != kindExport {
+			continue // An open with the lease decides first.
+		}
+		opened := state.content
+		if opened.Exists = opened.Exists || o.Kind == kindCommit; mayLackLease && isDecided { // SQLite's open creates the database.
+			successors = append(successors, modelState{state.content, opened})
+		}
+		for _, effect := range o.listEffects(state.content) {
+			switch isApplied := result == outcomeAcknowledged || result == outcomeUnconfirmed; {
+			case isApplied && o.Kind == kindExport:
 				successors = append(successors, state)
+			case isApplied:
+				successors = append(successors, newDecidedState(effect))
+			case isUnknown:
+				successors = append(successors, modelState{opened, effect})
 			}
 		}
 	}
 	return removeDuplicates(successors)
 }
 
-func removeDuplicates(states []content) (distinctStates []content) {
+// addPendingContents adds the states in which a pending record has been committed.
+func addPendingContents(states []modelState) (expanded []modelState) {
+	for _, state := range states {
+		expanded = append(expanded, state, newDecidedState(state.pending))
+	}
+	return expanded
+}
+
+func removeDuplicates(states []modelState) (distinctStates []modelState) {
 	for _, state := range states {
 		if !slices.Contains(distinctStates, state) {
 			distinctStates = append(distinctStates, state)
@@ -110,7 +141,7 @@ func removeDuplicates(states []content) (distinctStates []content) {
 
 // applyOperations returns the states that one operation, or two concurrent ones in an order
 // that their times allow, can leave after one of states. If there is none, a promise is broken.
-func applyOperations(states []content, operations []*operation) (successors []content) {
+func applyOperations(states []modelState, operations []*operation) (successors []modelState) {
 	first, last := operations[0], operations[len(operations)-1]
 	switch {
 	case last.Kind == kindList:
@@ -120,7 +151,7 @@ func applyOperations(states []content, operations []*operation) (successors []co
 			visibleStates = first.listSuccessors(states, outcomeFailed)
 			states = first.listSuccessors(states, first.Outcome)
 		}
-		if last.Outcome != outcomeAcknowledged || slices.ContainsFunc(visibleStates, func(state content) bool {
+		if last.Outcome != outcomeAcknowledged || slices.ContainsFunc(addPendingContents(visibleStates), func(state modelState) bool {
 			return state.Exists == last.Content.Exists && (state.FileSize == last.Content.FileSize || state.CommitIDs != "")
 		}) {
 			return states
@@ -132,6 +163,11 @@ func applyOperations(states []content, operations []*operation) (successors []co
 	for range 2 {
 		if !last.End.Before(first.Start) {
 			successors = append(successors, last.listSuccessors(first.listSuccessors(states, first.Outcome), last.Outcome)...)
+		}
+		if first.Kind == kindExport && last.Kind == kindCommit && first.Start.Before(last.End) && last.Start.Before(first.End) {
+			// The export can run between the creation of the database and its first commit.
+			createdStates := last.listSuccessors(states, outcomeRefused)
+			successors = append(successors, last.listSuccessors(first.listSuccessors(createdStates, first.Outcome), last.Outcome)...)
 		}
 		first, last = last, first
 	}

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	_ "github.com/mattn/go-sqlite3" // For source files and exports.
+	"github.com/mattn/go-sqlite3"
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
@@ -51,7 +51,7 @@ var failurePatterns = []struct {
 	{regexp.MustCompile(transientErrors), outcomeFailed},
 }
 
-const transientErrors = `(locked by another owner|cluster is unavailable|must be reopened|interrupt|context canceled)`
+const transientErrors = `(locked by another owner|cluster is unavailable|must be reopened|pinned version is no longer available|interrupt|context canceled)`
 
 // createSource writes a SQLite file of random rows. A quarter of the files are below the 1 MiB from which an import is a load.
 func createSource(path string) (content, error) {
@@ -128,7 +128,11 @@ func (w *transferWorkload) runOperation(o *operation, configPath string) error {
 			o.Content = content{Exists: true, FileSize: int64(summaries[0].Size)}
 		}
 	case kindCommit:
-		err = w.runCommit(o, configPath)
+		// This changes imported pages, and appends zeros, in which the blocks of an abandoned import would show.
+		err = w.runStatements(o, configPath, o.Name, "BEGIN IMMEDIATE", transferSchema, commitSchema, fmt.Sprintf("UPDATE item SET commit_id = %d WHERE id %% 7 = 0", o.ID),
+			fmt.Sprintf("INSERT INTO applied_commit VALUES (%d, zeroblob(%d))", o.ID, rand.IntN(1<<20)), "COMMIT")
+	case kindOpen:
+		err = w.runStatements(o, configPath, o.Name+"?mode=rw", "SELECT count(*) FROM sqlite_schema")
 	}
 	return err
 }
@@ -198,9 +202,8 @@ func (w *transferWorkload) runPicket(o *operation, configPath string, arguments 
 	return output.Bytes(), err
 }
 
-// runCommit changes imported pages, and appends zeros, in which the blocks of an abandoned import would show.
-func (w *transferWorkload) runCommit(o *operation, configPath string) error {
-	command := w.cluster.NewCommand(w.pythonPath, "-c", sqlclient.ExtensionScript, w.extensionPath, o.Name)
+func (w *transferWorkload) runStatements(o *operation, configPath, database string, statements ...string) error {
+	command := w.cluster.NewCommand(w.pythonPath, "-c", sqlclient.ExtensionScript, w.extensionPath, database)
 	command.Env = append(command.Env, "PICKET_CONFIG="+configPath)
 	o.Start = time.Now()
 	client, err := sqlclient.Start(command)
@@ -210,8 +213,7 @@ func (w *transferWorkload) runCommit(o *operation, configPath string) error {
 	defer client.Kill()
 	var commitErr error
 	err = w.superviseProcess(o, command.Process, func() {
-		_, commitErr = client.Execute("BEGIN IMMEDIATE", transferSchema, commitSchema, fmt.Sprintf("UPDATE item SET commit_id = %d WHERE id %% 7 = 0", o.ID),
-			fmt.Sprintf("INSERT INTO applied_commit VALUES (%d, zeroblob(%d))", o.ID, rand.IntN(1<<20)), "COMMIT")
+		_, commitErr = client.Execute(statements...)
 		if rand.IntN(4) > 0 {
 			_ = client.Close() // A close that fails loses no commit.
 		}
@@ -220,6 +222,8 @@ func (w *transferWorkload) runCommit(o *operation, configPath string) error {
 	case commitErr == nil:
 		o.Outcome = outcomeAcknowledged
 		return err
+	case o.Kind == kindOpen && code == int(sqlite3.ErrCantOpen):
+		o.Outcome = outcomeNotFound
 	case code == sqlclient.CodeBusy:
 		o.Outcome = outcomeRefused
 	case code == sqlclient.CodeIOError:

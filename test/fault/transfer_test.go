@@ -64,7 +64,7 @@ type databaseHistory struct {
 	name       string
 	operations []*operation
 	// states has every content that agrees with operations.
-	states []content
+	states []modelState
 }
 
 func TestTransfersUnderFaults(t *testing.T) {
@@ -113,13 +113,13 @@ func (w *transferWorkload) runRound(injector *injector) {
 
 func (w *transferWorkload) exerciseNewName(ctx context.Context) {
 	// The suffix keeps a name from being the prefix of another.
-	database := &databaseHistory{name: fmt.Sprintf("transfer-%d.db", w.lastID.Add(1)), states: []content{{}}}
+	database := &databaseHistory{name: fmt.Sprintf("transfer-%d.db", w.lastID.Add(1)), states: []modelState{{}}}
 	w.mutex.Lock()
 	w.databases = append(w.databases, database)
 	w.mutex.Unlock()
 	for range 1 + rand.IntN(maxStepCountPerName) {
 		kinds := []operationKind{kindOverwrite, kindOverwrite, kindDelete, kindDelete, kindCommit, kindCommit, kindExport, kindExport, kindImport}
-		if slices.ContainsFunc(database.states, content.isEmpty) {
+		if slices.ContainsFunc(database.states, modelState.isEmpty) {
 			kinds = append(kinds, slices.Repeat([]operationKind{kindImport}, 9)...)
 		}
 		signals := []processFault{"", "", "", faultKill, faultKill, faultInterrupt, faultPause}
@@ -133,7 +133,7 @@ func (w *transferWorkload) exerciseNewName(ctx context.Context) {
 		if operations[0].Outcome == outcomeKilled && rand.IntN(2) == 0 {
 			time.Sleep(*lease) // Otherwise the next signal would usually arrive during the wait for the lease.
 		}
-		if rand.IntN(2) == 0 && !w.runStep(database, &operation{Kind: chooseElements([]operationKind{kindExport, kindExport, kindList}, 1)[0]}) {
+		if rand.IntN(2) == 0 && !w.runStep(database, &operation{Kind: chooseElements([]operationKind{kindExport, kindExport, kindList, kindOpen}, 1)[0]}) {
 			return
 		}
 	}
@@ -180,19 +180,25 @@ func (w *transferWorkload) auditRound() {
 	readers.SetLimit(*databaseCount * 2)
 	for _, database := range w.databases {
 		readers.Go(func() error {
-			for deadline := time.Now().Add(*lease + 30*time.Second); time.Now().Before(deadline); {
-				o := &operation{Kind: kindExport}
-				if !w.runStep(database, o) || o.Outcome == outcomeAcknowledged || o.Outcome == outcomeNotFound {
-					w.runStep(database, &operation{Kind: kindList})
+			deadline := time.Now().Add(*lease + 30*time.Second)
+			// The first export runs beside whatever the faults have left undecided.
+			for kinds := []operationKind{kindExport, kindOpen, kindExport}; len(kinds) > 0; {
+				o := &operation{Kind: kinds[0]}
+				if time.Now().After(deadline) {
+					return fmt.Errorf("no %s succeeded within P5's limit:\n%s", o.Kind, formatOperations(database.operations))
+				} else if !w.runStep(database, o) {
 					return nil
+				} else if o.Outcome == outcomeAcknowledged || o.Outcome == outcomeNotFound {
+					kinds = kinds[1:]
 				}
 			}
-			return fmt.Errorf("no export succeeded within P5's limit:\n%s", formatOperations(database.operations))
+			w.runStep(database, &operation{Kind: kindList})
+			return nil
 		})
 	}
 	require.NoError(w.t, readers.Wait())
 	w.stopOnViolation()
-	// The exports have opened every database, so only the names that the list reports may keep abandoned data.
+	// Every database has been opened, so only the names that the list reports may keep abandoned data.
 	for _, deletesDatabases := range []bool{false, true} {
 		harness.WaitUntil(w.t, harness.DefaultTimeout, func() error { return w.freeSpace(deletesDatabases) })
 	}
