@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -81,45 +80,6 @@ func TestSettlementFailsAfterAnotherOpen(t *testing.T) {
 			})
 		})
 	}
-}
-
-// commitReaderBarrier does on every member what one does for a reader, while the owner has no lease.
-func (s *scenario) commitReaderBarrier(owner *session) {
-	defer s.blockMessages(selector{client: owner.client.name})()
-	time.Sleep(2 * s.Lease)
-	for _, letter := range memberLetters {
-		claim := wire.Claim{Route: s.getRoute(letter), Epoch: owner.volume.GetStatus().Epoch + 1, Token: 1}
-		acquire := &wire.Acquire{Route: claim.Route, Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}}
-		reply, err := transport.Call(s.ctx, s.auditor, s.getMember(letter).getEndpoint(), transport.ClassControl, acquire)
-		s.requireSuccess("acquire for the reader", err)
-		guard := wire.Guard{Claim: claim, Deadline: wire.NodeTime{BootID: reply.Clock.BootID, Time: reply.Clock.Time + s.Lease}}
-		barrier := wire.BuildReaderBarrier(reply.Body.(*wire.LockState).Last)
-		s.requireSuccess("append for the reader", s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: barrier}}}))
-		s.requireSuccess("release for the reader", s.callMember(letter, &wire.Release{Claim: claim}))
-	}
-}
-
-func TestReaderBarrierIsNoOtherOwner(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		owner := s.openOn(memberLetters)
-		s.commitReaderBarrier(owner)
-		owner.requireCommit(1, "after a lapse")
-		time.Sleep(time.Second) // For the barrier of the reacquisition.
-
-		unblock := s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Append{}}, isReply: true})
-		s.requireError("commit without replies", owner.fillBlocks(2, 1, 's'), quorum.ErrUnknownOutcome)
-		unblock()
-		s.commitReaderBarrier(owner)
-		s.requireSettlement(owner, true)
-
-		s.failCommit(owner, memberLetters, 1)
-		s.commitReaderBarrier(owner)
-		s.requireSettlement(owner, false)
-		owner.requireCommit(1, "after a settlement")
-		owner.client.killProcess()
-		s.verifyOn(memberLetters, owner)
-	})
 }
 
 func TestSettlementsOfProcessShareOneRetryRate(t *testing.T) {

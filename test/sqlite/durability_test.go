@@ -69,6 +69,9 @@ func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
 		writer.MustExecute("PRAGMA journal_mode="+journalMode, createItems, "BEGIN", insertItems("item", 1, 1))
 		writers = append(writers, writer)
 	}
+	pool := openPool(t, cluster, "pool?_journal_mode=WAL&_locking_mode=EXCLUSIVE")
+	_, err := pool.Exec(createItems)
+	require.NoError(t, err)
 	cluster.Stop()
 	results := make(chan error)
 	for _, writer := range writers {
@@ -77,12 +80,16 @@ func TestConnectionsWorkAgainAfterOutage(t *testing.T) {
 			results <- err
 		}()
 	}
+	_, err = pool.Exec(insertItem)
+	require.Error(t, err)
 	for range writers {
 		if err := <-results; sqlclient.GetCode(err) != sqlclient.CodeIOError {
 			t.Errorf("COMMIT without a cluster returned %v, expected an I/O error", err)
 		}
 	}
 	cluster.Start()
+	_, err = pool.Exec(insertItem)
+	require.NoError(t, err)
 	for _, writer := range writers {
 		require.Contains(t, writer.MustExecute("PRAGMA picket_last_error"), "database")
 		writer.MustExecute(insertItems("item", 1, 1))

@@ -12,10 +12,6 @@ import (
 
 // finishOwnRecord returns nil if the last record that was sent has its quorum.
 func (w *Writer) finishOwnRecord(timeout time.Duration) error {
-	if w.isUnsettled && w.unfinished == nil {
-		w.lease.HandleRefusal(wire.StatusStaleEpoch)
-		return fmt.Errorf("%w: the end of the log of %q is not settled yet", cluster.ErrUnavailable, w.lease.Name)
-	}
 	if w.unfinished == nil {
 		return nil
 	}

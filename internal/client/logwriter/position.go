@@ -24,7 +24,7 @@ type positions struct {
 	committed, inFlight wire.Position
 	// reported is the last record of which the caller knows. Only empty records of the writer's own follow it.
 	reported wire.Position
-	// unsettled has the records that were sent and are no longer repeated. Unless it is empty, only SettleEnd may write.
+	// unsettled has the commit with an unknown outcome, and the barriers that have failed to replace it. It is empty unless the lease is suspended.
 	unsettled []wire.Position
 	// spans locates the LSNs above the stored checkpoint, in ascending order.
 	spans []logSpan

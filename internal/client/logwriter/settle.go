@@ -15,30 +15,23 @@ import (
 func (p *positions) IsForeign(last wire.Position) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	leadsToLast := func(own wire.Position) bool { return wire.FollowsByReaderBarriers(last, own) }
-	return last.LSN > p.committed.LSN && !leadsToLast(p.committed) && !leadsToLast(p.inFlight) && !slices.ContainsFunc(p.unsettled, leadsToLast)
+	return last.LSN > p.committed.LSN && last != p.inFlight && !slices.Contains(p.unsettled, last)
 }
 
-// examineEnd reports whether states show any record after the committed ones, and whether the log needs more than a repetition of inFlight.
-func (p *positions) examineEnd(states []*wire.LockState) (hasTail, isUnsettled bool) {
+func (p *positions) isSettled() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, state := range states {
-		if state.Last.LSN > p.committed.LSN {
-			hasTail, isUnsettled = true, isUnsettled || state.Last != p.inFlight
-		}
-	}
-	return hasTail, isUnsettled || len(p.unsettled) > 0
+	return len(p.unsettled) == 0
 }
 
-// setUnsettled stops or resumes the writing of records. The caller holds the writer's lock.
-func (w *Writer) setUnsettled(isUnsettled bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isUnsettled, w.unfinished = isUnsettled, nil; !isUnsettled {
-		w.unsettled = nil
-	} else if !slices.Contains(w.unsettled, w.inFlight) {
-		w.unsettled = append(w.unsettled, w.inFlight)
+// setUnsettled adds inFlight to unsettled, or else empties that.
+func (p *positions) setUnsettled(isUnsettled bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isUnsettled {
+		p.unsettled = nil
+	} else if !slices.Contains(p.unsettled, p.inFlight) {
+		p.unsettled = append(p.unsettled, p.inFlight)
 	}
 }
 
@@ -65,23 +58,20 @@ func (w *Writer) SettleCommit(ctx context.Context, install func(wire.Record) err
 
 // SettleEnd implements lease.Log. It reads only the records after the committed ones.
 func (w *Writer) SettleEnd(ctx context.Context, grant lease.Grant, states []*wire.LockState, adoptEpoch func()) (err error) {
-	hasTail, isUnsettled := w.examineEnd(states)
-	if !isUnsettled {
+	if w.isSettled() {
 		adoptEpoch()
 		return nil
 	}
-	// The lock precedes the epoch, so that the record in flight is not repeated under it.
-	select {
-	case w.lock <- struct{}{}:
-		defer w.releaseLock()
-	case <-ctx.Done():
-		return fmt.Errorf("wait for the record in flight: %w", ctx.Err())
-	}
-	w.setUnsettled(true)
-	defer func() { w.setUnsettled(err != nil) }()
+	w.lock <- struct{}{}
+	defer w.releaseLock()
+	defer func() {
+		w.unfinished = nil
+		w.setUnsettled(err != nil)
+	}()
+	committed := w.getCommitted()
 	var tail []wire.Record
-	if hasTail {
-		if tail, err = logreader.NewReader(w.lease, grant).ReadTail(ctx, w.getCommitted()); err != nil {
+	if lease.MergeStates(states).Last.LSN > committed.LSN {
+		if tail, err = logreader.NewReader(w.lease, grant).ReadTail(ctx, committed); err != nil {
 			return err
 		}
 	}
@@ -90,28 +80,17 @@ func (w *Writer) SettleEnd(ctx context.Context, grant lease.Grant, states []*wir
 			return err
 		}
 	}
-	if adoptEpoch(); len(tail) == 0 {
+	switch adoptEpoch(); {
+	case len(tail) == 0:
 		// This barrier outranks the copies on the members that have not answered.
-		return w.appendOwnRecord(w.getCommitted().Next, timing.LogRequestTimeout)
+		return w.appendOwnRecord(committed.Next, timing.LogRequestTimeout)
+	case tail[0].Position != w.abandonedCommit:
+		w.unfinished = &tail[0] // The barrier of an earlier attempt.
+		return w.finishOwnRecord(timing.LogRequestTimeout)
 	}
-	return w.adoptTail(tail)
-}
-
-// adoptTail gives the last record its quorum under the new epoch. The others have a successor, and so are committed.
-func (w *Writer) adoptTail(tail []wire.Record) error {
-	for index, record := range tail {
-		isCommit := record.Position == w.abandonedCommit
-		if w.unfinished = nil; !isCommit {
-			w.unfinished = &record
-		}
-		if index < len(tail)-1 {
-			w.setCommitted(record.Position, !isCommit)
-		} else if err := w.replicateRecord(record, timing.LogRequestTimeout); err != nil {
-			return fmt.Errorf("rewrite the record at LSN %d: %w", record.LSN, err)
-		}
-		if isCommit {
-			w.storedCommit = &record
-		}
+	if err := w.replicateRecord(tail[0], timing.LogRequestTimeout); err != nil {
+		return fmt.Errorf("rewrite the record at LSN %d: %w", w.abandonedCommit.LSN, err)
 	}
+	w.storedCommit = &tail[0]
 	return nil
 }

@@ -24,8 +24,6 @@ type Commit struct {
 	// Exists is false for the commit that deletes the database.
 	Exists  bool
 	Payload []byte
-	// RequiredLSN, unless it is 0, is the only LSN at which Payload is valid: that of its chunks, or the one after a bulk load's intent.
-	RequiredLSN uint64
 }
 
 // Writer appends the records of one database. Beside the caller's commits it has its own
@@ -51,8 +49,6 @@ type Writer struct {
 	chunkLSN uint64
 	// unfinished is an own record without a quorum, or nil. It changes no content, so it is sent again instead of failing the lease.
 	unfinished *wire.Record
-	// isUnsettled is set while positions.unsettled is not empty.
-	isUnsettled bool
 	// abandonedCommit is the last commit with an unknown outcome. storedCommit is its record, from its quorum until SettleCommit takes it.
 	abandonedCommit wire.Position
 	storedCommit    *wire.Record
@@ -114,10 +110,6 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 	}
 	w.commitCount++
 	record := w.buildRecord(commit, w.chooseNextGroup(commit.Size))
-	if commit.RequiredLSN != 0 && commit.RequiredLSN != record.LSN {
-		return wire.Position{}, fmt.Errorf("%w: after a barrier, the LSN of the index or of the bulk load's commit is %d, expected %d",
-			cluster.ErrUnavailable, record.LSN, commit.RequiredLSN)
-	}
 	if err := w.replicateRecord(record, timing.OperationTimeout); err != nil {
 		return wire.Position{}, w.abandonCommit(record.Position, err)
 	}

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -68,7 +67,6 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 		c.decodedChanges = content.changes
 	}
 	defer clear(c.decodedChanges[:min(len(content.changes), cap(c.decodedChanges))])
-	record.RequiredLSN = c.getRequiredLSN(&content)
 	position, err := c.session.Append(record)
 	if err != nil {
 		if errors.Is(err, quorum.ErrUnknownOutcome) {
@@ -80,23 +78,6 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 	c.counters.recordBytes.Add(uint64(len(record.Payload)))
 	c.installRecord(position, content)
 	return nil
-}
-
-// getRequiredLSN returns the quorum.Commit.RequiredLSN of content.
-func (c *committer) getRequiredLSN(content *commit) (lsn uint64) {
-	if content.kind == wire.RecordBulkLoadCommit {
-		intent, _ := c.state.getHead()
-		return intent.LSN + 1
-	}
-	if content.chunks == nil {
-		return 0
-	}
-	for _, references := range content.chunks.chunksByShard {
-		for _, reference := range references {
-			lsn = min(cmp.Or(lsn, reference.id.LSN), reference.id.LSN)
-		}
-	}
-	return lsn
 }
 
 func (c *committer) installRecord(position wire.Position, content commit) {

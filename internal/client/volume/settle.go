@@ -1,9 +1,9 @@
 package volume
 
 import (
-	"errors"
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -12,6 +12,9 @@ import (
 func (v *Volume) SettleCommit() (isStored bool, err error) {
 	if err := v.checkOpen(); err != nil || !v.committer.hasUnknownOutcome {
 		return false, err
+	}
+	if _, isIntent := v.state.getHead(); isIntent {
+		return false, fmt.Errorf("%w: %q: only an open settles the record after the intent of a bulk load", quorum.ErrFailed, v.name)
 	}
 	v.AbortTransaction()
 	err = v.session.SettleCommit(v.ctx, func(record wire.Record) error {
@@ -31,9 +34,6 @@ func (c *committer) installSettledRecord(record wire.Record) error {
 	content, err := decodePayload(record.Payload, c.layout, nil)
 	if err != nil {
 		return err
-	}
-	if content.kind == wire.RecordBulkLoadCommit {
-		return errors.New("the bulk load is stored, and only an open finds its shard versions")
 	}
 	c.state.mutex.Lock()
 	defer c.state.mutex.Unlock()
