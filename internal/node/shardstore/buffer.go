@@ -29,6 +29,7 @@ func (s *Store) appendRunLocked(shard *shard, added *run, location wal.Location)
 	added.firstSerial, added.serial, added.loggedSize = shard.header.Serial, shard.header.Serial, int64(location.Size)
 	if runCount := s.runCount.Add(1); len(shard.runs) == 0 {
 		shard.firstRunCount = runCount
+		s.bufferedShardCount.Add(1)
 	}
 	shard.runs, shard.parts = append(shard.runs, added), append(shard.parts, loggedPart{added.serial, location})
 	shard.pendingSize += added.getMemorySize()
@@ -39,6 +40,7 @@ func (s *Store) appendRunLocked(shard *shard, added *run, location wal.Location)
 func (s *Store) setRunsLocked(shard *shard, runs []*run) {
 	size := getRunsMemorySize(runs)
 	s.pendingSize.Add(size - shard.pendingSize)
+	s.bufferedShardCount.Add(int64(min(len(runs), 1) - min(len(shard.runs), 1)))
 	shard.runs, shard.pendingSize = runs, size
 	s.wakeWriters()
 }

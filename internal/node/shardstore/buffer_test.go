@@ -124,3 +124,23 @@ func TestEquallyBusyShardsAreFoldedInTurn(t *testing.T) {
 		require.Less(t, r.getCounter("shard_folds"), uint64(shardCount*blockCount/partsPerBudget))
 	})
 }
+
+func TestAppendedBlocksSkipNearlyFullBuffer(t *testing.T) {
+	const shardCount, blockCount, appendedCount = 16, 64, 8
+	r := openReplica(t, memdisk.New(memdisk.Options{}), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 256 << 10})
+	var writer *shardWriter
+	for index := range shardCount {
+		writer = newShardWriter(index)
+		require.NoError(t, writer.loadBlocks(r.Store, blockCount))
+		for block := uint64(0); r.getCounter("shard_unfolded_bytes") < uint64(index+1)*13<<10; block++ {
+			require.NoError(t, writer.writeBlocks(r.Store, []uint64{block}, blockCount, blockCount))
+		}
+	}
+	var appended []uint64
+	for index := range uint64(appendedCount) {
+		appended = append(appended, blockCount+index)
+	}
+	initialSize := r.getCounter("shard_unfolded_bytes")
+	require.NoError(t, writer.writeBlocks(r.Store, appended, blockCount, blockCount+appendedCount))
+	require.Equal(t, initialSize, r.getCounter("shard_unfolded_bytes"))
+}

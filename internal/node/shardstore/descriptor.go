@@ -27,26 +27,30 @@ func getDefaultOpenFileCount() int {
 	return int(min(max(limit.Cur/4/(1+levelCount), 1), maxOpenFileCount))
 }
 
-// getPointReadFile returns the shard's open file if that is still the one which its
-// header describes, and else nil. The caller holds the shard's mutex.
+// getPointReadFile returns the shard's open file, or nil. The caller holds the shard's mutex, and trusts the file's table only after verifyPointReadFile.
 func (s *Store) getPointReadFile(shard *shard, mode readMode) *shardFile {
 	cached := shard.pointReadFile.Load()
 	if cached == nil && mode == readPoint {
-		return s.openPointReadFile(shard)
+		cached = s.openPointReadFile(shard)
 	}
 	if cached == nil {
 		return nil
 	}
 	file := *cached
 	file.isCachedOnly = mode == readCachedOnly
+	return &file
+}
+
+// verifyPointReadFile returns errNotReadable unless file is still the one that the shard's header describes.
+func (h *shard) verifyPointReadFile(file *shardFile) error {
 	// The first check detects a deletion or a rename over the file, the second a copy into it.
-	if file.IsLinked() && file.verifyHeader(shard.header.FileGeneration) == nil {
-		return &file
+	if file == nil || file.IsLinked() && file.verifyHeader(h.header.FileGeneration) == nil {
+		return nil
 	}
-	if mode == readPoint {
-		shard.closePointReadFile()
+	if !file.isCachedOnly {
+		h.closePointReadFile()
 	}
-	return nil
+	return errNotReadable
 }
 
 func (s *Store) openPointReadFile(shard *shard) *shardFile {

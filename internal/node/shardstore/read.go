@@ -157,6 +157,7 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 			data = make([]byte, count*blockSize)
 		}
 		result = &wire.BlockRange{AppliedLSN: state.AppliedLSN, MaxWrittenLSN: state.MaxWrittenLSN, Checksums: make([]uint64, count), Data: data}
+		dependsOnFile := false
 		for next := blocks.first; next < blocks.end; next = w.end {
 			offset := int(next - firstSlot)
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
@@ -165,7 +166,12 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 				if !block.isLost {
 					result.Checksums[offset+index] = block.checksum
 				}
+				// A block that has the checksum of its latest delta is right, whatever the file is.
+				dependsOnFile = dependsOnFile || !block.isLost && !block.isOverlaid || block.isLost && mode == readPoint
 			}
+		}
+		if dependsOnFile && !mode.isByPath() {
+			return shard.verifyPointReadFile(w.file)
 		}
 		return nil
 	})

@@ -91,6 +91,8 @@ type Store struct {
 	isRecovered               atomic.Bool
 	// hasManyRuns is set when a shard has maxRunCount runs.
 	hasManyRuns atomic.Bool
+	// bufferedShardCount is the number of shards with runs.
+	bufferedShardCount atomic.Int64
 	// runCount counts the runs that were ever added.
 	runCount     atomic.Uint64
 	pauseLock    ioLock

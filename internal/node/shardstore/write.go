@@ -139,12 +139,13 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 // beyond the current version, which a torn write cannot damage, and beyond all
 // deltas in memory or in run files, which would hide them, and beyond all frozen windows. bulk is nil if there are too few.
 func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
-	if added == nil || len(added.index) < s.options.BulkBlockCount {
+	minBlockCount := s.getBulkBlockCount()
+	if added == nil || len(added.index) < minBlockCount {
 		return added, nil
 	}
 	state := &shard.header
 	tail := added.findElements(max(shard.countSlots(state.BlockCount), getRunsEnd(shard.runs), state.RunFiles.getEnd(), state.Image.getEnd()))
-	if len(tail) < s.options.BulkBlockCount {
+	if len(tail) < minBlockCount {
 		return added, nil
 	}
 	head, rest := *added, *added
@@ -153,6 +154,17 @@ func (s *Store) splitBulk(shard *shard, added *run) (logged, bulk *run) {
 		return nil, &rest
 	}
 	return &head, &rest
+}
+
+// getBulkBlockCount returns the number of appended blocks that skip the log. In a nearly full write buffer, blocks
+// beyond a shard's share would soon cause a fold, which costs several times as much as their own flush.
+func (s *Store) getBulkBlockCount() int {
+	const minBulkBlockCount = 4
+	budget := s.memoryBudget.Load()
+	if s.pendingSize.Load() < budget*3/4 {
+		return s.options.BulkBlockCount
+	}
+	return min(s.options.BulkBlockCount, max(minBulkBlockCount, int(budget/max(s.bufferedShardCount.Load(), 1)/blockSize)))
 }
 
 // commitChange is commitHeader for a change that may make a fold due.
