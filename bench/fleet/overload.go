@@ -167,8 +167,10 @@ func (r *overloadRun) setFault(ctx context.Context, step int) error {
 	case r.fault == "restart" && step == 0:
 		return r.runForNodes(ctx, "kill -KILL")
 	case r.fault == "restart":
-		arguments := pinCommand(r.nodeCPUs, r.build.getPath("picket"), "cluster", "up", "--detach", "--dir", string(r.cluster.directory))
-		return errors.Join(runQuietly(ctx, arguments[0], arguments[1:]...), r.limitNodes(ctx))
+		arguments := pinCommand(r.nodeCPUs, r.build.getPath("picket"), "cluster", "up", "--detach", "--timeout", "100ms", "--dir", string(r.cluster.directory))
+		// The command fails with a timeout, after which the nodes run. Its health checks would add to their load.
+		_ = runQuietly(ctx, arguments[0], arguments[1:]...)
+		return errors.Join(r.runForNodes(ctx, "kill -0"), r.limitNodes(ctx))
 	}
 	return nil
 }

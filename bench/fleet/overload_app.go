@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -61,6 +62,9 @@ type overloadRecord struct {
 	Seconds   []overloadSecond
 	Databases map[string]*overloadOutcome
 	LastError string
+	// Latencies is exported from latencies, which has the time from BEGIN to the end of each commit.
+	Latencies []*hdrhistogram.Snapshot
+	latencies bench.Timeline
 }
 
 func newOverloadAppCommand() *cobra.Command {
@@ -98,6 +102,7 @@ func (j *overloadJob) visitAll(processCount int, visit func(*bench.Database) err
 
 func (j *overloadJob) runJob(ctx context.Context) (*overloadRecord, error) {
 	record := &overloadRecord{Seconds: make([]overloadSecond, j.EndOffset/time.Second), Databases: map[string]*overloadOutcome{}}
+	record.latencies.IntervalLength = time.Second
 	var writers sync.WaitGroup
 	for index := range j.DatabaseCount {
 		database, outcome := j.newDatabase(index), &overloadOutcome{}
@@ -108,7 +113,8 @@ func (j *overloadJob) runJob(ctx context.Context) (*overloadRecord, error) {
 			}
 		})
 	}
-	if writers.Wait(); j.Crashes {
+	writers.Wait()
+	if record.Latencies = record.latencies.ExportIntervals(); j.Crashes {
 		return record, nil
 	}
 	return record, j.visitAll(1, func(database *bench.Database) error {
@@ -139,7 +145,10 @@ func (j *overloadJob) offerLoad(ctx context.Context, database *bench.Database, r
 			record.countEvent(time.Since(j.Start), overloadSecond{OpenCount: 1}, err)
 		}
 		if isOpen {
-			err = database.RunTransaction()
+			start := time.Now()
+			if err = database.RunTransaction(); err == nil {
+				record.latencies.RecordLatency(time.Since(j.Start), time.Since(start))
+			}
 			record.countEvent(time.Since(j.Start), overloadSecond{CommitCount: 1}, err)
 		}
 		now := time.Since(j.Start)

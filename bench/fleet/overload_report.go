@@ -49,10 +49,14 @@ func (r *overloadRun) printResult(output io.Writer, result *overloadResult) erro
 }
 
 func (r *overloadRun) formatTimeline(text *strings.Builder, result *overloadResult) {
-	fmt.Fprintln(text, "second commits errors  opens", strings.Join(overloadCounters, " "))
+	fmt.Fprintln(text, "second commits errors  opens  p99_ms", strings.Join(overloadCounters, " "))
 	faultEnd, secondCount := int((r.faultOffset+r.faultDuration)/time.Second), len(result.samples)-1
 	var commitCount, recordCount float64
 	recovery, goodSecondCount := "", 0
+	var latencies bench.Timeline
+	for index := range result.apps {
+		latencies.MergeIntervals(result.apps[index].Latencies)
+	}
 	for second := range secondCount {
 		var total overloadSecond
 		for index := range result.apps {
@@ -60,7 +64,7 @@ func (r *overloadRun) formatTimeline(text *strings.Builder, result *overloadResu
 				total.addCounts(seconds[second])
 			}
 		}
-		fmt.Fprintf(text, "%6d %7d %6d %6d", second, total.CommitCount, total.ErrorCount, total.OpenCount)
+		fmt.Fprintf(text, "%6d %7d %6d %6d %7.1f", second, total.CommitCount, total.ErrorCount, total.OpenCount, latencies.Summarize(second, second+1, time.Second).P99Milliseconds)
 		for _, name := range overloadCounters {
 			fmt.Fprintf(text, " %*.0f", len(name), result.sumIncreases(name, second))
 		}

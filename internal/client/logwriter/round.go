@@ -13,6 +13,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
+// A write that is much older than timing.PollInterval is examined after each 1/pollAgeDivisor of its age.
+const pollAgeDivisor = 32
+
 // partProgress is the state of a writePart in one round. It outlives the write while a copy is pending.
 type partProgress struct {
 	writer *Writer
@@ -99,7 +102,7 @@ func (r *round) runRound() error {
 			r.stream.client.RequestMapFromAnyNode()
 		}
 		r.sendCopies(additions)
-		r.signal.Wait(min(max(elapsed/2, timing.HedgeMargin), timing.PollInterval))
+		r.signal.Wait(min(max(elapsed/2, timing.HedgeMargin), max(timing.PollInterval, min(elapsed/pollAgeDivisor, time.Until(r.deadline)))))
 	}
 }
 

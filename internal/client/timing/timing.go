@@ -87,7 +87,7 @@ const (
 	HedgeMargin = 500 * time.Microsecond
 	// MaxHedgeWait bounds the time from that acknowledgement to the hedge.
 	MaxHedgeWait = 2 * time.Second
-	// PollInterval is the longest wait between two examinations of an unfinished write.
+	// PollInterval is the longest wait between two examinations of a recent write.
 	// A node that was late by less than that does not count as slow.
 	PollInterval = 10 * time.Millisecond
 	// TwoCopyTimeout is how long a three-node cluster waits for the third copy.

@@ -175,6 +175,7 @@ func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool) (*
 	var locations []wal.Location
 	index, _ := d.findRecordLocked(firstLSN)
 	endIndex := d.countRecordsLocked(lastLSN)
+	page.Entries = slices.Grow(page.Entries, min(max(endIndex-index, 0), maxPageSize/maxHeaderSize))
 	for pageSize := 0; index < endIndex; index++ {
 		record := &d.records[index]
 		if omitsPayloads {

@@ -117,6 +117,7 @@ type Log struct {
 	// stopped is closed when err is set.
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
+	readCache  readCache
 
 	mutex sync.Mutex
 	err   error

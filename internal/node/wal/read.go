@@ -61,10 +61,16 @@ func (l *Log) Read(location Location) ([]byte, error) {
 }
 
 // ReadEntries yields the result of Read for each location. Entries that are
-// ascending and close to each other share one disk read and one buffer.
+// ascending and close to each other share one disk read and one buffer. The caller must not modify them.
 func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for remaining := locations; len(remaining) > 0; {
+			if entry, isCached := l.readCachedEntry(remaining[0]); isCached {
+				if remaining = remaining[1:]; !yield(entry, nil) {
+					return
+				}
+				continue
+			}
 			count, size := l.measureSpan(remaining, maxSpanGapSize)
 			span, spanErr := l.readBytes(remaining[0], size)
 			for _, location := range remaining[:count] {

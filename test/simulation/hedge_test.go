@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// measureCommits commits count times to each session, and returns the 99th percentile of the latency.
+func (s *scenario) measureCommits(sessions []*session, count int) (p99 time.Duration, hedgesPerThousand int64) {
+	sumHedges := func() (sum int64) {
+		for _, owner := range sessions {
+			sum += int64(owner.volume.GetStatus().HedgeCount)
+		}
+		return sum
+	}
+	var latencies []time.Duration
+	initialCount := sumHedges()
+	for range count {
+		errs, durations := commitTogether(sessions)
+		s.requireSuccess("commit", errors.Join(errs...))
+		latencies = append(latencies, durations...)
+	}
+	slices.Sort(latencies)
+	p99, hedgesPerThousand = latencies[len(latencies)*99/100], 1000*(sumHedges()-initialCount)/int64(len(latencies))
+	s.t.Logf("p99 is %v, with %d hedges per 1,000 commits", p99, hedgesPerThousand)
+	return p99, hedgesPerThousand
+}
+
+// findReceiver returns a node to which the next commit of owner goes.
+func (s *scenario) findReceiver(owner *session) (receiver *nodeHost) {
+	defer s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if receiver == nil && countRecords(message) > 0 {
+			receiver = s.findNode(message.Server)
+		}
+		return simnet.Deliver
+	})()
+	owner.requireCommit(1, "value")
+	return receiver
+}
+
+func TestJitterCausesFewHedgesAndHidesNoSlowNode(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		s.network.SetConditions(simnet.Conditions{Jitter: time.Millisecond})
+		sessions := s.openBusyDatabases(2)
+		s.measureCommits(sessions, 200)
+		healthyP99, hedgesPerThousand := s.measureCommits(sessions, 1500)
+		s.requireAtMost("hedges per 1,000 commits", hedgesPerThousand, 20)
+		s.findReceiver(sessions[0]).disk.SetLatency(20 * time.Millisecond)
+		slowP99, _ := s.measureCommits(sessions, 1500)
+		s.requireAtMost("percent of the healthy p99", int64(100*slowP99/healthyP99), 125)
+	})
+}
+
+// invalidRefuser answers each frame with the refusal of a record that it does not have.
+type invalidRefuser struct{ transport.Handler }
+
+func (h invalidRefuser) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	if frame, isAppend := request.(*wire.Append); isAppend {
+		refusal := wire.Refusal{Index: uint32(len(frame.Records)), Status: wire.StatusStaleEpoch}
+		responder.QueueReply(&wire.Reply{Body: &wire.AppendResult{Refusals: []wire.Refusal{refusal}}})
+	} else {
+		h.Handler.HandleRequest(peer, request, responder)
+	}
+}
+
+func TestAcknowledgementWithInvalidRefusalCountsAsFailure(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		receiver := s.findReceiver(owner)
+		receiver.getProcess().Serve(invalidRefuser{receiver.node})
+		recordCount := s.sumMessages(countRecords)
+		owner.requireCommit(1, "second")
+		s.requireEqual("copies sent", recordCount.Load(), int64(4))
+	})
+}
