@@ -13,10 +13,16 @@ var (
 )
 
 func getPriority(request wire.Message) admission.Priority {
-	switch request.(type) {
+	switch request := request.(type) {
 	case *wire.WriteChunk:
 		return admission.Commit
-	case *wire.ReadLog, *wire.ReadChunk:
+	case *wire.ReadLog:
+		// Only a node that catches up names no generation.
+		if request.Generation == 0 && !request.OmitsPayloads {
+			return admission.CatchUp
+		}
+		return admission.Recovery
+	case *wire.ReadChunk:
 		return admission.Recovery
 	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks:
 		return admission.Read

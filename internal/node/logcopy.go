@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/node/admission"
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
@@ -127,7 +128,9 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
 	}}
-	for _, endpoint := range c.sources {
+	// Each database starts with another source, so that they share the reads.
+	firstIndex := state.Last.Checksum % uint64(max(len(c.sources), 1))
+	for _, endpoint := range slices.Concat(c.sources[firstIndex:], c.sources[:firstIndex]) {
 		if slices.Contains(c.remnantSources[state.Name], endpoint) {
 			continue
 		}
@@ -225,7 +228,11 @@ func (c *logCopier) copyChunk(ctx context.Context, database *logstore.Database, 
 }
 
 func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint transport.Endpoint, request wire.Message) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, servertiming.CatchUpRequestTimeout)
+	timeout := servertiming.CatchUpRequestTimeout
+	if getPriority(request) == admission.CatchUp {
+		timeout += servertiming.MaxAdmissionWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return transport.Fetch[T](ctx, n.options.Network, endpoint, transport.ClassBulk, request)
 }

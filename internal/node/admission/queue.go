@@ -21,6 +21,7 @@ const (
 	Recovery
 	Read
 	Checkpoint
+	CatchUp
 	Repair
 	priorityCount
 )
@@ -31,7 +32,7 @@ const yieldDivisor = 8
 
 // getConcurrency returns the number of requests that may run. Writes need many, because they share flushes.
 func (p Priority) getConcurrency() int {
-	return [priorityCount]int{Commit: 128, Recovery: 32, Read: 64, Checkpoint: 128, Repair: 16}[p]
+	return [priorityCount]int{Commit: 128, Recovery: 32, Read: 64, Checkpoint: 128, CatchUp: 8, Repair: 16}[p]
 }
 
 // Task is a request that can wait.
@@ -78,6 +79,10 @@ func (q *Queue) dispatchAndUnlock() {
 	var dropped []Task
 	divisor := 1
 	for priority := range priorityCount {
+		if priority == CatchUp && q.runningCounts[Recovery] > 0 {
+			// Further recoveries wait in their clients, where the queue does not see them.
+			divisor = yieldDivisor
+		}
 		for len(q.waiting[priority]) > 0 && time.Since(q.waiting[priority][0].arrivalTime) >= q.MaxWait {
 			dropped = append(dropped, q.removeTaskLocked(priority, 0))
 		}

@@ -10,8 +10,8 @@ import (
 
 const (
 	cacheBlockSize = 256 << 10
-	// A block is cached from its minCacheReadCount-th read, so that a lone reader transfers no more than it needs.
-	minCacheReadCount = 3
+	// A block is cached once minCacheReadCount reads of its entries have cost about as much as reading it whole.
+	minCacheReadCount = 8
 	// The cache holds at most 1/cacheMemoryDivisor of the memory of the machine or the cgroup.
 	cacheMemoryDivisor = 16
 	// A block that has had no read for one cacheSweepInterval is freed within another.
