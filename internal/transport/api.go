@@ -17,8 +17,8 @@ const CallTimeout = 10 * time.Second
 const RenewalBatchDelay = 200 * time.Millisecond
 
 // TrafficClass selects one of the connections to a server, so that one kind of traffic
-// does not queue behind another. While a Client postpones a traffic class's dial it sends that traffic class's requests
-// on ClassControl, so a Handler must accept them there.
+// does not queue behind another. A Client without free descriptors uses the connection of another
+// traffic class, so a Handler must accept every request on each.
 type TrafficClass uint8
 
 // The traffic classes.

@@ -49,7 +49,7 @@ func (b *spinBackoff) allowSpin() bool {
 // AwaitReplies is signal.Wait for a signal that the completions of requests to endpoints set.
 // With the signal of a Client it may run other completions of those connections on the caller's
 // goroutine, except on ClassBulk, whose pollers decrypt large replies in parallel. If a request
-// went on the control connection and its own traffic class has connected since, the wait can last until timeout.
+// went on a substitute connection and its own traffic class has connected since, the wait can last until timeout.
 func AwaitReplies(endpoints []Endpoint, class TrafficClass, signal Signal, timeout time.Duration) (isNotified bool) {
 	if owned, hasClient := signal.(*clientSignal); hasClient && class != ClassBulk && owned.client.replyReader.isEnabled {
 		client := owned.client

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -22,11 +20,6 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// clientUserTimeout replaces a connection before TCP's retransmission back-off grows long.
 	clientUserTimeout = 5 * time.Second
-	// A client that has a control connection to a server opens those of the other traffic classes at no more than
-	// classDialRate per second, over all servers. A handshake costs a server as much as several commits, so the
-	// processes that replace a rack would otherwise overload it. classDialBurst covers all traffic classes of eight servers.
-	classDialRate  = 8
-	classDialBurst = 32
 )
 
 // ClientOptions configures a Client.
@@ -47,7 +40,6 @@ type Client struct {
 	counters    trafficCounters
 	wakeQueue   wakeQueue
 	replyReader replyReader
-	classDials  *rate.Limiter
 
 	expectsLockedThreads bool
 
@@ -76,7 +68,6 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		tlsConfig:   restrictTLSConfig(tlsConfig),
 		options:     options,
 		callTimeout: CallTimeout,
-		classDials:  rate.NewLimiter(classDialRate, classDialBurst),
 		connections: map[connectionKey]*clientConnection{},
 	}
 	c.replyReader.isEnabled = runtime.GOMAXPROCS(0) > 1
@@ -123,12 +114,7 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 	return c.connections[key]
 }
 
-// canUseControlClass excludes bulk traffic, which would delay the leases.
-func canUseControlClass(class TrafficClass, request wire.Message) bool {
-	return class != ClassBulk || wire.IsUsuallySmall(request)
-}
-
-// getConnection returns the connection of key, or the control connection while classDials postpones the dial.
+// getConnection returns the connection of key, or a substitute while the process has no free descriptors.
 func (c *Client) getConnection(key connectionKey, request wire.Message) (*clientConnection, error) {
 	connection := c.findConnection(key)
 	if connection != nil {
@@ -141,10 +127,6 @@ func (c *Client) getConnection(key connectionKey, request wire.Message) (*client
 	}
 	if connection = c.connections[key]; connection != nil {
 		return connection, nil
-	}
-	control := c.connections[connectionKey{key.Endpoint, ClassControl}]
-	if control != nil && canUseControlClass(key.class, request) && control.hasSpareCapacity() && !c.classDials.Allow() {
-		return control, nil
 	}
 	if connection = c.findSubstituteLocked(key.Endpoint); connection != nil {
 		return connection, nil

@@ -15,8 +15,6 @@ import (
 
 const (
 	maxPendingCalls = 16384
-	// maxSharedCallCount bounds the requests of other traffic classes behind which a lease request can wait.
-	maxSharedCallCount = 32
 	// timeoutCheckCount is the number of timeout checks per CallTimeout while calls are pending.
 	timeoutCheckCount = 20
 )
@@ -87,13 +85,6 @@ func (c *clientConnection) addCall(requestID uint64, call pendingCall) error {
 		c.timer = time.AfterFunc(c.getCheckInterval(), c.checkTimeouts)
 	}
 	return nil
-}
-
-// hasSpareCapacity reports whether a control connection may take the request of another traffic class.
-func (c *clientConnection) hasSpareCapacity() bool {
-	c.callsMutex.Lock()
-	defer c.callsMutex.Unlock()
-	return c.err == nil && len(c.calls) < maxSharedCallCount
 }
 
 func (c *clientConnection) hasFailed() bool {

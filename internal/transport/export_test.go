@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 )
 
 // SetCallTimeout replaces CallTimeout. It must be called before the first request.
@@ -29,6 +28,3 @@ func IsDelivered(client *Client) bool {
 	}
 	return true
 }
-
-// SetClassDialBudget lets the client dial count further traffic classes beside control connections, and no more until the next call.
-func (c *Client) SetClassDialBudget(count int) { c.classDials = rate.NewLimiter(0, count) }

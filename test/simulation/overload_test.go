@@ -157,7 +157,7 @@ func TestGoodputReturnsAfterOutage(t *testing.T) {
 				load := s.offerLoad(24, rate)
 				defer load.stopLoad()
 				time.Sleep(10 * time.Second)
-				s.requireGoodput(load, rate, 15*time.Second)
+				s.requireGoodput(load, rate, 10*time.Second)
 				runOutage(s)
 				time.Sleep(recoveryDuration)
 				s.requireGoodput(load, rate, 3*time.Second)

@@ -75,10 +75,3 @@ func (r *Request) CodeFields(c *codec.Codec) {
 		c.Reject("request has no body")
 	}
 }
-
-// IsUsuallySmall reports whether request and its reply are usually small, although they travel with bulk
-// traffic. The reply to a ReadLog can have 1 MiB, but every takeover needs a short one from each member.
-func IsUsuallySmall(request Message) bool {
-	_, isLogRead := request.(*ReadLog)
-	return isLogRead
-}
