@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -117,8 +118,13 @@ func (j *overloadJob) runJob(ctx context.Context) (*overloadRecord, error) {
 	if record.Latencies = record.latencies.ExportIntervals(); j.Crashes {
 		return record, nil
 	}
+	var hasFailed atomic.Bool
 	return record, j.visitAll(1, func(database *bench.Database) error {
+		if hasFailed.Load() {
+			return nil
+		}
 		content, err := database.ReadContent()
+		hasFailed.CompareAndSwap(false, err != nil)
 		record.Databases[database.GetName()].Content = content
 		// The report names a database without content as unverified.
 		record.countEvent(j.EndOffset, overloadSecond{}, err)

@@ -17,11 +17,12 @@ func getPriority(request wire.Message) admission.Priority {
 	case *wire.WriteChunk:
 		return admission.Commit
 	case *wire.ReadLog:
-		// Only a node that catches up names no generation.
-		if request.Generation == 0 && !request.OmitsPayloads {
+		// Only a node that catches up names no generation. The headers that it reads are in memory.
+		if request.Generation != 0 {
+			return admission.Recovery
+		} else if !request.OmitsPayloads {
 			return admission.CatchUp
 		}
-		return admission.Recovery
 	case *wire.ReadChunk:
 		return admission.Recovery
 	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks:

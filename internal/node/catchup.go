@@ -12,6 +12,8 @@ import (
 const (
 	// copyConcurrency is the number of databases that a node copies at a time.
 	copyConcurrency = 4
+	// urgentCopyConcurrency replaces it for groups without a majority of voters. They serve no commit that the copies could delay.
+	urgentCopyConcurrency = 64
 	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
 	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.
 	sourceConcurrency = 6

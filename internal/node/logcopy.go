@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,16 +87,25 @@ func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
 
 func (c *logCopier) isHome(name string) bool { return c.getRoute(name).Group == placement.HomeGroup }
 
+// getCopyWeight returns the share of Node.copySlots that one database takes.
+func (c *logCopier) getCopyWeight() int64 {
+	voters := slices.DeleteFunc(slices.Clone(c.lists), func(list *wire.LockList) bool { return !list.IsVoter })
+	if len(voters) < c.node.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !c.node.isVoter(c.groupIndex) {
+		return 1
+	}
+	return urgentCopyConcurrency / copyConcurrency
+}
+
 func (c *logCopier) copyDatabases(states []wire.LockState) error {
 	n := c.node
 	copiers, ctx := errgroup.WithContext(n.ctx)
+	weight := c.getCopyWeight()
 	for _, state := range states {
-		n.copySlots <- struct{}{}
+		if err := n.copySlots.Acquire(ctx, weight); err != nil {
+			return cmp.Or(copiers.Wait(), err)
+		}
 		copiers.Go(func() error {
-			defer func() { <-n.copySlots }()
-			if err := context.Cause(ctx); err != nil {
-				return err
-			}
+			defer n.copySlots.Release(weight)
 			return c.copyDatabase(ctx, &state)
 		})
 	}

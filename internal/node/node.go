@@ -110,7 +110,7 @@ type Node struct {
 	heartbeatRequest chan struct{}
 	mapChanged       chan struct{}
 	// copySlots limits the number of databases that are copied at a time.
-	copySlots chan struct{}
+	copySlots *semaphore.Weighted
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
 	// takeoverSlots limits the calls of finishTakeover, and takeoverCount gives each its own token.
@@ -150,7 +150,7 @@ func Start(options Options) (*Node, error) {
 		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
-		copySlots:        make(chan struct{}, copyConcurrency),
+		copySlots:        semaphore.NewWeighted(urgentCopyConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),

@@ -34,19 +34,25 @@ func TestRequestsShareConnectionWithoutFreeDescriptor(t *testing.T) {
 	})
 }
 
+// One client's request blocks the poller, while another client sends its request and closes.
 func TestUnreadRequestOfClosedConnectionIsAbandoned(t *testing.T) {
 	f := newFixture(t)
 	observations, resumed := make(chan bool, 2), make(chan struct{})
-	_, endpoint := f.startServer(handlerFunc(func(_ *transport.Peer, _ wire.Message, responder transport.Responder) {
-		observations <- responder.IsAbandoned()
-		<-resumed
+	_, endpoint := f.startServer(handlerFunc(func(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+		if _, isObserved := request.(*wire.GetMap); isObserved {
+			observations <- responder.IsAbandoned()
+			<-resumed
+		}
+		echoHandler(peer, request, responder)
 	}))
-	client := f.createClient()
-	startCall(client, endpoint, transport.ClassControl, &wire.GetMap{})
+	blocking, closing := f.createClient(), f.createClient()
+	require.NoError(t, f.callServer(closing, endpoint))
+	require.NoError(t, f.callServer(blocking, endpoint))
+	startCall(blocking, endpoint, transport.ClassControl, &wire.GetMap{})
 	isFirstAbandoned := receiveValue(t, observations)
-	startCall(client, endpoint, transport.ClassControl, &wire.GetMap{})
-	waitUntil(t, "the second request is delivered", func() bool { return transport.IsDelivered(client) })
-	client.Close()
+	startCall(closing, endpoint, transport.ClassControl, &wire.GetMap{})
+	waitUntil(t, "the second request is delivered", func() bool { return transport.IsDelivered(closing) })
+	closing.Close()
 	close(resumed)
 	require.False(t, isFirstAbandoned)
 	require.True(t, receiveValue(t, observations))

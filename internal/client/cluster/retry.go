@@ -12,6 +12,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
+// The factor between two pauses grows by one for each retriesPerGrowthStep operations of the process that pause.
+const retriesPerGrowthStep = 16
+
 // permanentError ends RetryOperation with the wrapped error.
 type permanentError struct{ error }
 
@@ -32,7 +35,7 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 	ctx, cancel := WithLazyTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
 	attemptTimeout := timing.FirstAttemptTimeout
-	for delay := timing.FirstRetryDelay; ; delay = min(2*delay, c.getMaxRetryDelay()) {
+	for delay := timing.FirstRetryDelay; ; delay = c.increaseRetryDelay(delay) {
 		view := c.view.Load()
 		attemptCtx, cancelAttempt := WithLazyTimeout(ctx, attemptTimeout)
 		err := attempt(attemptCtx, view)
@@ -55,9 +58,10 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 	}
 }
 
-// getMaxRetryDelay keeps the retries of many databases from overloading the nodes that return from an outage.
-func (c *Client) getMaxRetryDelay() time.Duration {
-	return min(max(time.Duration(c.retryCount.Load())*timing.RetrySpacing, timing.MaxRetryDelay), timing.FirstAttemptTimeout)
+// increaseRetryDelay keeps the retries of many databases from overloading the nodes that return from an outage.
+func (c *Client) increaseRetryDelay(delay time.Duration) time.Duration {
+	count := time.Duration(c.retryCount.Load())
+	return min((2+count/retriesPerGrowthStep)*delay, max(count*timing.RetrySpacing, timing.MaxRetryDelay), timing.MaxSpacedRetryDelay)
 }
 
 // waitForRetry waits for about delay or for a view newer than view. It returns false if ctx or the client ends.

@@ -26,8 +26,6 @@ type Manager struct {
 	renewalRequest chan struct{}
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
-	// reacquisitionCount is the number of leases that are being regained.
-	reacquisitionCount atomic.Int64
 
 	mutex  sync.Mutex
 	leases []*Lease

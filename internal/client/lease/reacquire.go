@@ -9,15 +9,11 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
-
-// unpacedAttemptCount allows for the stale map and the stale clock readings that follow an outage.
-const unpacedAttemptCount = 3
 
 // startReacquisition takes a higher epoch in the background, after a node refused the current one.
 func (l *Lease) startReacquisition() {
@@ -38,22 +34,13 @@ func (l *Lease) startReacquisition() {
 	})
 }
 
-// regainLease repeats reacquireEpoch. The leases of a process share one rate of repetitions, because an outage affects them all.
+// regainLease repeats reacquireEpoch.
 func (l *Lease) regainLease(ctx context.Context) error {
-	l.manager.reacquisitionCount.Add(1)
-	defer l.manager.reacquisitionCount.Add(-1)
-	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
-	defer cancel()
-	attemptCount := 0
 	err := l.Client.RetryOperation(ctx, func(attemptCtx context.Context, view *cluster.View) error {
 		if s := l.state.Load(); s.failure != nil || s.suspension != nil && !s.isResuming {
 			return cluster.MarkPermanent(s.getError())
 		}
-		err := l.reacquireEpoch(attemptCtx, view)
-		if attemptCount++; err != nil && attemptCount >= unpacedAttemptCount && l.GetFailure() == nil {
-			_ = clock.Sleep(ctx, l.Client.AddJitter(l.manager.getPollSpacing(l.manager.reacquisitionCount.Load()))) // RetryOperation checks ctx.
-		}
-		return err
+		return l.reacquireEpoch(attemptCtx, view)
 	})
 	return cmp.Or(l.GetFailure(), err)
 }

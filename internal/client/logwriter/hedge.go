@@ -63,17 +63,18 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 
 // startHedgeLocked reports whether the pending copy c is so late that another member replaces it.
 func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
-	if r.acknowledgementCount == 0 {
-		// The standbys are too few for a quorum, so their copies would only add to an overload.
-		return false
-	}
 	delay := getHedgeDelay(r.latestLatency) + min(r.getJitter().GetMargin(), r.getMaxJitterMargin())
 	credit := &r.stream.shared.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
 	if !hasCredit {
 		delay *= unbudgetedFactor
 	}
-	if elapsed-c.sendTime < min(delay, r.latestLatency+timing.MaxHedgeWait) {
+	delay = min(delay, r.latestLatency+timing.MaxHedgeWait)
+	if r.acknowledgementCount == 0 {
+		// The standbys are too few for a quorum, so their copies mostly add to an overload.
+		delay = timing.TransferResendTimeout
+	}
+	if elapsed-c.sendTime < delay || r.acknowledgementCount == 0 && !hasCredit {
 		return false
 	}
 	if c.isHedged, c.hedgeDelay = true, elapsed-c.sendTime; hasCredit {
@@ -84,7 +85,7 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 
 // recordLatencyLocked learns from the acknowledgement of c, which the round has not counted yet.
 func (r *round) recordLatencyLocked(c *memberCopy, latency time.Duration) {
-	if latency < prematureFactor*c.hedgeDelay {
+	if latency < prematureFactor*c.hedgeDelay && r.acknowledgementCount > 0 {
 		r.getJitter().CountPrematureHedge(r.getMaxJitterMargin())
 	}
 	if r.class == transport.ClassCommit {

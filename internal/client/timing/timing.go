@@ -19,8 +19,9 @@ const (
 	// The pause between two attempts doubles from FirstRetryDelay to MaxRetryDelay.
 	FirstRetryDelay = time.Millisecond
 	MaxRetryDelay   = 250 * time.Millisecond
-	// RetrySpacing for each operation of the process that pauses raises that limit, up to FirstAttemptTimeout.
-	RetrySpacing = 10 * time.Millisecond
+	// RetrySpacing for each operation of the process that pauses raises that limit, up to MaxSpacedRetryDelay.
+	RetrySpacing        = 16 * time.Millisecond
+	MaxSpacedRetryDelay = 2 * time.Second
 )
 
 // The cluster map.
