@@ -136,7 +136,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
 	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
+		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads, request.LSNs...)
 	}}
 	// Each database starts with another source, so that they share the reads.
 	firstIndex := state.Last.Checksum % uint64(max(len(c.sources), 1))

@@ -55,7 +55,7 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 	checkVoter := func(v voter) error { return v.checkLogRead(&request.Route) }
 	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *logstore.Database) (err error) {
 		if database != nil {
-			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads)
+			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads, request.LSNs...)
 		}
 		return err
 	})

@@ -108,13 +108,8 @@ func (w *Watcher) CountRenewed() (count int) {
 
 // getContenderSpacing returns the interval at which each waiting contender uses its share of the process's polls.
 func (m *Manager) getContenderSpacing() time.Duration {
-	return m.getPollSpacing(m.contenderCount.Load())
-}
-
-// getPollSpacing returns the interval at which each of pollerCount goroutines uses its share of the process's polls.
-func (m *Manager) getPollSpacing(pollerCount int64) time.Duration {
 	leaseDuration := m.client.GetView().LeaseDuration
-	return min(time.Duration(pollerCount-1)*leaseDuration/timing.ProcessPollsPerLease, leaseDuration/timing.RenewalsPerLease)
+	return min(time.Duration(m.contenderCount.Load()-1)*leaseDuration/timing.ProcessPollsPerLease, leaseDuration/timing.RenewalsPerLease)
 }
 
 // GetNextDelay returns the time until the next poll or attempt, and doubles it for the one after.

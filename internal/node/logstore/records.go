@@ -146,11 +146,11 @@ func (d *Database) findStoredRecordLocked(lsn uint64, location wal.Location) *in
 }
 
 // ReadLog returns a durable snapshot of the checkpoint and of the first entries
-// in [firstLSN, lastLSN]. The error wraps wire.StatusCorrupt if a requested
+// in [firstLSN, lastLSN] that lsns selects; see wire.ReadLog. The error wraps wire.StatusCorrupt if a requested
 // payload is corrupt; PutRecord of the same entry repairs it.
-func (d *Database) ReadLog(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.LogPage, error) {
+func (d *Database) ReadLog(firstLSN, lastLSN uint64, omitsPayloads bool, lsns ...uint64) (*wire.LogPage, error) {
 	for {
-		page, locations, sequence, err := d.snapshotPage(firstLSN, lastLSN, omitsPayloads)
+		page, locations, sequence, err := d.snapshotPage(firstLSN, lastLSN, omitsPayloads, lsns)
 		if err == nil {
 			err = d.store.commitLog.WaitDurable(sequence)
 		}
@@ -168,7 +168,7 @@ func (d *Database) ReadLog(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.
 }
 
 // snapshotPage returns a page without payloads and, unless omitsPayloads is set, the locations of its entries.
-func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool) (*wire.LogPage, []wal.Location, wal.Sequence, error) {
+func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool, lsns []uint64) (*wire.LogPage, []wal.Location, wal.Sequence, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	page := &wire.LogPage{Checkpoint: d.checkpoint}
@@ -178,6 +178,9 @@ func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool) (*
 	page.Entries = slices.Grow(page.Entries, min(max(endIndex-index, 0), maxPageSize/maxHeaderSize))
 	for pageSize := 0; index < endIndex; index++ {
 		record := &d.records[index]
+		if _, isSelected := slices.BinarySearch(lsns, record.lsn); !isSelected && len(lsns) > 0 {
+			continue
+		}
 		if omitsPayloads {
 			pageSize += maxHeaderSize
 		} else {

@@ -154,19 +154,17 @@ func (u *Union) listIncomplete() []wire.Position {
 	return positions
 }
 
-// planRequests returns the requests for each run of available entries that are all missing.
-func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.ReadLog {
-	var requests []wire.ReadLog
-	previousIndex := -2
+// planRequests asks for the missing entries that are available. It lists them, because each
+// record goes to any three members, and so a member can lack every second one.
+func planRequests(missing []wire.Position, available []wire.LogEntry) (requests []wire.ReadLog) {
+	var lsns []uint64
 	for _, position := range missing {
-		index, isFound := findEntry(available, position.LSN)
-		if !isFound || available[index].Record.Position != position {
-			continue
+		if index, isFound := findEntry(available, position.LSN); isFound && available[index].Record.Position == position {
+			lsns = append(lsns, position.LSN)
 		}
-		if index != previousIndex+1 || position.LSN-requests[len(requests)-1].FirstLSN >= maxPayloadCount {
-			requests = append(requests, wire.ReadLog{FirstLSN: position.LSN})
-		}
-		requests[len(requests)-1].LastLSN, previousIndex = position.LSN, index
+	}
+	for part := range slices.Chunk(lsns, maxPayloadCount) {
+		requests = append(requests, wire.ReadLog{FirstLSN: part[0], LastLSN: part[len(part)-1], LSNs: part})
 	}
 	return requests
 }

@@ -61,6 +61,8 @@ type ReadLog struct {
 	LastLSN  uint64
 	// OmitsPayloads asks for the record headers only.
 	OmitsPayloads bool
+	// LSNs, unless it is empty, is ascending and selects some entries of the range.
+	LSNs []uint64
 }
 
 // CodeFields implements codec.Value.
@@ -69,6 +71,7 @@ func (r *ReadLog) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.FirstLSN)
 	codec.CodeInteger(c, &r.LastLSN)
 	codec.CodeBool(c, &r.OmitsPayloads)
+	codec.CodeSlice(c, &r.LSNs, codec.CodeInteger)
 }
 
 // GetType implements Message.
