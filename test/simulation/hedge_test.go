@@ -57,23 +57,30 @@ func TestJitterCausesFewHedgesAndHidesNoSlowNode(t *testing.T) {
 	})
 }
 
-// invalidRefuser answers each frame with the refusal of a record that it does not have.
-type invalidRefuser struct{ transport.Handler }
+// fixedReplier gives one reply to all requests of requestType.
+type fixedReplier struct {
+	transport.Handler
+	requestType wire.Type
+	reply       *wire.Reply
+}
 
-func (h invalidRefuser) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
-	if frame, isAppend := request.(*wire.Append); isAppend {
-		refusal := wire.Refusal{Index: uint32(len(frame.Records)), Status: wire.StatusStaleEpoch}
-		responder.QueueReply(&wire.Reply{Body: &wire.AppendResult{Refusals: []wire.Refusal{refusal}}})
+func (h fixedReplier) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	if request.GetType() == h.requestType {
+		responder.QueueReply(h.reply)
 	} else {
 		h.Handler.HandleRequest(peer, request, responder)
 	}
+}
+
+func (h *nodeHost) replaceReplies(example wire.Message, reply *wire.Reply) {
+	h.getProcess().Serve(fixedReplier{h.node, example.GetType(), reply})
 }
 
 func TestAcknowledgementWithInvalidRefusalCountsAsFailure(t *testing.T) {
 	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
 		owner := s.openOn(memberLetters)
 		receiver := s.findReceiver(owner)
-		receiver.getProcess().Serve(invalidRefuser{receiver.node})
+		receiver.replaceReplies(&wire.Append{}, &wire.Reply{Body: &wire.AppendResult{Refusals: []wire.Refusal{{Index: 1, Status: wire.StatusStaleEpoch}}}})
 		recordCount := s.sumMessages(countRecords)
 		owner.requireCommit(1, "second")
 		s.requireEqual("copies sent", recordCount.Load(), int64(4))

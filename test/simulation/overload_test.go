@@ -26,7 +26,7 @@ const (
 
 func getServiceCost(message *simnet.Message) (stepCount int, stepDuration time.Duration) {
 	if message.Reply != nil {
-		return countPayloads(message), recordServiceTime / 2
+		return countPayloads(message), recordServiceTime
 	}
 	if frame, isAppend := message.Request.(*wire.Append); isAppend {
 		return 1, requestServiceTime + time.Duration(len(frame.Records))*recordServiceTime
@@ -156,8 +156,11 @@ func TestGoodputReturnsAfterOutage(t *testing.T) {
 				s.visitNodes(limitServiceRate)
 				load := s.offerLoad(24, rate)
 				defer load.stopLoad()
-				time.Sleep(10 * time.Second)
-				s.requireGoodput(load, rate, 10*time.Second)
+				// After a restart the two standbys also copy each record, so a third of the backlog is as much work.
+				if time.Sleep(3 * time.Second); name != "restart" {
+					time.Sleep(14 * time.Second)
+				}
+				s.requireGoodput(load, rate, 4*time.Second)
 				runOutage(s)
 				time.Sleep(recoveryDuration)
 				s.requireGoodput(load, rate, 3*time.Second)
@@ -228,5 +231,35 @@ func TestAbandonedRequestTakesNoLease(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err = s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{Creates: true, LockTimeout: new(time.Second)})
 		s.requireSuccess("open after the late requests", err)
+	})
+}
+
+func TestReopenAfterRestartWaitsForNoOwnLease(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.visitNodes((*nodeHost).cutPower)
+		s.requireError("close without nodes", owner.closeSession(), quorum.ErrUnavailable)
+		s.visitNodes((*nodeHost).startProcess)
+		start := time.Now()
+		owner.client.requireSession(s.model)
+		s.requireAtMost("milliseconds to reopen", time.Since(start).Milliseconds(), (s.Lease / 2).Milliseconds())
+	})
+}
+
+func TestOpensRetryRarelyWhileLogGroupCatchesUp(t *testing.T) {
+	const databaseCount, secondCount = 64, 4
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		s.clientOptions.ChooseLogGroup = func(name string, _ placement.GroupIndex) placement.GroupIndex { return s.Layout.GetLockGroup(name) ^ 1 }
+		sessions := s.openDatabases(databaseCount)
+		sessions[0].client.killProcess()
+		time.Sleep(s.Lease + time.Second)
+		s.visitNodes(func(host *nodeHost) { host.replaceReplies(&wire.Seal{}, &wire.Reply{Status: wire.StatusNotReady}) })
+		wait := s.startContenders(sessions, quorum.OpenOptions{})
+		time.Sleep(2 * time.Second)
+		_, requestCount := s.addFilter(simnet.Deliver, selector{client: "client-2"})
+		time.Sleep(secondCount * time.Second)
+		s.requireAtMost("requests per second and database", requestCount.Load()/secondCount/databaseCount, 10)
+		s.visitNodes(func(host *nodeHost) { host.getProcess().Serve(host.node) })
+		s.requireSuccess("open", wait())
 	})
 }

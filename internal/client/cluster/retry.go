@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,13 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
+}
+
+// PauseBeforeRetry is the pause of RetryOperation for a caller with its own loop. It increases delay, which starts at 0.
+func (c *Client) PauseBeforeRetry(ctx context.Context, delay *time.Duration) error {
+	*delay = max(c.increaseRetryDelay(*delay), timing.FirstRetryDelay)
+	c.waitForRetry(ctx, c.view.Load(), *delay)
+	return cmp.Or(ctx.Err(), c.ctx.Err())
 }
 
 // increaseRetryDelay keeps the retries of many databases from overloading the nodes that return from an outage.

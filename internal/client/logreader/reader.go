@@ -3,6 +3,7 @@ package logreader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -70,12 +71,18 @@ func (r *Reader) fetchResponses(ctx context.Context, group placement.LogGroup) (
 	if index := slices.IndexFunc(r.groups, func(known groupResponses) bool { return known.group == group }); index >= 0 {
 		return r.groups[index].responses, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
-	defer cancel()
-	client := r.lease.Client
-	view := client.GetView()
-	address := cluster.LogAddress{Name: r.lease.Name, Group: group}
-	responses, err := r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.ClassControl, r.buildSeal))
+	client, address := r.lease.Client, cluster.LogAddress{Name: r.lease.Name, Group: group}
+	var responses []fanout.Response
+	err := client.RetryOperation(ctx, func(_ context.Context, view *cluster.View) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
+		defer cancel()
+		responses, err = r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.ClassControl, r.buildSeal))
+		// While members catch up, repeating the whole takeover would take five times as many requests from their time.
+		if err == nil || errors.Is(err, wire.StatusNotReady) && !errors.Is(err, wire.StatusStaleReading) && !errors.Is(err, wire.StatusStaleEpoch) {
+			return err
+		}
+		return cluster.MarkPermanent(err)
+	})
 	if err == nil {
 		r.groups = append(r.groups, groupResponses{group, responses})
 	}

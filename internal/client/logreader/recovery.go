@@ -68,6 +68,7 @@ const maxSealAttemptCount = 64
 func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, progress *Progress) (*Recovery, error) {
 	reader := progress.newReader(ownerLease, grant)
 	var trims trimWatcher
+	var delay time.Duration
 	for attemptCount, start := 1, time.Now(); ; attemptCount++ {
 		recovery, err := reader.reuseLog(ctx, progress.prefetched)
 		if recovery == nil && err == nil {
@@ -82,6 +83,10 @@ func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, pr
 			return nil, trimErr
 		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > timing.OperationTimeout:
 			return nil, err
+		case errors.Is(err, wire.StatusNotReady):
+			if err := ownerLease.Client.PauseBeforeRetry(ctx, &delay); err != nil {
+				return nil, err
+			}
 		}
 		if reader, err = reader.rereadHome(ctx); err != nil {
 			return nil, err
