@@ -17,6 +17,7 @@ func TestPointReadTransfersOnePageOfRunFile(t *testing.T) {
 	store, err := shardstore.Open(fileSystem, "shards", r.options)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
+	fileSystem.reads.size.Store(0)
 	request := createPointRead(history)
 	for request.FirstBlock = range uint64(wideBlockCount) {
 		if testLayout.GetShard(request.FirstBlock) == testKey.Shard {
