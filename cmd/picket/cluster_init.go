@@ -98,6 +98,8 @@ func newClusterAddClientCommand(directory *string) *cobra.Command {
 	}
 	command.Flags().StringVar(&peer.NamePrefix, "prefix", "", "limit the client to databases whose names start with this")
 	command.Flags().BoolVar(&isAdmin, "admin", false, "give the certificate the admin role")
+	command.Flags().BoolVar(&peer.IsReadOnly, "read-only", false, "allow only reads without the lease: mode=ro, snapshot=LABEL and exports")
 	command.MarkFlagsMutuallyExclusive("prefix", "admin")
+	command.MarkFlagsMutuallyExclusive("read-only", "admin")
 	return command
 }

@@ -12,6 +12,9 @@ import (
 // authorizeRequest checks the requests that concern one database or all. The handlers
 // of wire.Renew and wire.ListLocks check each name themselves.
 func authorizeRequest(peer *transport.Peer, request wire.Message) error {
+	if peer.IsReadOnly && !isReadOnlyRequest(request) {
+		return fmt.Errorf("%w: %T needs a certificate that is not read-only", wire.StatusDenied, request)
+	}
 	switch request := request.(type) {
 	case *wire.WriteShard:
 		return cmp.Or(authorizeName(peer, request.Name), authorizeName(peer, cmp.Or(request.Part.Source.Name, request.Name)))
@@ -27,6 +30,18 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		}
 	}
 	return nil
+}
+
+// isReadOnlyRequest reports whether request gives its sender no lease, and no choice of what is stored.
+// That excludes wire.ReportCorruption, because a replica counts a reported block as lost without reading it.
+func isReadOnlyRequest(request wire.Message) bool {
+	switch request.(type) {
+	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots,
+		*wire.Probe, *wire.ProbeLog, *wire.ReadLog, *wire.ConfirmRecord, *wire.FinishTakeover,
+		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks:
+		return true
+	}
+	return false
 }
 
 func authorizeName(peer *transport.Peer, name string) error {

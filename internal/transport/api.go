@@ -127,6 +127,8 @@ type Peer struct {
 	Node placement.NodeID
 	// NamePrefix limits RoleClient to some databases; see CanAccess.
 	NamePrefix string
+	// IsReadOnly limits RoleClient to the requests of a reader without a lease.
+	IsReadOnly bool
 	// Name distinguishes the holders of one role, so that each can be revoked alone. It grants
 	// nothing. A node has none, and neither has a certificate of release 0.1.0.
 	Name string

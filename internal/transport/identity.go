@@ -11,12 +11,13 @@ import (
 )
 
 // A certificate states its Peer in one subject alternative name:
-// picket://ROLE?name=NAME, picket://node?id=ID or picket://client?name=NAME&prefix=PREFIX.
+// picket://ROLE?name=NAME, picket://node?id=ID or picket://client?name=NAME&prefix=PREFIX&read_only=1.
 const (
-	identityScheme  = "picket"
-	nodeParameter   = "id"
-	prefixParameter = "prefix"
-	nameParameter   = "name"
+	identityScheme    = "picket"
+	nodeParameter     = "id"
+	prefixParameter   = "prefix"
+	nameParameter     = "name"
+	readOnlyParameter = "read_only"
 )
 
 // prefixSeparators are the characters with which a NamePrefix can end in order to match every continuation.
@@ -58,6 +59,8 @@ func (p Peer) Validate() error {
 		return fmt.Errorf("role %s with node id %d: only the node role has an id, starting at 1", p.Role, p.Node)
 	case p.Role != RoleClient && p.NamePrefix != "":
 		return fmt.Errorf("role %s with name prefix %q: only the client role has a prefix", p.Role, p.NamePrefix)
+	case p.Role != RoleClient && p.IsReadOnly:
+		return fmt.Errorf("role %s is read-only: only the client role can be", p.Role)
 	}
 	return nil
 }
@@ -73,6 +76,9 @@ func (p Peer) GetURI() *url.URL {
 	}
 	if p.Name != "" {
 		query.Set(nameParameter, p.Name)
+	}
+	if p.IsReadOnly {
+		query.Set(readOnlyParameter, "1")
 	}
 	return &url.URL{Scheme: identityScheme, Host: string(p.Role), RawQuery: query.Encode()}
 }
@@ -102,6 +108,7 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 		nodeID, err = strconv.ParseUint(query.Get(nodeParameter), 10, 32)
 	}
 	peer := Peer{Role: Role(uri.Host), Node: placement.NodeID(nodeID), NamePrefix: query.Get(prefixParameter), Name: query.Get(nameParameter)}
+	peer.IsReadOnly = query.Has(readOnlyParameter)
 	if err == nil {
 		err = peer.Validate()
 	}

@@ -48,6 +48,8 @@ type Client struct {
 	logLoader    *logreader.Loader
 	tracker      *activity.Tracker
 	closeNetwork func()
+	// isReadOnly is that of the certificate. It only spares Open the wait for a lease that the nodes would refuse.
+	isReadOnly bool
 }
 
 // NewClient returns a client that uses the network and the clock of options.
@@ -96,6 +98,7 @@ func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThr
 	if err != nil {
 		return nil, err
 	}
+	peer, _ := configuration.LoadPeer() // The servers refuse a certificate without an identity.
 	if areThreadsLocked {
 		network.ExpectLockedThreads()
 	}
@@ -106,7 +109,7 @@ func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThr
 		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: readKernelRandom(), GenerateToken: readKernelRandom,
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
 	})
-	client.closeNetwork = network.Close
+	client.closeNetwork, client.isReadOnly = network.Close, peer.IsReadOnly
 	return client, nil
 }
 

@@ -41,6 +41,9 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	if err := wire.ValidateLockName(name); err != nil {
 		return nil, nil, err
 	}
+	if c.isReadOnly {
+		return nil, nil, fmt.Errorf("open %q for writing: %w: the certificate is read-only, and allows only mode=ro, snapshot=LABEL and exports", name, wire.StatusDenied)
+	}
 	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, nil, err
 	}
