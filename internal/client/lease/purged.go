@@ -16,5 +16,5 @@ func (l *Lease) checkNotPurged(grant Grant) error {
 	if len(blankStates) < len(grant.Responses) && !lacksTombstone {
 		return nil
 	}
-	return l.RecordFailure(fmt.Errorf("the database was deleted at or after LSN %d, and its name was purged", committed.LSN))
+	return l.RecordFailure(fmt.Errorf("%w, or this owner has deleted the database: its name was purged at or after LSN %d", ErrTakenOver, committed.LSN))
 }
