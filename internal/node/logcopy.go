@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
@@ -87,25 +87,29 @@ func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
 
 func (c *logCopier) isHome(name string) bool { return c.getRoute(name).Group == placement.HomeGroup }
 
-// getCopyWeight returns the share of Node.copySlots that one database takes.
-func (c *logCopier) getCopyWeight() int64 {
+// acquireSlot returns the channel in which it has taken a slot. All other copies wait for those that an unavailable group needs.
+func (c *logCopier) acquireSlot(ctx context.Context) chan struct{} {
+	n := c.node
 	voters := slices.DeleteFunc(slices.Clone(c.lists), func(list *wire.LockList) bool { return !list.IsVoter })
-	if len(voters) < c.node.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !c.node.isVoter(c.groupIndex) {
-		return 1
+	if len(voters) < n.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !n.isVoter(c.groupIndex) {
+		n.urgentCopySlots <- struct{}{}
+		return n.urgentCopySlots
 	}
-	return urgentCopyConcurrency / copyConcurrency
+	for n.copySlots <- struct{}{}; len(n.urgentCopySlots) > 0 && ctx.Err() == nil; {
+		_ = clock.Sleep(ctx, servertiming.UrgentCopyPollInterval) // The loop checks ctx.
+	}
+	return n.copySlots
 }
 
 func (c *logCopier) copyDatabases(states []wire.LockState) error {
-	n := c.node
-	copiers, ctx := errgroup.WithContext(n.ctx)
-	weight := c.getCopyWeight()
+	copiers, ctx := errgroup.WithContext(c.node.ctx)
 	for _, state := range states {
-		if err := n.copySlots.Acquire(ctx, weight); err != nil {
-			return cmp.Or(copiers.Wait(), err)
-		}
+		slots := c.acquireSlot(ctx)
 		copiers.Go(func() error {
-			defer n.copySlots.Release(weight)
+			defer func() { <-slots }()
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
 			return c.copyDatabase(ctx, &state)
 		})
 	}

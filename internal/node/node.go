@@ -109,8 +109,8 @@ type Node struct {
 	isFetchingMap    atomic.Bool
 	heartbeatRequest chan struct{}
 	mapChanged       chan struct{}
-	// copySlots limits the number of databases that are copied at a time.
-	copySlots *semaphore.Weighted
+	// copySlots and urgentCopySlots limit the number of databases that are copied at a time.
+	copySlots, urgentCopySlots chan struct{}
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
 	// takeoverSlots limits the calls of finishTakeover, and takeoverCount gives each its own token.
@@ -150,7 +150,8 @@ func Start(options Options) (*Node, error) {
 		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
-		copySlots:        semaphore.NewWeighted(urgentCopyConcurrency),
+		copySlots:        make(chan struct{}, copyConcurrency),
+		urgentCopySlots:  make(chan struct{}, urgentCopyConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),

@@ -60,7 +60,11 @@ func ReadUnion(ctx context.Context, sources []Source, firstLSN uint64) (*Union, 
 }
 
 func (u *Union) selectEntries() {
-	u.Checkpoint, u.Entries = wire.Checkpoint{}, nil
+	entryCount := 0
+	for _, header := range u.headers {
+		entryCount += len(header.Entries)
+	}
+	u.Checkpoint, u.Entries = wire.Checkpoint{}, make([]wire.LogEntry, 0, entryCount)
 	for _, header := range u.headers {
 		u.Entries = append(u.Entries, header.Entries...)
 	}

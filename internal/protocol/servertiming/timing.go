@@ -76,6 +76,8 @@ const (
 	// The pause between two attempts doubles from FirstMaintenanceDelay to MaxMaintenanceDelay.
 	FirstMaintenanceDelay = 5 * time.Millisecond
 	MaxMaintenanceDelay   = 500 * time.Millisecond
+	// UrgentCopyPollInterval is the period at which a copy checks whether those of unavailable groups have ended.
+	UrgentCopyPollInterval = 20 * time.Millisecond
 	// MissingVoterTimeout bounds the wait for a voter that a catch-up needs only for its leases. It allows several retries.
 	MissingVoterTimeout    = 200 * time.Millisecond
 	MissingVoterRetryDelay = 20 * time.Millisecond
