@@ -28,6 +28,8 @@ const (
 	changedSize         = 400
 	blocksPerCommit     = 3
 	commitsPerPart      = 50
+	// sparseBlockCount is that of a shard of 750 stripes.
+	sparseBlockCount = 750 * 1024
 )
 
 var benchmarkLayout = placement.Layout{GroupCount: 64, StripeBlockCount: 1024, ShardCount: 1}
@@ -228,27 +230,64 @@ func BenchmarkTransfer(b *testing.B) {
 	}
 }
 
-// BenchmarkRestart opens 8,000 shards of 750 one-block stripes, with a full memory budget in the log.
-// Only the first and last block of each shard are written, which a restart cannot tell.
-func BenchmarkRestart(b *testing.B) {
-	const shardCount, stripeCount = 8000, 750
-	path, options := b.TempDir(), shardstore.Options{Layout: placement.Layout{GroupCount: 64, StripeBlockCount: 1, ShardCount: 1}}
-	store, closeStore := openDiskStore(b, path, options)
+// loadSparseShards writes only the first and last block of each shard, which neither a restart nor an index can tell.
+func loadSparseShards(b *testing.B, store *shardstore.Store, shardCount int) []*shardWriter {
 	writers := loadShards(b, store, shardCount, 1)
-	runWriters(b, writers, func(w *shardWriter) error { return w.writeBlocks(store, []uint64{stripeCount - 1}, 0, stripeCount) })
+	runWriters(b, writers, func(w *shardWriter) error {
+		return w.writeBlocks(store, []uint64{sparseBlockCount - 1}, 0, sparseBlockCount)
+	})
 	require.NoError(b, store.FoldAll())
-	for range 8 {
-		runWriters(b, writers, func(w *shardWriter) error { return w.writeBlocks(store, []uint64{0}, 0, stripeCount) })
+	return writers
+}
+
+// changeSparseShards changes every step-th block from first on.
+func changeSparseShards(b *testing.B, store *shardstore.Store, writers []*shardWriter, first, step uint64) {
+	var blocks []uint64
+	for index := first; index < sparseBlockCount; index += step {
+		blocks = append(blocks, index)
 	}
-	closeStore()
+	runWriters(b, writers, func(w *shardWriter) error { return w.writeBlocks(store, blocks, sparseBlockCount, sparseBlockCount) })
+}
+
+func measureHeapSize() float64 {
 	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties the pools.
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc)
+}
+
+// BenchmarkRestart replays a write buffer of 2 GB for 8,000 shards of 750 stripes.
+func BenchmarkRestart(b *testing.B) {
+	const shardCount, partCount, partBlockCount = 8000, 12, 50
+	path, options := b.TempDir(), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30}
+	store, closeStore := openDiskStore(b, path, options)
+	writers := loadSparseShards(b, store, shardCount)
+	for part := range uint64(partCount) {
+		changeSparseShards(b, store, writers, part, sparseBlockCount/partBlockCount)
+	}
+	b.SetBytes(int64((&replica{Store: store}).getCounter("shard_unfolded_bytes")))
+	closeStore()
 	for b.Loop() {
-		store, closeStore = openDiskStore(b, path, options)
+		_, closeStore = openDiskStore(b, path, options)
 		b.StopTimer()
-		runtime.GC()
-		runtime.ReadMemStats(&memory)
+		b.ReportMetric(measureHeapSize()/1e6, "heap-MB")
 		closeStore()
 		b.StartTimer()
 	}
-	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+}
+
+// BenchmarkIndexMemory measures 1 TB of shards with a delta in each window of both run files. Run it with -benchtime 1x.
+func BenchmarkIndexMemory(b *testing.B) {
+	const shardCount = 1_000_000_000_000 / (sparseBlockCount * placement.BlockSize)
+	store, closeStore := openDiskStore(b, b.TempDir(), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30})
+	defer closeStore()
+	writers := loadSparseShards(b, store, shardCount)
+	initialSize := measureHeapSize()
+	for level := range uint64(2) {
+		changeSparseShards(b, store, writers, level, 1<<20/placement.BlockSize)
+		require.NoError(b, store.FoldAll())
+	}
+	b.ReportMetric((measureHeapSize()-initialSize)/1e6, "heap-MB/TB")
+	require.Len(b, store.ListRunPaths(shardstore.Key{Name: writers[0].name}), 2)
 }
