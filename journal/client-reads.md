@@ -36,7 +36,7 @@ transaction was slower in that one run**, because the prefetches shared cores wi
   by calculation keeps a uniform load on 50 GB at one extent per 800 misses.
 - **After a crash** the recovered memtable names the pages that changed last, and they are fetched in parallel. A clean close leaves no such list.
 
-Not built: a request for scattered blocks of one shard, which would cut the CPU time of an index scan; a stored list of hot pages; and lookups in `WITHOUT ROWID` tables.
+[scattered-reads.md](scattered-reads.md) has since replaced the lookups, the rule for neighbors and the warm-up.
 
 ## Sequential scans
 

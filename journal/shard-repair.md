@@ -5,6 +5,8 @@
 A replica can miss checkpoints, lose blocks or start empty, also for a database that nobody has open. Checkpoints continue
 meanwhile, so no source has a fixed snapshot.
 
+The fixed rates below have since been replaced; see [repair-rates.md](repair-rates.md). [third-copy.md](third-copy.md) adds stored batches as a last resort.
+
 ## Decisions
 
 - **Pull changed blocks, not missed batches.** Keeping batches for an absent replica needs unbounded space. A stamp per

@@ -114,8 +114,8 @@ func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	read := quorum.BlockRead{
 		FirstBlock: blocks.first,
 		BlockCount: blocks.getCount(),
-		Blocks: blocks.list,
-MinVersion: minVersion,
+		Blocks:     blocks.list,
+		MinVersion: minVersion,
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
 	}

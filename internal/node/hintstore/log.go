@@ -13,15 +13,30 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// An entry of the log is the byte formatVersion, followed by a wire.Hint.
+// An entry of the log is the byte formatVersion, followed by a storedHint.
 const formatVersion = 1
+
+// storedHint has its own encoding, so that a message can gain a field without a new disk format.
+type storedHint wire.Hint
+
+// CodeFields implements codec.Value.
+func (h *storedHint) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &h.Name)
+	codec.CodeInteger(c, &h.Shard)
+	for _, field := range []*uint64{&h.Epoch, &h.Part.Base, &h.Part.Target, &h.Part.StreamID, &h.Part.BlockCount} {
+		codec.CodeInteger(c, field)
+	}
+	codec.CodeInteger(c, &h.Part.Index)
+	codec.CodeBool(c, &h.Part.IsLast)
+	codec.CodeBytes(c, &h.Part.Deltas)
+}
 
 func decodeEntry(entry []byte) (*wire.Hint, error) {
 	if len(entry) == 0 || entry[0] != formatVersion {
 		return nil, fmt.Errorf("hint entry starts with %x, expected format version %d", entry[:min(len(entry), 1)], formatVersion)
 	}
 	hint := &wire.Hint{}
-	return hint, codec.DecodeValue(entry[1:], hint)
+	return hint, codec.DecodeValue(entry[1:], (*storedHint)(hint))
 }
 
 // storedPart is one entry of the log.
@@ -83,7 +98,7 @@ func (s *Store) appendHint(hint *wire.Hint) (wal.Location, error) {
 	} else if reserved := disk.GetReservedSpace(capacity); available < reserved {
 		return wal.Location{}, fmt.Errorf("%w: %d bytes are available, and hints need more than %d", wire.StatusDiskFull, available, reserved)
 	}
-	location, sequence, err := log.AppendBlocking(codec.AppendValue([]byte{formatVersion}, hint))
+	location, sequence, err := log.AppendBlocking(codec.AppendValue([]byte{formatVersion}, (*storedHint)(hint)))
 	if err == nil {
 		err = log.WaitDurable(sequence)
 	}
