@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// maxNodeCount bounds the nodes of a cluster, including those that are added later.
+	// maxNodeCount bounds the nodes of a random cluster, including those that are added later.
 	maxNodeCount = 8
 	auditorName  = "auditor"
 	// maxMessageAge bounds the time that a message stays in the network.
@@ -124,7 +124,7 @@ func (c *cluster) startServers(random generator) {
 	c.inventoryAuditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleMonitor})
 
 	var rows []placement.Node
-	for index := range maxNodeCount {
+	for index := range max(maxNodeCount, c.NodeCount) {
 		host := newNodeHost(c, placement.NodeID(index+1), random.forkGenerator())
 		c.nodes, rows = append(c.nodes, host), append(rows, placement.Node{Address: host.name, Rack: host.rack})
 	}
