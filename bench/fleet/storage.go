@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -185,13 +186,9 @@ func (s *storageMachine) waitForRestartTurn(ctx context.Context, earlierNodes []
 func (s *storageMachine) hasAllCopies(ctx context.Context) bool {
 	// The exit status is that of a degraded cluster until the lost nodes have been replaced.
 	output, _ := exec.CommandContext(ctx, s.flags.build.getPath("picket"), "status", "--json", "--config", s.cluster.getClientConfigPath()).Output()
-	var status struct {
-		IsAudited  bool `json:"is_audited"`
-		ShardCount int  `json:"under_replicated_shard_count"`
-		LogCount   int  `json:"under_replicated_log_count"`
-		Groups     struct{ Unverified int }
-	}
-	err := json.Unmarshal(output, &status)
-	s.printProgress(fmt.Sprintf("with fewer than three copies: %+v", status))
-	return err == nil && status.IsAudited && status.ShardCount+status.LogCount+status.Groups.Unverified == 0
+	var cluster status.Cluster
+	err := json.Unmarshal(output, &cluster)
+	s.printProgress(fmt.Sprintf("%d shards and %d logs have fewer than three copies, %d groups are unverified, and %d shard copies remain",
+		cluster.UnderReplicatedShardCount, cluster.UnderReplicatedLogCount, cluster.Groups.Unverified, cluster.StaleShardCount))
+	return err == nil && cluster.IsAudited && cluster.UnderReplicatedShardCount+cluster.UnderReplicatedLogCount+cluster.Groups.Unverified == 0
 }
