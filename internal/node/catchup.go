@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// copyConcurrency is the number of databases that a node copies at a time.
+	// copyConcurrency is the number of logs with records that a node copies at a time.
 	copyConcurrency = 4
 	// urgentCopyConcurrency replaces it for groups without a majority of voters. They serve no commit that the copies could delay.
 	urgentCopyConcurrency = 64
+	// emptyCopyConcurrency is that of logs without records. Most are such, and each costs little but a round trip.
+	emptyCopyConcurrency = 32
 	// sourceConcurrency is the number of groups whose sources a node asks at a time. A new process
 	// has no connections, and hundreds of simultaneous handshakes delay each other and its heartbeats.
 	sourceConcurrency = 6

@@ -88,23 +88,27 @@ func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
 func (c *logCopier) isHome(name string) bool { return c.getRoute(name).Group == placement.HomeGroup }
 
 // acquireSlot returns the channel in which it has taken a slot. All other copies wait for those that an unavailable group needs.
-func (c *logCopier) acquireSlot(ctx context.Context) chan struct{} {
+func (c *logCopier) acquireSlot(ctx context.Context, state *wire.LockState) chan struct{} {
 	n := c.node
 	voters := slices.DeleteFunc(slices.Clone(c.lists), func(list *wire.LockList) bool { return !list.IsVoter })
 	if len(voters) < n.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !n.isVoter(c.groupIndex) {
 		n.urgentCopySlots <- struct{}{}
 		return n.urgentCopySlots
 	}
-	for n.copySlots <- struct{}{}; len(n.urgentCopySlots) > 0 && ctx.Err() == nil; {
+	slots := n.copySlots
+	if state.Last.LSN <= state.Checkpoint.LSN {
+		slots = n.emptyCopySlots
+	}
+	for slots <- struct{}{}; len(n.urgentCopySlots) > 0 && ctx.Err() == nil; {
 		_ = clock.Sleep(ctx, servertiming.UrgentCopyPollInterval) // The loop checks ctx.
 	}
-	return n.copySlots
+	return slots
 }
 
 func (c *logCopier) copyDatabases(states []wire.LockState) error {
 	copiers, ctx := errgroup.WithContext(c.node.ctx)
 	for _, state := range states {
-		slots := c.acquireSlot(ctx)
+		slots := c.acquireSlot(ctx, &state)
 		copiers.Go(func() error {
 			defer func() { <-slots }()
 			if err := context.Cause(ctx); err != nil {

@@ -109,8 +109,8 @@ type Node struct {
 	isFetchingMap    atomic.Bool
 	heartbeatRequest chan struct{}
 	mapChanged       chan struct{}
-	// copySlots and urgentCopySlots limit the number of databases that are copied at a time.
-	copySlots, urgentCopySlots chan struct{}
+	// These limit the number of databases that are copied at a time.
+	copySlots, emptyCopySlots, urgentCopySlots chan struct{}
 	// sourceSlots and downSourceSlots limit the number of groups whose sources are asked at a time.
 	sourceSlots, downSourceSlots chan struct{}
 	// takeoverSlots limits the calls of finishTakeover, and takeoverCount gives each its own token.
@@ -151,6 +151,7 @@ func Start(options Options) (*Node, error) {
 		heartbeatRequest: make(chan struct{}, 1),
 		mapChanged:       make(chan struct{}, 1),
 		copySlots:        make(chan struct{}, copyConcurrency),
+		emptyCopySlots:   make(chan struct{}, emptyCopyConcurrency),
 		urgentCopySlots:  make(chan struct{}, urgentCopyConcurrency),
 		sourceSlots:      make(chan struct{}, sourceConcurrency),
 		downSourceSlots:  make(chan struct{}, sourceConcurrency),

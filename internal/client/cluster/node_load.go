@@ -11,9 +11,14 @@ func (v *View) IsReachable(node placement.NodeID) bool {
 	return v.GetNode(node).IsUp && !v.GetPeer(node).isUnreachable.Load()
 }
 
-// IsUsable reports whether a node is up, has space for records and answers in time, as far as the client knows.
+// IsWritable reports whether a node is up and has space for records, as far as the client knows.
+func (v *View) IsWritable(node placement.NodeID) bool {
+	return v.IsReachable(node) && !v.GetPeer(node).isDiskFull.Load()
+}
+
+// IsUsable reports whether a node is writable and answers in time.
 func (v *View) IsUsable(node placement.NodeID) bool {
-	return v.IsReachable(node) && !v.GetPeer(node).isDiskFull.Load() && !v.GetPeer(node).Appends.isSlow()
+	return v.IsWritable(node) && !v.GetPeer(node).Appends.isSlow()
 }
 
 // CountUsableMembers returns the number of members of group for which IsUsable holds.

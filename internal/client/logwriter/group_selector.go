@@ -38,6 +38,7 @@ type groupSelector struct {
 	// Only the renewal goroutine uses the remaining fields.
 	updateTime time.Time
 	targets    []logTarget
+	moves      moveBudget
 }
 
 // logTarget is a chosen group.
@@ -152,7 +153,11 @@ func (g *groupSelector) chooseTargetCount(sessionCount int, rate float64) int {
 // name is any database that the process may access.
 func (g *groupSelector) updateTarget(view *cluster.View, target *logTarget, rate float64, name string) {
 	if target.candidates != nil {
-		*target = chooseTarget(view, *target, rate)
+		chosen := chooseTarget(view, *target, rate)
+		if target.nodes != nil && chosen.group != target.group {
+			g.moves.countMove(view, target.group)
+		}
+		*target = chosen
 		return
 	}
 	if target.nodes != nil && g.client.DrawFraction() >= computeSearchProbability(view, target, rate) {
@@ -163,7 +168,9 @@ func (g *groupSelector) updateTarget(view *cluster.View, target *logTarget, rate
 		target.candidates = append(target.candidates, candidateGroup{index, probes})
 	}
 	if target.nodes != nil {
-		addCandidate(target.group)
+		if addCandidate(target.group); !g.moves.permitsMove(view, target.group) {
+			return // The stream can still change to other members of its group.
+		}
 	}
 	for range candidateCount {
 		addCandidate(placement.GroupIndex(g.client.GenerateRandom() % uint64(len(view.Groups))))

@@ -107,6 +107,9 @@ const (
 	ProbeInterval = 20 * time.Millisecond
 	// SelectionInterval lets the nodes' rates reflect one move before the next.
 	SelectionInterval = 240 * time.Millisecond
+	// A process leaves a group whose members all work once per OptionalMoveInterval, or per UrgentMoveInterval if its commits wait for a slow member.
+	OptionalMoveInterval = 2 * time.Minute
+	UrgentMoveInterval   = 30 * time.Second
 	// FailurePenalty ranks a node that failed behind every node that is merely slow.
 	FailurePenalty = OperationTimeout
 	// PenaltyLifetime is the time without a probe after which the groups of an avoided node can be chosen again.

@@ -24,7 +24,7 @@ func (s *Store) compactCommitSegment(segment uint64) error {
 		return err
 	}
 	var moves []recordMove
-	for _, database := range s.listAllDatabases() {
+	for _, database := range s.listDatabasesInSegments(segment) {
 		var err error
 		if moves, err = database.compactState(segment, moves); err != nil {
 			return err
@@ -50,6 +50,22 @@ func (s *Store) compactCommitSegment(segment uint64) error {
 		}
 	}
 	return nil
+}
+
+// listDatabasesInSegments returns those that may have an entry up to lastSegment. It sorts only these, which are few.
+func (s *Store) listDatabasesInSegments(lastSegment uint64) (databases []*Database) {
+	s.mutex.RLock()
+	for _, state := range s.groups {
+		databases = slices.AppendSeq(databases, maps.Values(state.databases))
+	}
+	s.mutex.RUnlock()
+	databases = slices.DeleteFunc(databases, func(d *Database) bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.minSegment > lastSegment
+	})
+	slices.SortFunc(databases, func(a, b *Database) int { return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.name, b.name)) })
+	return databases
 }
 
 func isInSegments(location wal.Location, lastSegment uint64) bool {
@@ -79,9 +95,6 @@ func (s *Store) compactGroupStates(segment uint64) error {
 func (d *Database) compactState(segment uint64, moves []recordMove) ([]recordMove, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.minSegment > segment {
-		return moves, nil
-	}
 	if isInSegments(d.stateLocation, segment) {
 		if _, err := d.writeStateLocked(d.lock, d.checkpoint, d.store.commitLog.AppendCopy); err != nil {
 			return nil, err
