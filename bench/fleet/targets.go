@@ -200,7 +200,7 @@ func (e *evaluation) evaluateTakeover() {
 		e.addFigure("Woken processes", "%d earlier commits acknowledged, %d errors", woken.CommitCount, woken.ErrorCount)
 	}
 	// A longer window would dilute the takeovers.
-	e.during.end = min(e.during.end, e.during.start+maxFullRateSeconds)
+	e.during.end = min(e.after.end, e.during.start+maxFullRateSeconds)
 	others := e.selectRecords(func(record *machineRecord) bool { return !e.isFailing(&e.phase.Event, record.Index-e.HostCount) })
 	e.compareLatency("p99 of the other databases", others, maxOperationRatio, smallSeries...)
 }

@@ -52,6 +52,7 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 				}
 				return simnet.Deliver
 			})()
+			t.Logf("%d nodes: stage %s", nodeCount, name)
 			end := time.Now().Add(duration)
 			run()
 			time.Sleep(time.Until(end))
