@@ -208,6 +208,7 @@ func measureHandovers(b *testing.B, cluster *harness.Cluster, clientInterface ha
 		processes = append(processes, process)
 	}
 	processes[0].MustExecute(update)
+	time.Sleep(rand.N(2 * time.Second)) // The request comes at any phase of the owner's renewals.
 	start := time.Now()
 	processes[1].MustExecute(update)
 	durations["idle"] = append(durations["idle"], time.Since(start))

@@ -31,13 +31,17 @@ func (r *handoverRequest) sendStep(client *cluster.Client, address cluster.LogAd
 
 // RequestHandover asks the owner of the database of l for its lease. It returns when that is released
 // or has expired, when the request needs repeating, or at deadline. It requires HasSeenOwner.
-func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.Time) error {
+func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.Time, prefetch PrefetchFunc) error {
+	if w.handover.token == 0 {
+		w.handover.token = l.Client.GenerateToken()
+		// The owner still commits during this read, and the takeover then needs only the later records.
+		prefetchCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, timing.HandoverPrefetchTimeout))
+		prefetch(prefetchCtx, w.responses)
+		cancel()
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), time.Until(w.expiry), wire.HandoverWaitTimeout))
 	defer cancel()
 	request, home := &w.handover, MergeStates(ListStates(w.responses))
-	if request.token == 0 {
-		request.token = l.Client.GenerateToken()
-	}
 	request.epoch, request.groups = home.Lock.Epoch, nil
 	// The home group tells the owner in its next renewal, and the group at the end of the log in its next commit.
 	for group, last := placement.HomeGroup, home.Last; !slices.Contains(request.groups, group); group = last.Next {

@@ -40,7 +40,7 @@ type Watcher struct {
 	handover handoverRequest
 }
 
-// PrefetchFunc reads the log of an owner that is probably dead. responses holds the states of a home majority.
+// PrefetchFunc reads the log of an owner that is probably dead, or about to hand over. responses holds the states of a home majority.
 type PrefetchFunc func(ctx context.Context, responses []fanout.Response)
 
 // NewWatcher returns the watcher for all attempts of one open.

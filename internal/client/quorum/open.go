@@ -120,15 +120,16 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
+		prefetchLog := func(ctx context.Context, responses []fanout.Response) {
+			logreader.PrefetchLog(ctx, session.lease, responses, progress)
+		}
 		// Once one member has seen a renewal, the others are about to.
 		if !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0 {
 			err = clock.Sleep(ctx, watcher.GetNextDelay())
 		} else if options.RequestsHandover {
-			err = watcher.RequestHandover(ctx, session.lease, deadline)
+			err = watcher.RequestHandover(ctx, session.lease, deadline, prefetchLog)
 		} else {
-			err = watcher.AwaitChange(ctx, session.lease, deadline, func(ctx context.Context, responses []fanout.Response) {
-				logreader.PrefetchLog(ctx, session.lease, responses, progress)
-			})
+			err = watcher.AwaitChange(ctx, session.lease, deadline, prefetchLog)
 		}
 		if err != nil {
 			return nil, nil, err

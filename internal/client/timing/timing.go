@@ -68,8 +68,10 @@ const (
 	RenewalDelaysPerLease = 25
 )
 
-// The owner's side of a handover. Package wire has the durations that the nodes share.
+// Handovers. Package wire has the durations that the nodes share.
 const (
+	// HandoverPrefetchTimeout bounds the requester's read of the log before its first request.
+	HandoverPrefetchTimeout = 200 * time.Millisecond
 	// HandoverPollInterval separates two checks for a running transaction.
 	HandoverPollInterval = 2 * time.Millisecond
 	// HandoverNoticeLifetime is how long they continue without another report of the request.
