@@ -123,12 +123,13 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		prefetchLog := func(ctx context.Context, responses []fanout.Response) {
 			logreader.PrefetchLog(ctx, session.lease, responses, progress)
 		}
+		switch {
 		// Once one member has seen a renewal, the others are about to.
-		if !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0 {
+		case !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0:
 			err = clock.Sleep(ctx, watcher.GetNextDelay())
-		} else if options.RequestsHandover {
+		case options.RequestsHandover:
 			err = watcher.RequestHandover(ctx, session.lease, deadline, prefetchLog)
-		} else {
+		default:
 			err = watcher.AwaitChange(ctx, session.lease, deadline, prefetchLog)
 		}
 		if err != nil {

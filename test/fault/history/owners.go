@@ -73,7 +73,8 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 	for _, event := range events {
 		if strings.Contains(event.Cause, handoverCause) {
 			isHandedOver[event.Session] = true
-		} else if event.Kind == Close {
+		}
+		if event.Kind == Close {
 			closes[event.Session] = event
 		} else if event.Kind == Kill || event.Kind == Open && event.Code == CodeOK {
 			opensAndKills = append(opensAndKills, event)
