@@ -54,7 +54,10 @@ func (n *Node) confirmRecord(request *wire.ConfirmRecord, copied *wire.Record) (
 		return 0, wire.StatusNotFound
 	}
 	epoch := l.database.GetLock().Epoch
-	if copied != nil && epoch == request.Epoch {
+	if copied != nil {
+		if epoch != request.Epoch {
+			return 0, fmt.Errorf("%w: the member is at epoch %d of %q, expected %d for a copy", wire.StatusStaleEpoch, epoch, v.name, request.Epoch)
+		}
 		if _, err := l.database.PutRecord(epoch, copied); err != nil {
 			return 0, err
 		}

@@ -83,6 +83,24 @@ func (f *follower) observeContent(content []byte) error {
 	return nil
 }
 
+// requireReadDuring calls run in the middle of a read transaction. The faults have ended, so that must succeed, and keep its pins.
+func (c *client) requireReadDuring(model *database, run func()) {
+	hasRun := false
+	f, err := c.openFollower(model)
+	if err == nil {
+		if err = f.beginRead(); err == nil {
+			_, err = f.readContent(func() { run(); hasRun = true })
+		}
+		_ = f.volume.Close(c.ctx) // That of a reader cannot fail.
+	}
+	if !errors.Is(err, quorum.ErrNotFound) {
+		c.cluster.requireSuccess(c.name+": read "+model.name+" without a lease", err)
+	}
+	if !hasRun {
+		run()
+	}
+}
+
 func (w *worker) runFollowers() {
 	for w.sleepRandomly(3*time.Second, 3) {
 		f, err := w.client.openFollower(w.model)

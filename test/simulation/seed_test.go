@@ -125,11 +125,21 @@ func (w *workload) waitForWorkers() error {
 func (c *cluster) requireProgress(model *database, clients []*client) {
 	var content []byte
 	for _, running := range clients {
-		s := running.requireSession(model)
-		c.requireSuccess(running.name+": verify "+model.name, s.verifyContent())
-		c.requireSuccess(running.name+": commit to "+model.name, s.beginTransaction().commitWrites(nil))
-		c.requireSuccess(running.name+": close "+model.name, s.closeSession())
-		content = s.content
+		runSession := func() {
+			s := running.requireSession(model)
+			c.requireSuccess(running.name+": verify "+model.name, s.verifyContent())
+			c.requireSuccess(running.name+": commit to "+model.name, s.beginTransaction().commitWrites(nil))
+			if c.HasReaders {
+				running.requireReadDuring(model, func() {})
+			}
+			c.requireSuccess(running.name+": close "+model.name, s.closeSession())
+			content = s.content
+		}
+		if c.HasReaders {
+			clients[0].requireReadDuring(model, runSession)
+		} else {
+			runSession()
+		}
 	}
 	c.requireSuccess("replicate "+model.name, c.waitUntil(func() error { return c.checkStripes(model.name, content) }))
 }

@@ -20,6 +20,12 @@ func parseEveryWay(t *testing.T, content []byte) {
 	}
 	reader := treeReader{func(p []byte, _ int64) bool { return copy(p, content) > 0 }, testPageSize}
 	reader.listInteriorPages(16)
+	ReadSchema(func(p []byte, offset int64) bool {
+		if copy(p, content); offset == 0 {
+			copy(p, fileMagic+"\x02\x00")
+		}
+		return true
+	})
 	(&indexScan{direction: -1}).listNextLeaves(parsed)
 	reader.findRoot(1, int64(len(parsed.appendRowIDs(nil))))
 }

@@ -10,21 +10,29 @@ type overflowChain struct{ offset, size int64 }
 
 // appendOverflowChains appends the chains of a table leaf that have several pages. It assumes pages without reserved bytes.
 func (p page) appendOverflowChains(chains []overflowChain) []overflowChain {
-	pageSize := uint64(len(p.content))
-	maxLocalSize, minLocalSize, overflowSize := pageSize-35, (pageSize-12)*32/255-23, pageSize-pageNumberSize
+	pageSize := int64(len(p.content))
 	for cellIndex := range p.countCells() {
-		_, payloadSize, payload := p.parseRow(cellIndex)
-		if payloadSize <= maxLocalSize || payloadSize > maxPayloadSize {
-			continue
-		}
-		localSize := minLocalSize + (payloadSize-minLocalSize)%overflowSize
-		if localSize > maxLocalSize {
-			localSize = minLocalSize
-		}
-		if pageCount := (payloadSize - localSize + overflowSize - 1) / overflowSize; pageCount > 1 && localSize+pageNumberSize <= uint64(len(payload)) {
-			pageIndex := uint64(binary.BigEndian.Uint32(payload[localSize:]) - 1)
-			chains = append(chains, overflowChain{int64(pageIndex * pageSize), int64(pageCount * pageSize)})
+		if pageIndex, pageCount := p.findOverflowChain(cellIndex); pageCount > 1 {
+			chains = append(chains, overflowChain{int64(pageIndex) * pageSize, int64(pageCount) * pageSize})
 		}
 	}
 	return chains
+}
+
+// findOverflowChain returns the first page of a row's chain, and a pageCount of 0 if it has none. p must exclude the reserved bytes.
+func (p page) findOverflowChain(cellIndex int) (pageIndex uint32, pageCount uint64) {
+	usableSize := uint64(len(p.content))
+	maxLocalSize, minLocalSize, overflowSize := usableSize-35, (usableSize-12)*32/255-23, usableSize-pageNumberSize
+	_, payloadSize, payload := p.parseRow(cellIndex)
+	if payloadSize <= maxLocalSize || payloadSize > maxPayloadSize {
+		return 0, 0
+	}
+	localSize := minLocalSize + (payloadSize-minLocalSize)%overflowSize
+	if localSize > maxLocalSize {
+		localSize = minLocalSize
+	}
+	if localSize+pageNumberSize > uint64(len(payload)) {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint32(payload[localSize:]) - 1, (payloadSize - localSize + overflowSize - 1) / overflowSize
 }

@@ -28,12 +28,15 @@ func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collec
 	majority := view.GetLogGroup(address).CountMajority()
 	request := wire.ConfirmRecord{Epoch: r.lastEntry.Epoch, Position: last.Position}
 	votes := r.collectVotes(ctx, view, address, request)
-	if countAbsences(votes) >= majority {
+	isAbsent, hasLease := countAbsences(votes) >= majority, lease.MergeStates(r.listHomeStates()).RemainingLease > 0
+	if isAbsent && (hasLease || !r.progress.ReportsEveryTakeover) {
 		return false, nil
 	}
 	// Another group may have forgotten a later epoch, but the home group has not.
 	isCurrent := isEpochCurrent(ctx, homeProbes, view.Groups[r.lease.HomeGroup].CountMajority(), request.Epoch)
-	if count := len(votes.Successes); isCurrent && 0 < count && count < majority {
+	if isAbsent && isCurrent {
+		return false, nil
+	} else if count := len(votes.Successes); isCurrent && 0 < count && count < majority {
 		request.Source = votes.Successes[0].Node
 		votes = r.sendConfirmation(view, address, request)
 	}
@@ -41,13 +44,17 @@ func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collec
 	if isCurrent {
 		err = votes.AwaitSuccesses(ctx, majority)
 	}
-	switch changesNothing := len(last.Payload) == 0 && last.Size == previous.Size && last.Exists == previous.Exists; {
-	case err == nil, changesNothing:
-		return err == nil, nil
-	case isCurrent && !votes.HasFailure(wire.StatusStaleEpoch), lease.MergeStates(lease.ListStates(homeProbes.Successes)).RemainingLease > 0:
-		return false, fmt.Errorf("confirm the record at LSN %d: %w", last.LSN, err)
+	isAbandoned := (!isCurrent || votes.HasFailure(wire.StatusStaleEpoch)) && !hasLease
+	changesNothing := (len(last.Payload) == 0 || last.Size == 0) && last.Size == previous.Size && last.Exists == previous.Exists
+	switch {
+	case err == nil:
+		return true, nil
+	case isAbandoned && (!changesNothing || r.progress.ReportsEveryTakeover):
+		return false, ErrAbandonedTakeover
+	case changesNothing:
+		return false, nil
 	}
-	return false, ErrAbandonedTakeover
+	return false, fmt.Errorf("confirm the record at LSN %d: %w", last.LSN, err)
 }
 
 func (r *Reader) sendConfirmation(view *cluster.View, address cluster.LogAddress, request wire.ConfirmRecord) *fanout.Collector {

@@ -7,24 +7,21 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // FollowLog makes one attempt to find every commit that was acknowledged before the call, and no record that a takeover can discard.
 // It seals nothing, and readerLease is never acquired. known is an earlier result, or empty, and the new one shares its memory.
 func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, progress *Progress) (Recovery, error) {
-	client := readerLease.Client
-	view, term := client.GetView(), lease.StartTerm(client)
-	probes := client.ProbeMembers(view, cluster.GetHomeAddress(readerLease.Name))
-	if err := probes.AwaitSuccesses(ctx, view.Groups[readerLease.HomeGroup].CountMajority()); err != nil {
+	reader, probes, err := progress.probeHome(ctx, readerLease)
+	if err != nil {
 		return known, err
 	}
 	// The purge of a deleted database lowers its checkpoint.
-	home := lease.MergeStates(lease.ListStates(probes.Successes))
+	home := lease.MergeStates(reader.listHomeStates())
 	if home.Checkpoint.LSN > known.GetLast().LSN || !home.Last.Exists {
 		known = Recovery{Checkpoint: home.Checkpoint}
 	}
-	reader := progress.newReader(readerLease, lease.Grant{Term: term, Responses: probes.Successes})
-	reader.isBesideOwner = true
 	tail, err := reader.ReadTail(ctx, known.GetLast())
 	if err != nil {
 		return known, err
@@ -41,11 +38,41 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 		}
 	}
 	log.advanceCheckpoint(home.Checkpoint)
-	if loaded := log.Checkpoint.FindBulkLoad(view.Layout, log.Records...); loaded != nil {
+	if loaded := log.Checkpoint.FindBulkLoad(readerLease.Layout, log.Records...); loaded != nil {
 		loaded.Origin = log.GetOrigin()
 		log.advanceCheckpoint(*loaded)
 	}
 	return log, nil
+}
+
+// probeHome returns a reader that starts from a majority of the home group. probes still receives the other members' answers.
+func (p *Progress) probeHome(ctx context.Context, readerLease *lease.Lease) (reader *Reader, probes *fanout.Collector, err error) {
+	client := readerLease.Client
+	view, term := client.GetView(), lease.StartTerm(client)
+	probes = client.ProbeMembers(view, cluster.GetHomeAddress(readerLease.Name))
+	err = probes.AwaitSuccesses(ctx, view.Groups[readerLease.HomeGroup].CountMajority())
+	reader = p.newReader(readerLease, lease.Grant{Term: term, Responses: probes.Successes})
+	reader.isBesideOwner = true
+	return reader, probes, err
+}
+
+// FetchCheckpoint returns the highest checkpoint on a majority of the home group.
+func FetchCheckpoint(ctx context.Context, readerLease *lease.Lease, progress *Progress) (wire.Checkpoint, error) {
+	reader, _, err := progress.probeHome(ctx, readerLease)
+	return lease.MergeStates(reader.listHomeStates()).Checkpoint, err
+}
+
+// FindLSNBound returns an upper bound of the LSNs that were committed before the call. It reads no record, so no checkpoint makes it fail.
+func FindLSNBound(ctx context.Context, readerLease *lease.Lease, progress *Progress) (uint64, error) {
+	reader, _, err := progress.probeHome(ctx, readerLease)
+	// The members' last records can differ at one LSN, so it follows the move of each.
+	for index := 0; err == nil && index < len(reader.listAllStates()); index++ {
+		_, err = reader.fetchResponses(ctx, reader.listAllStates()[index].Last.Next)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return lease.MergeStates(reader.listAllStates()).Last.LSN, nil
 }
 
 // GetLast returns the position of the last record, or else of Checkpoint.

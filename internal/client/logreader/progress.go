@@ -9,6 +9,9 @@ import (
 
 // Progress is what the attempts of one open have read of a log, so that no attempt repeats the work of another. It is for one goroutine.
 type Progress struct {
+	// ReportsEveryTakeover makes FollowLog report an abandoned takeover even if it could omit the last record.
+	ReportsEveryTakeover bool
+
 	loader *Loader
 	name   string
 	// prefetched is the result of PrefetchLog, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -65,14 +66,19 @@ func (w *Writer) tryOwnRecord(appendRecord func() error) {
 }
 
 // AppendLateBarrier outranks any record that a failed contender has left on a minority.
-// If the next LSN is reserved, the record that takes it has that effect.
+// If the next LSN is reserved, the record that takes it has that effect. Readers cannot
+// confirm a last record of an earlier epoch, so without a barrier it requests a checkpoint.
 func (w *Writer) AppendLateBarrier() {
+	previous := w.getCommitted()
 	w.tryOwnRecord(func() error {
 		if w.isNextLSNReserved() {
 			return nil
 		}
 		return w.appendOwnRecord(w.getCommitted().Next, timing.OwnRecordTimeout)
 	})
+	if w.getCommitted() == previous {
+		channels.Notify(w.checkpointRequests)
+	}
 }
 
 // leaveGroup moves the log without waiting for the next commit.

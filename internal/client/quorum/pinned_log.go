@@ -99,11 +99,40 @@ func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) 
 
 func (p *pinnedLog) pinShard(ctx context.Context, log *Recovery, shard placement.ShardIndex, replicaCount int) (*shardclient.Pin, error) {
 	pin, err := shardclient.PinShard(ctx, p.client, placement.GetShardName(p.name, log.GetOrigin()), shard)
-	if err == nil && pin.CountReplicas(log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN) < replicaCount {
+	if err != nil {
+		return nil, err
+	}
+	version := log.Checkpoint.GetShardVersion(shard)
+	if pin.AwaitVersion(ctx, version); pin.CountReplicas(version, log.GetLast().LSN) < replicaCount {
 		pin.Release()
 		return nil, fmt.Errorf("pin shard %d: %w", shard, errOtherVersion)
 	}
-	return pin, err
+	return pin, nil
+}
+
+// tryPinCheckpoint is pinLog for the result of fetchCheckpoint, which it calls while it pins the shards of origin.
+func (p *pinnedLog) tryPinCheckpoint(ctx context.Context, origin string, fetchCheckpoint func() (checkpoint wire.Checkpoint, isValid bool)) bool {
+	startTime, pins := p.client.Clock(), make([]*shardclient.Pin, p.client.GetView().Layout.ShardCount)
+	var pinners errgroup.Group
+	for index := range pins {
+		pinners.Go(func() (err error) {
+			defer panics.Capture(&err)
+			pins[index], err = shardclient.PinShard(ctx, p.client, placement.GetShardName(p.name, origin), placement.ShardIndex(index))
+			return err
+		})
+	}
+	checkpoint, isValid := fetchCheckpoint()
+	isValid = pinners.Wait() == nil && isValid && checkpoint.Origin == origin
+	p.mutex.Lock()
+	p.releasePinsLocked()
+	if p.shardPins, p.renewalTime = pins, startTime; isValid {
+		p.log = Recovery{Checkpoint: checkpoint}
+	}
+	p.mutex.Unlock()
+	if isValid = isValid && p.pinLog(ctx, Recovery{Checkpoint: checkpoint}, 1) == nil; !isValid {
+		p.ReleasePins()
+	}
+	return isValid
 }
 
 // sendChunkPins creates or renews the pin of each record above afterLSN that has chunks. It returns the required number of successes for each.
@@ -208,15 +237,15 @@ func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (p *pinnedLog) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
 	readAtPin := func() error {
-		// The refusal of an earlier transaction's prefetch would look like the loss of the pin.
-		if checkpointLSN := p.getLog().Checkpoint.LSN; read.MaxVersion < checkpointLSN {
-			return fmt.Errorf("%w: LSN %d precedes the checkpoint at %d", ErrPinLost, read.MaxVersion, checkpointLSN)
-		}
 		pin, release, err := p.BorrowPin(ctx, p.client.GetView().Layout.GetShard(read.FirstBlock))
 		if err != nil {
 			return err
 		}
 		defer release()
+		// A replica's refusal of an earlier transaction's prefetch would look like the loss of the pin.
+		if lastLSN := new(p.getLog()).GetLast().LSN; read.MaxVersion < lastLSN {
+			return fmt.Errorf("%w: the read is at LSN %d, expected %d", ErrPinLost, read.MaxVersion, lastLSN)
+		}
 		return pin.ReadBlocks(ctx, read, verify)
 	}
 	if err := readAtPin(); !errors.Is(err, wire.StatusPinLost) {

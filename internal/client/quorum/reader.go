@@ -51,30 +51,14 @@ func (r *Reader) GetReadDeadline() *atomic.Int64 { return &r.readDeadline }
 
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
-	const strictPinAttemptCount = 4
-	log, progress, pinAttemptCount := r.getLog(), r.loader.NewProgress(r.name), 0
-	err := r.client.RetryOperation(ctx, func(attemptCtx context.Context, view *cluster.View) (err error) {
-		log, err = logreader.FollowLog(attemptCtx, r.lease, log, progress)
-		switch {
-		case errors.Is(err, logreader.ErrAbandonedTakeover):
-			return errors.Join(err, r.requestTakeover(attemptCtx, view))
-		case err != nil:
-			return err
-		case !log.GetLast().Exists:
-			return cluster.MarkPermanent(ErrNotFound)
-		}
-		// One replica is enough to read, but a clone needs two, and a checkpoint may be about to reach the second.
-		if pinAttemptCount++; pinAttemptCount > strictPinAttemptCount {
-			return r.pinLog(attemptCtx, log, 1)
-		}
-		return r.pinLog(attemptCtx, log, 2)
-	})
+	start := readStart{Reader: r, known: r.getLog(), progress: r.loader.NewProgress(r.name)}
+	err := r.client.RetryOperation(ctx, start.runAttempt)
 	if err != nil {
 		r.EndRead()
 		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)
 	}
 	r.readDeadline.Store(math.MaxInt64)
-	return &log, nil
+	return new(r.getLog()), nil
 }
 
 // EndRead lets the pins end, unless another BeginRead follows soon.
@@ -103,6 +87,7 @@ func (c *Client) FinishTakeover(ctx context.Context, name string) error {
 		return err
 	}
 	s, progress := c.newSession(name, false), c.logLoader.NewProgress(name)
+	progress.ReportsEveryTakeover = true // The reader may reach fewer members.
 	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
 		_, err := logreader.FollowLog(ctx, s.lease, Recovery{}, progress)
 		if errors.Is(err, logreader.ErrAbandonedTakeover) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -24,6 +25,8 @@ type Pin struct {
 	name    string
 	shard   placement.ShardIndex
 	id      uint64
+	// creations collects the replies to the last attempt of PinShard.
+	creations *fanout.Collector
 
 	mutex sync.Mutex
 	// receivers have been asked to create the pin, and versions has those that are known to hold it.
@@ -44,13 +47,23 @@ func PinShard(ctx context.Context, client *cluster.Client, shardName string, sha
 			}
 		}
 		p.mutex.Unlock()
-		return p.sendAction(view, holders, wire.PinCreate).AwaitSuccesses(ctx, shardMajority)
+		p.creations = p.sendAction(view, holders, wire.PinCreate)
+		return p.creations.AwaitSuccesses(ctx, shardMajority)
 	})
 	if err != nil {
 		p.Release()
 		return nil, fmt.Errorf("pin shard %d of %q: %w", shard, shardName, err)
 	}
 	return p, nil
+}
+
+// AwaitVersion waits for further replicas while none has pinned minVersion or a later one. Only the caller of PinShard may use it.
+func (p *Pin) AwaitVersion(ctx context.Context, minVersion uint64) {
+	for p.CountReplicas(minVersion, math.MaxUint64) == 0 && p.creations.CountPending() > 0 {
+		if p.creations.ReceiveResponse(ctx) != nil {
+			return
+		}
+	}
 }
 
 func (p *Pin) sendAction(view *cluster.View, nodes []placement.NodeID, action wire.PinAction) *fanout.Collector {

@@ -83,7 +83,7 @@ static int close_database(abi_file *base) {
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
-    bool needs_go = offset == CHANGE_COUNTER_OFFSET && file->state->is_reader;
+    bool needs_go = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
     return !needs_go && picket_try_read_database(file, data, size, offset)
                ? ABI_OK
                : CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
@@ -141,7 +141,11 @@ static int handle_pragma(picket_file *file, char **arguments) {
     }
     if (strcasecmp(name, "locking_mode") == 0 && value != NULL &&
         strcasecmp(value, file->is_exclusive ? "normal" : "exclusive") == 0) {
-        set_exclusive(file, !file->is_exclusive);
+        if (file->state->is_reader) {
+            value[0] = '?'; // In exclusive mode, the first transaction would never end.
+        } else {
+            set_exclusive(file, !file->is_exclusive);
+        }
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
         int code = picket_check_connection(file);

@@ -119,7 +119,9 @@ func (f *file) read(data []byte, offset int64) (err error) {
 		err = readPadded(f.database.volume, data, offset)
 	}
 	if err == nil {
-		f.recordPageRead(data, offset)
+		if f.recordPageRead(data, offset); offset == 0 {
+			f.replaceCookie(data)
+		}
 	}
 	return err
 }

@@ -3,7 +3,9 @@ package sqlitevfs
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 
+	"github.com/pumice-fleetworks/picket/internal/client/btree"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 )
 
@@ -24,6 +26,12 @@ type readState struct {
 	isCacheStale bool
 	// isRelocking lasts while SQLite, having seen a new WAL index header, releases its read lock and takes it again.
 	isRelocking bool
+	// hasNewState lasts from a change of the volume until SQLite has been told.
+	hasNewState bool
+	schema      btree.Schema
+	// shownCookie replaces schema.Cookie. It rises with each change of schema, whereas
+	// an import or a restore can bring a cookie that SQLite has seen with other tables.
+	shownCookie uint32
 }
 
 func openReader(ctx context.Context, key databaseKey, lockName string) (*Database, error) {
@@ -42,11 +50,37 @@ func (f *file) beginRead() error {
 		return err
 	}
 	hasChanged, err := f.database.volume.BeginRead(context.Background())
-	f.isReading, f.isCacheStale = err == nil, f.isCacheStale || hasChanged
-	if hasChanged && f.wal != nil {
-		f.isRelocking = f.wal.announceChange()
+	if f.isReading, f.hasNewState = err == nil, f.hasNewState || hasChanged; err != nil || !f.hasNewState {
+		return err
 	}
-	return err
+	if err := f.updateSchema(); err != nil {
+		f.endRead()
+		return err
+	}
+	f.hasNewState, f.isCacheStale, f.isRelocking = false, true, f.wal != nil && f.wal.announceChange()
+	return nil
+}
+
+func (f *file) updateSchema() (err error) {
+	schema := btree.ReadSchema(func(page []byte, offset int64) bool {
+		_, err = f.database.volume.ReadAt(page, offset)
+		return err == nil
+	})
+	if err != nil && !isShortRead(err) {
+		return err
+	}
+	if schema != f.schema && schema.Cookie > 0 { // A database that has never had a table keeps its 0.
+		f.shownCookie = max(schema.Cookie, f.shownCookie+1)
+	}
+	f.schema = schema
+	return nil
+}
+
+// replaceCookie follows each read at offset 0. It has no effect for an owner.
+func (f *file) replaceCookie(header []byte) {
+	if f.schema.Cookie > 0 && len(header) >= openHeaderSize {
+		binary.BigEndian.PutUint32(header[btree.SchemaCookieOffset:], f.shownCookie)
+	}
 }
 
 func (f *file) endRead() {

@@ -7,11 +7,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// PinChunks keeps the chunks of lsn readable for timeout, also if a checkpoint passes them. A pin does not survive a restart.
+// PinChunks keeps the chunks of lsn readable for timeout, also if a checkpoint passes them. A pin does not survive a restart,
+// and is not renewed while its space is needed.
 func (d *Database) PinChunks(lsn uint64, timeout time.Duration) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if timer := d.chunkPins[lsn]; timer != nil && timer.Stop() {
+	needsSpace := lsn <= d.checkpoint.LSN && (d.store.chunkLog.IsDiskFull() || d.store.commitLog.IsDiskFull())
+	if timer := d.chunkPins[lsn]; timer != nil && !needsSpace && timer.Stop() {
 		timer.Reset(timeout)
 		return nil
 	} else if timer != nil || lsn <= d.checkpoint.LSN {

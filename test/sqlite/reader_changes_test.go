@@ -1,0 +1,115 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+// On a local file, the lock of a reader in WAL mode would prevent most of these changes.
+func TestReaderFollowsFormatChanges(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, interfaces, func(t *testing.T, readerInterface harness.Interface) {
+		name := string(readerInterface)
+		owner, reader := openConnection(t, cluster, name), cluster.StartClient(readerInterface, name+"?mode=ro")
+		reader.ExpectOutput("SELECT count(*) FROM sqlite_schema", "0")
+		owner.executeStatements("PRAGMA page_size=1024", createItems)
+		for index, change := range []string{
+			"VACUUM", "PRAGMA journal_mode=WAL", "VACUUM", "ALTER TABLE item ADD COLUMN extra DEFAULT 7",
+			"PRAGMA journal_mode=DELETE; PRAGMA page_size=65536; VACUUM", "PRAGMA page_size=512; PRAGMA auto_vacuum=FULL; VACUUM; PRAGMA journal_mode=WAL",
+			"DELETE FROM item", "CREATE INDEX item_value ON item(value)", "PRAGMA journal_mode=DELETE; PRAGMA page_size=8192; VACUUM",
+		} {
+			owner.executeStatements(append(strings.Split(change, "; "), insertItems("item", 40, 700))...)
+			for _, query := range []string{"SELECT * FROM item ORDER BY value", "PRAGMA page_size", "PRAGMA page_count", "PRAGMA schema_version", "PRAGMA integrity_check"} {
+				reader.ExpectOutput(query, owner.executeStatements(query))
+			}
+			// SQLite refuses some of these, depending on the mode.
+			_, err := reader.Execute([]string{"PRAGMA journal_mode=WAL", "PRAGMA wal_checkpoint(TRUNCATE)", "PRAGMA journal_mode=DELETE"}[index%3])
+			require.Contains(t, []int{0, int(sqlite3.ErrReadonly)}, sqlclient.GetCode(err), "after %s: %v", change, err)
+		}
+		path := filepath.Join(t.TempDir(), "copy.db")
+		reader.MustExecute(fmt.Sprintf("VACUUM INTO 'file:%s?vfs=unix'", path))
+		takeConnection(t, openLocalPool(t, path)).expectOutput(countItems, owner.executeStatements(countItems))
+		reader.MustClose()
+	})
+}
+
+// Each file has the same schema cookie, which is all that SQLite compares. They differ in root pages, or only in an overflow page.
+func TestReaderNoticesReplacedSchema(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	padding := "/*" + strings.Repeat("-", 9000) + "*/"
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		var readers []*harness.Client
+		for index, tables := range [][]string{{"item(x, y)", "other(x)"}, {"other(x)", "item(" + padding + "x, y)"}, {"other(x)", "item(" + padding + "y, x)"}} {
+			path := filepath.Join(t.TempDir(), "source.db")
+			source := takeConnection(t, openLocalPool(t, path))
+			source.executeStatements("CREATE TABLE "+tables[0], "CREATE TABLE "+tables[1], "INSERT INTO other VALUES ('other')",
+				fmt.Sprintf("INSERT INTO item(x, y) VALUES (%d, 'y')", index), "PRAGMA journal_mode="+mode)
+			source.close()
+			cluster.MustRunPicket("db", "import", path, mode, "--overwrite")
+			for _, readerInterface := range interfaces[len(readers):] {
+				readers = append(readers, cluster.StartClient(readerInterface, mode+"?mode=ro"))
+			}
+			for _, reader := range readers {
+				reader.ExpectOutput("SELECT x FROM item", fmt.Sprint(index))
+			}
+		}
+	})
+}
+
+func TestReaderConnections(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		owner := openConnection(t, cluster, mode+"?_journal_mode="+mode)
+		owner.executeStatements(createItems)
+		cluster.MustRunPicket("snapshot", "create", mode, "empty")
+
+		t.Run("exclusive mode would keep the first state", func(t *testing.T) {
+			reader := openConnection(t, cluster, mode+"?mode=ro&_locking_mode=EXCLUSIVE")
+			reader.expectOutput(countItems, "0")
+			owner.executeStatements(insertItems("item", 1, 1))
+			reader.expectOutput(countItems, "1")
+			reader.expectOutput("PRAGMA locking_mode=EXCLUSIVE", "normal")
+		})
+
+		t.Run("a shared cache would show a snapshot to other connections", func(t *testing.T) {
+			_, err := cluster.StartClient(harness.Extension, mode+"?snapshot=empty&cache=shared").Execute(countItems)
+			require.ErrorContains(t, err, "cache=shared")
+		})
+
+		t.Run("a pool outlives a deletion and a clone", func(t *testing.T) {
+			name := mode + "-replaced"
+			creator := openConnection(t, cluster, name+"?_journal_mode="+mode)
+			creator.executeStatements(createItems, insertItems("item", 5, 1))
+			creator.close()
+			pool, rowCount := openPool(t, cluster, name+"?mode=ro"), 0
+			require.NoError(t, pool.QueryRow(countItems).Scan(&rowCount))
+			cluster.MustRunPicket("db", "delete", name)
+			require.Error(t, pool.QueryRow(countItems).Scan(&rowCount))
+			cluster.MustRunPicket("db", "clone", mode, name)
+			require.Equal(t, sqlite3.ErrIoErr, getCode(pool.QueryRow(countItems).Scan(&rowCount)))
+			require.NoError(t, pool.QueryRow(countItems).Scan(&rowCount))
+			require.Equal(t, 1, rowCount)
+		})
+
+		t.Run("an attached reader follows the owner", func(t *testing.T) {
+			local := cluster.StartClient(harness.Extension, mode+"-main")
+			local.MustExecute("CREATE TABLE copied(value)", "ATTACH 'file:"+mode+"?mode=ro' AS live")
+			for range 2 {
+				owner.executeStatements(insertItems("item", 1, 1))
+				local.MustExecute("BEGIN IMMEDIATE", "DELETE FROM copied", "INSERT INTO copied SELECT value FROM live.item", "COMMIT")
+				local.ExpectOutput("SELECT count(*) FROM copied", owner.executeStatements(countItems))
+			}
+		})
+	})
+}
