@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -145,5 +146,25 @@ func TestPinnedChunksYieldToFullDisk(t *testing.T) {
 		time.Sleep(2 * s.Lease)
 		_, err = reader.volume.ReadAt(make([]byte, blockSize), chunkedBlockCount*blockSize)
 		s.requireError("read a chunk", err, quorum.ErrPinLost)
+	})
+}
+
+func TestReaderPinsNoEmptiedShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		truncation := owner.beginTransaction()
+		truncation.truncateContent(blockSize)
+		s.requireSuccess("truncate", errors.Join(truncation.commitWrites(nil), owner.closeSession()))
+		s.blockCheckpoints()
+		owner = s.openOn(memberLetters)
+		owner.requireCommit(6, "in the emptied shard")
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if request, isPin := message.Request.(*wire.PinShard); isPin && request.Name == s.model.name && request.Shard > 0 {
+				return simnet.Reset
+			}
+			return simnet.Deliver
+		})
+		s.requireRead(s.openFollowerOn(memberLetters, ""), owner.state)
 	})
 }

@@ -34,7 +34,7 @@ type pinnedLog struct {
 
 	mutex sync.Mutex
 	log   Recovery
-	// shardPins is indexed by shard. It has nil for one that was never written, and is nil while nothing is pinned.
+	// shardPins is indexed by shard. It may have nil for one without blocks, and is nil while nothing is pinned.
 	shardPins []*shardclient.Pin
 	// isInUse lasts from pinLog to endUse, and wasUsed until the next renewal.
 	isInUse, wasUsed bool
@@ -67,8 +67,9 @@ func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) 
 	p.mutex.Unlock()
 
 	var pinners errgroup.Group
-	for index, version := range log.Checkpoint.ShardVersions {
-		shard, lastLSN := placement.ShardIndex(index), log.GetLast().LSN
+	// The replicas need not have a shard without blocks.
+	for shard := range placement.ShardIndex(p.client.GetView().Layout.CountShards(log.Checkpoint.Size)) {
+		version, lastLSN := log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN
 		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) || pins[shard].CountReplicas(version, lastLSN) == 0) {
 			pinners.Go(func() (err error) {
 				defer panics.Capture(&err)
@@ -207,7 +208,7 @@ func (p *pinnedLog) releasePinsLocked() {
 	p.shardPins = nil
 }
 
-// BorrowPin returns the pin of a shard that has been written. It replaces a lost pin if the replicas still have that version.
+// BorrowPin returns the pin of a shard that has blocks at the checkpoint. It replaces a lost pin if the replicas still have that version.
 func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (pin *shardclient.Pin, release func(), err error) {
 	p.mutex.Lock()
 	log, pins := p.log, p.shardPins
