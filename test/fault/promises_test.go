@@ -30,8 +30,10 @@ var (
 
 // The least traffic per database in one round of all faults.
 const (
-	minCommitCount   = 250
-	minTakeoverCount = 3
+	minCommitCount       = 250
+	minTakeoverCount     = 3
+	minReadOnlyViewCount = 20
+	minCopyViewCount     = 1
 )
 
 const maxPrintedViolationCount = 10
@@ -56,18 +58,20 @@ func TestPromisesUnderFaults(t *testing.T) {
 	cluster, network := startFaultCluster(t, *nodeCount)
 	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
 	checkHistory(t, events, history.Options{
-		Lease:            *lease,
-		TimeScale:        getTimeScale(),
-		HasThreeNodes:    *nodeCount == 3,
-		MinCommitCount:   minCommitCount * *databaseCount * roundCount,
-		MinTakeoverCount: minTakeoverCount * *databaseCount * roundCount,
+		Lease:                *lease,
+		TimeScale:            getTimeScale(),
+		HasThreeNodes:        *nodeCount == 3,
+		MinCommitCount:       minCommitCount * *databaseCount * roundCount,
+		MinTakeoverCount:     minTakeoverCount * *databaseCount * roundCount,
+		MinReadOnlyViewCount: minReadOnlyViewCount * *databaseCount * roundCount,
+		MinCopyViewCount:     minCopyViewCount * *databaseCount * roundCount,
 	})
 }
 
 // recordHistory completes options, and runs two writers per database during rounds of injectedFaults.
 func recordHistory(t *testing.T, cluster *harness.Cluster, network *network, injectedFaults []fault, options recorder.Options) (events []*history.Event, roundCount int) {
 	historyFile := createFile(t, cluster, "history.jsonl")
-	options.PythonPath, options.ExtensionPath = harness.RequirePython(t), harness.BuildExtension(t)
+	options.PythonPath, options.ExtensionPath, options.PicketPath = harness.RequirePython(t), harness.BuildExtension(t), harness.BuildPicket(t)
 	options.ConfigPaths, options.ErrorOutput = []string{cluster.ClientConfigPath, network.proxiedConfigPath}, createFile(t, cluster, "writers.log")
 	options.DatabasePrefix, options.WritersPerDatabase, options.Lease = "fault", 2, *lease
 	historyRecorder := recorder.New(historyFile, options)

@@ -50,6 +50,7 @@ func newRecordCommand(lease, timeScale *time.Duration) *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&options.ConfigPaths, "config", []string{os.Getenv("PICKET_CONFIG")}, "a client configuration; may be repeated")
 	flags.StringVar(&options.ExtensionPath, "extension", "bin/libpicket.so", "the loadable extension")
+	flags.StringVar(&options.PicketPath, "picket", "", "the picket command, to check snapshots and clones too")
 	flags.StringVar(&options.PythonPath, "python", "/usr/bin/python3", "Python 3.11 or later, with loadable SQLite extensions")
 	flags.StringVar(&options.DatabasePrefix, "prefix", "fault", "the prefix of the database names: new for each run, equal on all recorders")
 	flags.IntVar(&options.DatabaseCount, "databases", 8, "number of databases")

@@ -44,8 +44,8 @@ type Options struct {
 	ClockTolerance time.Duration
 	// A history with fewer acknowledged commits, takeovers, moves or takeovers of moved logs violates Traffic.
 	MinCommitCount, MinTakeoverCount, MinMoveCount, MinMovedTakeoverCount int
-	// So does one with fewer settlements or handovers.
-	MinSettlementCount, MinHandoverCount int
+	// So does one with fewer settlements, handovers or views.
+	MinSettlementCount, MinHandoverCount, MinReadOnlyViewCount, MinCopyViewCount int
 }
 
 // Violation is evidence that a rule does not hold.
@@ -127,6 +127,8 @@ func (c *checker) checkTraffic() {
 		{"takeovers of a moved log", summary.MovedTakeoverCount, c.MinMovedTakeoverCount},
 		{"settlements", summary.SettlementCount, c.MinSettlementCount},
 		{"handovers", summary.HandoverCount, c.MinHandoverCount},
+		{"reads with mode=ro", summary.ReadOnlyViewCount, c.MinReadOnlyViewCount},
+		{"reads of a snapshot or a clone", summary.CopyViewCount, c.MinCopyViewCount},
 		{"WAL commits", summary.WALCommitCount, 1},
 		{"rollback journal commits", summary.CommitCount - summary.WALCommitCount, 1},
 		{"multi-stripe commits", summary.MultiStripeCommitCount, 1},

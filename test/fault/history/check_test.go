@@ -41,6 +41,8 @@ func createValidHistory() testHistory {
 	h.addEvent("read 3", 111, Event{Kind: Read, Session: 3, Transaction: 20, Digest: 13})
 	h.addEvent("commit 21", 112, Event{Kind: Commit, Session: 2, Transaction: 21, Parent: 20, Digest: 16, Code: sqlclient.CodeIOError})
 	h.addEvent("audit", 120, Event{Kind: Audit, Session: 3, Transaction: 20, Digest: 13})
+	h.addEvent("view", 7, Event{Kind: View, Source: ReadOnly, Transaction: 10, Digest: 1})
+	h.addEvent("snapshot", 9, Event{Kind: View, Source: Snapshot, Transaction: 12, Digest: 5})
 	return h
 }
 
@@ -69,7 +71,7 @@ func TestCheckAcceptsValidHistory(t *testing.T) {
 	expected := Summary{
 		CommitCount: 2, WALCommitCount: 1, MultiStripeCommitCount: 1, AppliedUnacknowledgedCount: 1, AbsentUnacknowledgedCount: 1,
 		SharedProcessCommitCount: 1, SecondConnectionCommitCount: 1,
-		OpenCount: 3, TakeoverCount: 2, ReadCount: 4, KillCount: 1, PauseCount: 1, IOErrorCount: 1,
+		OpenCount: 3, TakeoverCount: 2, ReadCount: 4, KillCount: 1, PauseCount: 1, IOErrorCount: 1, ReadOnlyViewCount: 1, CopyViewCount: 1,
 		MaxKillToOpenTime: 10500 * time.Millisecond, MaxOperationTime: time.Second / 2,
 	}
 	if len(violations) > 0 || summary != expected {
@@ -89,9 +91,14 @@ func TestCheckRejectsInvalidHistories(t *testing.T) {
 			h["commit 21"].Start = 103 * time.Second
 			h.setResult("audit", 21, 29)
 		}},
-		"equal epochs":     {P2, func(h testHistory) { h["open 3"].Epoch = 3 }},
-		"decreasing epoch": {P2, func(h testHistory) { h["open 3"].Epoch = 2 }},
-		"stale read":       {P3, func(h testHistory) { h.setResult("read 3", 12, 5) }},
+		"stale view":                                    {P3, func(h testHistory) { h.setResult("view", 0, 0) }},
+		"view of a discarded commit":                    {P3, func(h testHistory) { h.setResult("view", 11, 3) }},
+		"snapshot precedes an earlier view":             {P3, func(h testHistory) { h.setResult("view", 12, 5); h.setResult("snapshot", 10, 1) }},
+		"partial snapshot":                              {P3, func(h testHistory) { h["snapshot"].Digest = 4 }},
+		"view without a majority":                       {P4, func(h testHistory) { h.addOutage(7, 8) }},
+		"equal epochs":                                  {P2, func(h testHistory) { h["open 3"].Epoch = 3 }},
+		"decreasing epoch":                              {P2, func(h testHistory) { h["open 3"].Epoch = 2 }},
+		"stale read":                                    {P3, func(h testHistory) { h.setResult("read 3", 12, 5) }},
 		"unacknowledged commit is read and then absent": {P3, func(h testHistory) { h.setResult("read 3", 21, 29) }},
 		"read of a future commit":                       {P3, func(h testHistory) { h.setResult("read 1", 10, 1) }},
 		"partial transaction":                           {P3, func(h testHistory) { h["read 3"].Digest = 9 }},

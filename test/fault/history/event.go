@@ -34,6 +34,18 @@ const (
 	Diagnose Kind = "diagnose"
 	// Audit is a Read after all writers of its recorder have ended.
 	Audit Kind = "audit"
+	// View is a Read without the lease. It has no Session.
+	View Kind = "view"
+)
+
+// Source is what a View has read. For a snapshot or a clone, the event has the times of its creation.
+type Source string
+
+// The sources.
+const (
+	ReadOnly Source = "mode=ro"
+	Snapshot Source = "snapshot"
+	Clone    Source = "clone"
 )
 
 // The faults.
@@ -73,6 +85,7 @@ type Event struct {
 	Code       int           `json:"code,omitempty"`
 	Message    string        `json:"message,omitempty"`
 
+	Source Source `json:"source,omitempty"`
 	// Epoch is that of an Open.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// RequestsHandover marks an Open with takeover=1.
@@ -106,6 +119,8 @@ func (e *Event) String() string {
 func (e *Event) isSuccessfulRead() bool {
 	return (e.Kind == Read || e.Kind == Audit) && e.Code == CodeOK
 }
+
+func (e *Event) isSuccessfulView() bool { return e.Kind == View && e.Code == CodeOK }
 
 // LoadFiles merges history files, which have one Event in JSON per line.
 func LoadFiles(paths ...string) ([]*Event, error) {

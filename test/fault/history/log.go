@@ -87,7 +87,7 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 	}
 	for _, event := range events {
 		position, isApplied := log.positions[event.Transaction]
-		if isApplied && (event.isSuccessfulRead() || event.Kind == Commit && event.Code == CodeOK) {
+		if isApplied && (event.isSuccessfulRead() || event.isSuccessfulView() || event.Kind == Commit && event.Code == CodeOK) {
 			addObserver(position, event)
 		}
 	}
@@ -95,7 +95,7 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 		addObserver(position, firstObservers[position+1])
 	}
 	for _, read := range events {
-		if !read.isSuccessfulRead() {
+		if !read.isSuccessfulRead() && !read.isSuccessfulView() {
 			continue
 		}
 		switch position, isApplied := log.positions[read.Transaction]; {
@@ -107,6 +107,7 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 			c.addViolation(P3, "a read returned a transaction that had not started", read, log.transactions[position])
 		case firstObservers[position+1] != nil && c.isBefore(firstObservers[position+1], read):
 			c.addViolation(P3, "a read lacks a commit that had been acknowledged or read", read, firstObservers[position+1])
+		case read.Kind == View: // Only an open with the lease discards a failed commit.
 		case position+1 < len(log.transactions) && c.isBefore(log.transactions[position+1], read):
 			c.addViolation(P3, "a failed commit is applied after a read that lacked it", read, log.transactions[position+1])
 		}

@@ -31,7 +31,7 @@ func (c *checker) checkResult(event *Event) {
 		switch {
 		case event.Kind == Commit:
 			c.addViolation(P6, "a commit succeeded without a majority", event, outage)
-		case event.Kind == Open, event.isSuccessfulRead() && event.Start > outage.Start+c.Lease+c.ClockTolerance:
+		case event.Kind == Open, event.Kind == View, event.isSuccessfulRead() && event.Start > outage.Start+c.Lease+c.ClockTolerance:
 			c.addViolation(P4, "an operation succeeded without a majority or a valid lease", event, outage)
 		}
 	}

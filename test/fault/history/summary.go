@@ -23,6 +23,8 @@ type Summary struct {
 	MoveCount, RepeatedMoveCount, MovedTakeoverCount int
 	// SettlementCount counts the unknown outcomes after which a session has continued.
 	SettlementCount, HandoverCount int
+	// These count successful views. A copy is a snapshot or a clone.
+	ReadOnlyViewCount, CopyViewCount int
 }
 
 func (s *Summary) addEvent(event *Event) {
@@ -37,6 +39,10 @@ func (s *Summary) addEvent(event *Event) {
 		s.BusyCount++
 	case event.Code == sqlclient.CodeIOError:
 		s.IOErrorCount++
+	case event.isSuccessfulView() && event.Source == ReadOnly:
+		s.ReadOnlyViewCount++
+	case event.isSuccessfulView():
+		s.CopyViewCount++
 	case event.isSuccessfulRead():
 		s.ReadCount++
 	case event.Code == CodeOK && event.Kind == Open:
@@ -68,11 +74,11 @@ func (s *Summary) addCommit(event *Event) {
 func (s Summary) String() string {
 	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d large_commits=%d "+
 		"shared_process_commits=%d second_connection_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
-		"moves=%d repeated_moves=%d moved_takeovers=%d settlements=%d handovers=%d "+
+		"moves=%d repeated_moves=%d moved_takeovers=%d settlements=%d handovers=%d read_only_views=%d copy_views=%d "+
 		"opens=%d takeovers=%d reads=%d kills=%d pauses=%d busy=%d ioerr=%d max_kill_to_open_s=%.1f max_operation_s=%.1f",
 		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.LargeCommitCount,
 		s.SharedProcessCommitCount, s.SecondConnectionCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
-		s.MoveCount, s.RepeatedMoveCount, s.MovedTakeoverCount, s.SettlementCount, s.HandoverCount,
+		s.MoveCount, s.RepeatedMoveCount, s.MovedTakeoverCount, s.SettlementCount, s.HandoverCount, s.ReadOnlyViewCount, s.CopyViewCount,
 		s.OpenCount, s.TakeoverCount, s.ReadCount, s.KillCount, s.PauseCount, s.BusyCount, s.IOErrorCount,
 		s.MaxKillToOpenTime.Seconds(), s.MaxOperationTime.Seconds())
 }

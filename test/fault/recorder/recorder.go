@@ -24,9 +24,14 @@ import (
 // auditTimeout bounds the attempts to read a database after the run.
 const auditTimeout = 2 * time.Minute
 
+// viewedDatabaseCount limits the databases of a process group that have a viewer.
+const viewedDatabaseCount = 2
+
 // Options configure a Recorder.
 type Options struct {
 	PythonPath, ExtensionPath string
+	// PicketPath is that of the command. Without it, the run has no snapshots and no clones.
+	PicketPath string
 	// ConfigPaths are client configurations. Each writer process takes one at random.
 	ConfigPaths []string
 	// Recorders with the same DatabasePrefix compete for the same databases, which must be new.
@@ -44,6 +49,9 @@ type Options struct {
 type Recorder struct {
 	options   Options
 	startTime time.Time
+
+	// readDatabases has the name of each database that a writer has read, and that therefore has its tables.
+	readDatabases sync.Map
 
 	// processFaultMutex is held while no writer is to be killed.
 	processFaultMutex sync.RWMutex
@@ -66,6 +74,10 @@ func (r *Recorder) GetTime() time.Duration {
 // AddEvent appends event, which ends now, to the history.
 func (r *Recorder) AddEvent(event *history.Event) {
 	event.End = r.GetTime()
+	r.writeEvent(event)
+}
+
+func (r *Recorder) writeEvent(event *history.Event) {
 	line, _ := json.Marshal(event) // Every field is encodable.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -101,6 +113,13 @@ func (r *Recorder) runProcessGroup(ctx context.Context, group processGroup) erro
 		processes.Go(func() error {
 			return r.repeatSessions(ctx, slices.Concat(uncontended, group.contended), func(s *session) { s.runWorkload(ctx) })
 		})
+	}
+	for _, viewed := range group.contended[max(len(group.contended)-viewedDatabaseCount, 0):] {
+		v := viewer{r, viewed}
+		processes.Go(func() error { return v.repeatOperation(ctx, r.options.TimeScale/4, v.runReader) })
+		if r.options.PicketPath != "" {
+			processes.Go(func() error { return v.repeatOperation(ctx, 4*r.options.TimeScale, v.checkCopy) })
+		}
 	}
 	if err := processes.Wait(); err != nil {
 		return err

@@ -126,6 +126,7 @@ func (s *session) readHead(kind history.Kind, connection int) bool {
 		return false
 	}
 	s.head = event.Transaction
+	s.writer.recorder.readDatabases.Store(s.writer.database.name, nil)
 	return true
 }
 

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -36,9 +37,27 @@ type writer struct {
 	requestsHandover bool
 }
 
+func (r *Recorder) newCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.Env = append(os.Environ(), "PICKET_CONFIG="+chooseElement(r.options.ConfigPaths))
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func (r *Recorder) newClientCommand(uris ...string) *exec.Cmd {
+	command := r.newCommand(context.Background(), r.options.PythonPath, append([]string{"-S", "-c", sqlclient.ExtensionScript, r.options.ExtensionPath}, uris...)...)
+	command.Stderr = r.options.ErrorOutput
+	return command
+}
+
+// getWatchdogTimeout returns when a process without an answer is killed: after twice the time that the checker allows.
+func (r *Recorder) getWatchdogTimeout() time.Duration {
+	return 2 * (r.options.Lease + history.OperationTimeout)
+}
+
 func startProcess(recorder *Recorder, databases []database) (*process, error) {
 	options := &recorder.options
-	arguments := []string{"-S", "-c", sqlclient.ExtensionScript, options.ExtensionPath}
+	var uris []string
 	requestsHandover := make([]bool, len(databases))
 	for index, database := range databases {
 		// Half of the writers wait for a live owner's lease, and the others get SQLITE_BUSY.
@@ -47,12 +66,9 @@ func startProcess(recorder *Recorder, databases []database) (*process, error) {
 		if requestsHandover[index] = rand.IntN(5) == 0; requestsHandover[index] {
 			firstURI = fmt.Sprintf("%s?takeover=1&lock_timeout=%dms", database.name, rand.N(2*options.Lease).Milliseconds())
 		}
-		arguments = append(arguments, firstURI, uri)
+		uris = append(uris, firstURI, uri)
 	}
-	command := exec.Command(options.PythonPath, arguments...)
-	command.Env = append(os.Environ(), "PICKET_CONFIG="+chooseElement(options.ConfigPaths))
-	command.Stderr = options.ErrorOutput
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command := recorder.newClientCommand(uris...)
 	clients, err := sqlclient.StartClients(command, 2*len(databases))
 	if err != nil {
 		return nil, fmt.Errorf("start a process for databases %v: %w", databases, err)
@@ -65,13 +81,13 @@ func startProcess(recorder *Recorder, databases []database) (*process, error) {
 }
 
 // executeOperation executes statements on the connection that event names, lets handleOutput complete event after
-// a success, and records it. It kills a process that does not answer in twice the time that the checker allows.
+// a success, and records it.
 func (w *writer) executeOperation(event *history.Event, handleOutput func(string, *history.Event), statements ...string) (isSuccess bool) {
 	if w.hasEnded.Load() {
 		return false
 	}
 	client := w.connections[event.Connection]
-	watchdog := time.AfterFunc(2*(w.recorder.options.Lease+history.OperationTimeout), client.Kill)
+	watchdog := time.AfterFunc(w.recorder.getWatchdogTimeout(), client.Kill)
 	defer watchdog.Stop()
 	initialPausedTime := w.getPausedTime()
 	event.Database, event.IsSharedProcess, event.Start = w.database.name, len(w.writers) > 1, w.recorder.GetTime()
