@@ -1,4 +1,5 @@
 // The extension's entry point.
+#include <pthread.h>
 #include <stddef.h>
 
 #include "connection.h"
@@ -20,6 +21,8 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
         *message = routines.mprintf("picket: %s", failure);
         return ABI_ERROR;
     }
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, picket_prepare_for_fork);
     int code = picket_register_vfs(&routines);
     if (code == ABI_OK) {
         code = ((int (*)(abi_function))slots[SLOT_auto_extension])(

@@ -15,6 +15,9 @@ extern __thread bool picket_is_runtime_thread __attribute__((tls_model("initial-
 // Starts the Go runtime unless it has started. Returns NULL, or the reason for a failure.
 const char *picket_start_runtime(void);
 
+// fork.c
+void picket_prepare_for_fork(void);
+
 // signals.c
 void picket_isolate_thread(void);
 void picket_install_fault_handler(void);

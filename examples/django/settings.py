@@ -12,6 +12,13 @@ with closing(sqlite3.connect(":memory:")) as loader:
     loader.enable_load_extension(True)
     loader.load_extension(os.environ["PICKET_EXTENSION"])
 
-DATABASES = {"default": {"ENGINE": "django.db.backends.sqlite3", "NAME": "file:site?vfs=picket"}}
+# Without CONN_MAX_AGE, each request would take the lease and release it.
+SQLITE_SETTINGS = {"ENGINE": "django.db.backends.sqlite3", "CONN_MAX_AGE": None}
+DATABASES = {
+    "default": {**SQLITE_SETTINGS, "NAME": os.environ.get("DATABASE_URI", "file:site?vfs=picket")},
+    "reader": {**SQLITE_SETTINGS, "NAME": "file:site?vfs=picket&mode=ro"},
+}
 INSTALLED_APPS = [f"django.contrib.{name}" for name in ("auth", "contenttypes", "flatpages", "sessions", "sites")]
+ROOT_URLCONF = "web"
+ALLOWED_HOSTS = ["localhost"]
 SECRET_KEY = "example"

@@ -57,18 +57,26 @@ func TestLanguageExamples(t *testing.T) {
 	expectStored(cluster, "visits", "SELECT count(*) FROM visit", fmt.Sprint(visitCount))
 }
 
-func TestDjango(t *testing.T) {
-	t.Parallel()
+// prepareDjango returns a function that builds the command of a Python module in the environment of examples/django.
+func prepareDjango(t *testing.T, cluster *harness.Cluster) func(arguments ...string) *exec.Cmd {
 	pythonPath := harness.RequirePython(t)
-	if err := harness.NewCommand(t, pythonPath, "-c", "import django").Run(); err != nil {
-		harness.SkipUnlessCI(t, "the test needs Django (python3-django): %v", err)
+	if err := harness.NewCommand(t, pythonPath, "-c", "import django, gunicorn").Run(); err != nil {
+		harness.SkipUnlessCI(t, "the test needs python3-django and gunicorn: %v", err)
 	}
-	cluster := startCluster(t)
-	runDjango := func(arguments ...string) string {
-		command := cluster.NewCommand(pythonPath, append([]string{"-B", "-m", "django"}, arguments...)...)
+	return func(arguments ...string) *exec.Cmd {
+		command := cluster.NewCommand(pythonPath, append([]string{"-B", "-m"}, arguments...)...)
 		command.Env = append(command.Env, "PICKET_EXTENSION="+harness.BuildExtension(t),
 			"PYTHONPATH="+getSourcePath("examples/django"), "DJANGO_SETTINGS_MODULE=settings")
-		return runCommand(t, command)
+		return command
+	}
+}
+
+func TestDjango(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	newCommand := prepareDjango(t, cluster)
+	runDjango := func(arguments ...string) string {
+		return runCommand(t, newCommand(append([]string{"django"}, arguments...)...))
 	}
 	runDjango("migrate")
 	runDjango("migrate", "auth", "zero")

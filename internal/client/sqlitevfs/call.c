@@ -23,6 +23,7 @@ static __thread struct {
 } history;
 
 picket_request_queue picket_requests = {.descriptor = -1};
+picket_request_queue *picket_current_queue = &picket_requests;
 
 bool picket_enable_handoff(void) {
     if (picket_requests.descriptor < 0) {
@@ -38,10 +39,10 @@ static int64_t read_boot_time(void) {
 }
 
 // Reports whether a chain of calls would need no wake-ups. That is always true of direct calls.
-bool picket_are_calls_cheap(void) { return LOAD(picket_requests.busy_count) == 0; }
+bool picket_are_calls_cheap(void) { return LOAD(picket_current_queue->busy_count) == 0; }
 
 static void submit_request(picket_request *request) {
-    picket_request_queue *queue = &picket_requests;
+    picket_request_queue *queue = picket_current_queue;
     uintptr_t next = __atomic_load_n(&queue->newest_request, __ATOMIC_RELAXED);
     do {
         request->next = (picket_request *)next;
@@ -112,7 +113,8 @@ void picket_finish_call(picket_request *request) { wait_for_completion(request, 
 
 // Reports whether the glue may answer a call from the state in shared.h.
 bool picket_may_bypass_go(const picket_file *file) {
-    return !picket_is_forked(NULL) && !file->state->needs_go && picket_is_current(file->state) &&
+    return !picket_is_inherited(file->vfs) && !file->state->needs_go &&
+           picket_is_current(file->state) &&
            (file->wal == NULL || !file->wal->state->is_unconfirmed);
 }
 

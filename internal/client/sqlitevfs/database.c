@@ -11,6 +11,12 @@ static const abi_io_methods methods;
 static LIST_HEAD(, picket_file) open_files;
 static pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
 
+// Is for a forked child, which has one thread.
+void picket_forget_open_files(void) {
+    LIST_INIT(&open_files);
+    pthread_mutex_init(&open_files_mutex, NULL);
+}
+
 // Compares addresses, which tell the connections to one database apart. The result may be NULL.
 picket_file *picket_find_database(const char *journal_name) {
     pthread_mutex_lock(&open_files_mutex);
@@ -66,7 +72,7 @@ static void set_exclusive(picket_file *file, bool is_exclusive) {
 
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
-    if (picket_is_forked(file->vfs)) { // A thread of the parent may have held the mutex.
+    if (picket_is_forked(file->vfs)) {
         return ABI_IOERR;
     }
     pthread_mutex_lock(&open_files_mutex);

@@ -15,10 +15,13 @@
 #pragma GCC visibility push(hidden)
 
 // One registration. A process can contain several copies of SQLite.
-typedef struct {
+typedef struct picket_vfs {
     abi_vfs base;
     abi_vfs *local; // The default VFS, for temporary files.
     abi_routines sqlite;
+    // Each forked child opens its files with a copy, which has its own fork_count. See fork.c.
+    unsigned fork_count;
+    struct picket_vfs *current;
 } picket_vfs;
 
 typedef struct picket_wal picket_wal;
@@ -110,6 +113,7 @@ typedef struct {
 } picket_journal;
 
 // call.c
+extern picket_request_queue *picket_current_queue;
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
 void picket_start_call(picket_request *request);
 void picket_finish_call(picket_request *request);
@@ -140,8 +144,13 @@ void picket_trim_queue(picket_file *file);
 void picket_mark_written(picket_file *file, int64_t start, int64_t end);
 bool picket_may_be_written(picket_file *file, int size, int64_t offset);
 
-// vfs.c
+// fork.c
+extern const char picket_fork_message[];
+bool picket_is_inherited(const picket_vfs *vfs);
 bool picket_is_forked(picket_vfs *vfs);
+picket_vfs *picket_get_current_vfs(picket_vfs *registered);
+
+// vfs.c
 void picket_log(picket_vfs *vfs, int code, const char *message);
 int picket_sync_nothing(abi_file *file, int flags);
 int picket_truncate_nothing(abi_file *file, abi_int64 size);
@@ -173,6 +182,7 @@ static inline bool picket_is_nonzero(const unsigned char *field) {
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
 bool picket_is_database(const abi_file *file);
 picket_file *picket_find_database(const char *journal_name);
+void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);
 void picket_publish_journal(abi_file *database, bool has_header);

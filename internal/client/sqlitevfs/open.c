@@ -43,7 +43,7 @@ static void set_role(pending_file *file, sqlite3 *connection) {
     if (main_name != NULL) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
-    if (picket_is_database(main_file)) {
+    if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs)) {
         file->request.main_handle = &((picket_file *)main_file)->state->handle;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.

@@ -5,9 +5,15 @@
 #include <stdbool.h>
 
 #include "abi.h"
+#include "call.h"
 
 // Makes every call into Go a hand-off to ServeHandoffs. It fails without a free file descriptor.
 bool picket_enable_handoff(void);
+
+// Starts a Go runtime in a forked child, and returns its queue or NULL. A Go host has no such
+// routine.
+typedef picket_request_queue *picket_restart_routine(void);
+extern picket_restart_routine *_Atomic picket_restart_runtime __attribute__((visibility("hidden")));
 
 // Registers the VFS "picket" with the SQLite that provides routines, unless it has one already.
 int picket_register_vfs(const abi_routines *routines);

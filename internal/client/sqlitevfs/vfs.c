@@ -1,5 +1,4 @@
 // The sqlite3_vfs object: registration, the namespace, and delegation to the default VFS.
-#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -10,32 +9,14 @@
 
 enum { MAX_PATH_SIZE = 1024, SECTOR_SIZE = 4096 };
 
-static const char fork_message[] = "the Go runtime does not survive fork: load libpicket after "
-                                   "forking, or exec in the child";
-static bool is_forked;
-
-static void mark_forked(void) { is_forked = true; }
-
-__attribute__((constructor)) static void register_fork_handler(void) {
-    pthread_atfork(NULL, NULL, mark_forked);
-}
-
 void picket_log(picket_vfs *vfs, int code, const char *message) {
     vfs->sqlite.log(code, "picket: %s", message);
-}
-
-// It logs the reason for true, unless vfs is NULL.
-bool picket_is_forked(picket_vfs *vfs) {
-    if (is_forked && vfs != NULL) {
-        picket_log(vfs, ABI_IOERR, fork_message);
-    }
-    return is_forked;
 }
 
 char *picket_copy_last_error(void) {
     char text[TEXT_CAPACITY];
     int code = CALL_GO(NULL, OP_COPY_LAST_ERROR, .output = text, .size = sizeof text);
-    return strdup(code == ABI_OK ? text : fork_message);
+    return strdup(code == ABI_OK ? text : picket_fork_message);
 }
 
 void picket_close_databases(void) { CALL_GO(NULL, OP_CLOSE_DATABASES); }
@@ -61,7 +42,7 @@ int picket_ignore_control(abi_file *file, int opcode, void *argument) { return A
 static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 
 static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags, int *out_flags) {
-    picket_vfs *vfs = (picket_vfs *)base;
+    picket_vfs *vfs = picket_get_current_vfs((picket_vfs *)base);
     file->pMethods = NULL;
     if (out_flags != NULL) {
         *out_flags = flags;
@@ -183,6 +164,8 @@ int picket_register_vfs(const abi_routines *routines) {
         picket_super_journal super_journal;
     });
     vfs->local = local;
+    vfs->fork_count = 0;
+    vfs->current = vfs;
     vfs->sqlite = *routines;
     vfs->base = (abi_vfs){
         .iVersion = 3,

@@ -66,14 +66,34 @@ def fork_after_load() -> None:
 
     def use_in_child() -> None:
         expect_error(lambda: insert_rows(connection, 1), sqlite3.SQLITE_IOERR)
-        expect_error(connect, sqlite3.SQLITE_IOERR)
         assert "fork" in load_extension().execute("SELECT picket_last_error()").fetchone()[0]
+        expect_error(lambda: connect(URI + "&lock_timeout=0"), sqlite3.SQLITE_BUSY)
+        reader = connect(URI + "&mode=ro")
+        assert reader.execute("SELECT count(*) FROM item").fetchone()[0] == 50
+        expect_error(lambda: insert_rows(connection, 1), sqlite3.SQLITE_IOERR)
         connection.close()
 
     run_in_child(use_in_child)
     insert_rows(connection, 50)
     epoch = status[status.index('"epoch"'):].split(",")[0]
     assert epoch in connection.execute("PRAGMA picket_status").fetchone()[0]
+
+
+def fork_repeatedly() -> None:
+    def write_and_fork(depth: int) -> None:
+        connection = connect()
+        insert_rows(connection, 25)
+        if depth > 0:
+            connection.close()
+            run_in_child(lambda: start_child(depth - 1))
+
+    def start_child(depth: int) -> None:
+        if depth < 2:
+            os.closerange(3, 1024)  # As a daemon does.
+        write_and_fork(depth)
+
+    load_extension()
+    write_and_fork(3)
 
 
 def load_after_fork() -> None:

@@ -1,0 +1,83 @@
+// Gives a forked child a Go runtime; see journal/fork.md.
+//
+// The child has none of the runtime's threads, and a runtime cannot start twice. So the child loads
+// a copy of this library, and the glue hands its calls to the runtime of that copy.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <link.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/param.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "register.h"
+#include "runtime.h"
+
+// The descriptor outlasts an upgrade of the file, and the path a host that closes all descriptors.
+static struct {
+    char *path;
+    int descriptor;
+    struct stat status;
+    off_t loaded_size; // Without the debug information.
+} library;
+
+// Is called in a copy. It returns NULL after a failure.
+picket_request_queue *picket_start_copy(void) {
+    return picket_start_runtime() == NULL ? &picket_requests : NULL;
+}
+
+static bool copy_library(int source, int destination) {
+    struct stat status;
+    bool is_same = fstat(source, &status) == 0 && status.st_dev == library.status.st_dev &&
+                   status.st_ino == library.status.st_ino;
+    off_t offset = 0;
+    while (is_same && sendfile(destination, source, &offset, library.loaded_size - offset) > 0) {
+    }
+    return offset == library.loaded_size;
+}
+
+static void *load_copy(int descriptor) {
+    // dlopen would answer a name that an ancestor has used with that ancestor's copy.
+    static int slash_count;
+    static const char slashes[] = "////////////////";
+    if (++slash_count >= (int)sizeof slashes) {
+        return NULL;
+    }
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd%.*s%d", slash_count, slashes, descriptor);
+    return dlopen(path, RTLD_NOW | RTLD_LOCAL);
+}
+
+static picket_request_queue *restart_runtime(void) {
+    int descriptor = memfd_create("libpicket.so", MFD_CLOEXEC);
+    bool is_copied = copy_library(library.descriptor, descriptor);
+    if (!is_copied) {
+        int source = open(library.path, O_RDONLY | O_CLOEXEC);
+        is_copied = lseek(descriptor, 0, SEEK_SET) == 0 && copy_library(source, descriptor);
+        close(source);
+    }
+    void *copy = is_copied ? load_copy(descriptor) : NULL;
+    close(descriptor);
+    return copy == NULL ? NULL : ((picket_restart_routine *)dlsym(copy, "picket_start_copy"))();
+}
+
+void picket_prepare_for_fork(void) {
+    Dl_info location;
+    if (dladdr(&library, &location) == 0 ||
+        (library.path = realpath(location.dli_fname, NULL)) == NULL ||
+        stat(library.path, &library.status) != 0) {
+        return;
+    }
+    library.descriptor = open(library.path, O_RDONLY | O_CLOEXEC);
+    const ElfW(Ehdr) *header = location.dli_fbase;
+    const ElfW(Phdr) *segments = (const void *)((const char *)header + header->e_phoff);
+    for (int index = 0; index < header->e_phnum; index++) {
+        off_t end = segments[index].p_offset + segments[index].p_filesz;
+        library.loaded_size = MAX(library.loaded_size, end);
+    }
+    picket_restart_runtime = restart_runtime;
+}
