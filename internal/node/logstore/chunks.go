@@ -16,6 +16,8 @@ type indexedChunk struct {
 	location wal.Location
 	// sequence is that of the chunk log.
 	sequence wal.Sequence
+	// isLost says that the payload is corrupt. The entry stays live, since a catch-up must not conclude that the chunk was never committed.
+	isLost bool
 }
 
 // PutChunk stores a chunk and blocks until it is durable. It ignores a chunk that the checkpoint has passed.
@@ -56,8 +58,7 @@ func (d *Database) admitChunk(id wire.ChunkID, chunk *indexedChunk) (stateSequen
 	if err := d.ensureStoredLocked(); err != nil {
 		return 0, 0, false, err
 	}
-	_, isStored := d.chunks[id]
-	isNeeded = !isStored && id.LSN > d.checkpoint.LSN
+	isNeeded = !d.hasIntactChunkLocked(id) && id.LSN > d.checkpoint.LSN
 	if isNeeded && chunk != nil {
 		d.setChunkLocked(id, *chunk, d.store.chunkLog.FreeAndErase)
 	}
@@ -71,7 +72,11 @@ func (d *Database) setChunkLocked(id wire.ChunkID, chunk indexedChunk, free free
 		d.chunks = make(map[wire.ChunkID]indexedChunk)
 	}
 	d.chunks[id] = chunk
-	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(corrupt wire.ChunkID) bool { return corrupt == id })
+}
+
+func (d *Database) hasIntactChunkLocked(id wire.ChunkID) bool {
+	chunk, isStored := d.chunks[id]
+	return isStored && !chunk.isLost
 }
 
 // ReadChunk returns a chunk. The error wraps wire.StatusNotFound, or
@@ -92,16 +97,15 @@ func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error)
 	for {
 		d.mutex.Lock()
 		chunk, isStored := d.chunks[id]
-		isCorrupt := slices.Contains(d.corruptChunks, id)
 		d.mutex.Unlock()
-		if isCorrupt {
-			return nil, wal.Location{}, wire.StatusCorrupt
+		if chunk.isLost {
+			return nil, chunk.location, wire.StatusCorrupt
 		} else if !isStored {
 			return nil, wal.Location{}, wire.StatusNotFound
 		}
 		data, err := d.store.chunkLog.Read(chunk.location)
 		if errors.Is(err, wal.ErrCorrupt) {
-			d.removeCorruptChunk(id, chunk.location, err)
+			d.markCorruptChunk(id, chunk.location, err)
 		}
 		if !errors.Is(err, wal.ErrReleased) {
 			return data, chunk.location, walwire.WrapError(err)
@@ -109,13 +113,12 @@ func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error)
 	}
 }
 
-func (d *Database) removeCorruptChunk(id wire.ChunkID, location wal.Location, cause error) {
+func (d *Database) markCorruptChunk(id wire.ChunkID, location wal.Location, cause error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.chunks[id].location == location {
-		delete(d.chunks, id)
-		d.corruptChunks = append(d.corruptChunks, id)
-		d.store.chunkLog.FreeAndErase(location)
+	if chunk := d.chunks[id]; chunk.location == location && !chunk.isLost {
+		chunk.isLost = true
+		d.chunks[id] = chunk
 		d.store.corruptEntryCount.Add(1)
 		d.store.logger.Error("chunk is corrupt", "database", d.name, "lsn", id.LSN, "error", cause)
 	}
@@ -125,13 +128,11 @@ func (d *Database) removeCorruptChunk(id wire.ChunkID, location wal.Location, ca
 func (d *Database) ListCorruptChunks() []wire.ChunkID {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Clone(d.corruptChunks)
+	return slices.DeleteFunc(d.listChunksLocked(), d.hasIntactChunkLocked)
 }
 
 func (d *Database) listChunksLocked() []wire.ChunkID {
-	ids := slices.AppendSeq(slices.Clone(d.corruptChunks), maps.Keys(d.chunks))
-	slices.SortFunc(ids, compareChunkIDs)
-	return ids
+	return slices.SortedFunc(maps.Keys(d.chunks), compareChunkIDs)
 }
 
 func compareChunkIDs(a, b wire.ChunkID) int {
@@ -164,7 +165,6 @@ func (d *Database) trimChunksLocked(lastLSN uint64) *trimmedChunks {
 			delete(d.chunks, id)
 		}
 	}
-	d.corruptChunks = slices.DeleteFunc(d.corruptChunks, func(id wire.ChunkID) bool { return id.LSN <= lastLSN })
 	if len(d.chunks) == 0 {
 		d.chunks = nil
 	}

@@ -157,9 +157,13 @@ func (d *Database) listChunksInSegments(lastSegment uint64) []wire.ChunkID {
 
 func (d *Database) copyChunk(id wire.ChunkID) error {
 	data, oldLocation, err := d.readChunkEntry(id)
-	if errors.Is(err, wire.StatusNotFound) || errors.Is(err, wire.StatusCorrupt) {
+	isLost := errors.Is(err, wire.StatusCorrupt)
+	switch {
+	case isLost:
+		data = codec.AppendValue(nil, &entry{kind: kindLostChunk, group: d.group, name: d.name, databaseID: d.id, chunkID: id})
+	case errors.Is(err, wire.StatusNotFound):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	log := d.store.chunkLog
@@ -170,7 +174,7 @@ func (d *Database) copyChunk(id wire.ChunkID) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.chunks[id].location == oldLocation {
-		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence}, log.FreeAndErase)
+		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence, isLost: isLost}, log.FreeAndErase)
 	} else {
 		log.FreeAndErase(location)
 	}

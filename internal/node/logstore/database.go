@@ -28,8 +28,6 @@ type Database struct {
 	// records are above the checkpoint, in LSN order.
 	records []indexedRecord
 	chunks  map[wire.ChunkID]indexedChunk
-	// corruptChunks are no longer in chunks. They stay listed, since a catch-up must not conclude that they were never committed.
-	corruptChunks []wire.ChunkID
 	// chunkPins has, by LSN, the timer that ends each pin.
 	chunkPins map[uint64]*time.Timer
 	sequence  wal.Sequence
@@ -67,7 +65,7 @@ func (d *Database) HasData() bool {
 	return d.hasDataLocked()
 }
 
-func (d *Database) hasDataLocked() bool { return len(d.records)+len(d.chunks)+len(d.corruptChunks) > 0 }
+func (d *Database) hasDataLocked() bool { return len(d.records)+len(d.chunks) > 0 }
 
 // GetSequence returns the sequence of the latest mutation.
 func (d *Database) GetSequence() wal.Sequence {
@@ -101,7 +99,7 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 		// A node that has left the log's group would not learn of a later deletion.
 		d.store.commitLog.EraseDeadEntries()
 	}
-	if err == nil && len(d.chunks)+len(d.corruptChunks) > 0 {
+	if err == nil && len(d.chunks) > 0 {
 		d.store.commitLog.AddWaiter(sequence, d.trimChunksLocked(checkpoint.LSN))
 	}
 	return sequence, err

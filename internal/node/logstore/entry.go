@@ -30,12 +30,14 @@ const (
 	kindDropGroup
 	// kindResetCatchUps cancels all earlier entries of kindCatchUp.
 	kindResetCatchUps
-	// kindChunk is the only kind in the chunk log.
+	// kindChunk and kindLostChunk are the only kinds in the chunk log.
 	kindChunk
 	// kindDropDatabase cancels all earlier entries of a name in a group.
 	kindDropDatabase
 	// kindFloors holds the floors of a group. The last one wins.
 	kindFloors
+	// kindLostChunk is a kindChunk whose payload compaction found corrupt.
+	kindLostChunk
 )
 
 type entry struct {
@@ -83,7 +85,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &e.floors.Epoch)
 		codec.CodeInteger(c, &e.floors.Purged)
 	case kindDropGroup, kindResetCatchUps, kindDropDatabase:
-	case kindChunk:
+	case kindChunk, kindLostChunk:
 		codec.CodeInteger(c, &e.databaseID)
 		(*storedChunkID)(&e.chunkID).codeFields(c)
 		codec.CodeBytes(c, &e.chunk)

@@ -72,8 +72,14 @@ func readWholeLog(t testing.TB, database *Database, omitsPayloads bool) *wire.Lo
 	return page
 }
 
-// waitUntilIdle advances the simulated clock until compaction, shrinking and erasure have ended.
+// waitUntilIdle advances the simulated clock until compaction and shrinking have ended.
 func waitUntilIdle() {
+	time.Sleep(time.Minute)
+	synctest.Wait()
+}
+
+// waitForErasure advances the simulated clock until the logs have erased their dead entries, which also compacts them.
+func waitForErasure() {
 	time.Sleep(2 * time.Minute)
 	synctest.Wait()
 }

@@ -73,15 +73,17 @@ func (r *replayer) applyChunkEntry(location wal.Location, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if e.kind != kindChunk {
+	if e.kind != kindChunk && e.kind != kindLostChunk {
 		return fmt.Errorf("entry kind %d does not belong in the chunk log", e.kind)
 	}
 	r.store.lastDatabaseID = max(r.store.lastDatabaseID, e.databaseID)
 	database := r.store.GetDatabase(e.name, e.group)
 	if database == nil || database.id != e.databaseID || e.chunkID.LSN <= database.checkpoint.LSN {
 		r.addDeadLocation(location)
+	} else if e.kind == kindLostChunk && database.hasIntactChunkLocked(e.chunkID) {
+		r.addDeadLocation(location) // Compaction has raced with the replacement.
 	} else {
-		database.setChunkLocked(e.chunkID, indexedChunk{location: location}, r.addDeadLocation)
+		database.setChunkLocked(e.chunkID, indexedChunk{location: location, isLost: e.kind == kindLostChunk}, r.addDeadLocation)
 	}
 	return nil
 }

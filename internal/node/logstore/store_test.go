@@ -133,8 +133,9 @@ func TestOwnerlessDatabasePinsNoSpaceAndStaysReadable(t *testing.T) {
 		if usedBytes, limit := fileSystem.GetUsedBytes(), uint64(22*testSegmentSize); usedBytes > limit {
 			t.Errorf("%d bytes on disk, expected at most %d", usedBytes, limit)
 		}
+		waitUntilIdle() // The erasure ends within two minutes of the last trim.
 		expected := store.GetCounters()
-		waitUntilIdle()
+		waitForErasure()
 		if actual := store.GetCounters(); !slices.Equal(actual, expected) {
 			t.Errorf("counters of an idle store changed from %v to %v", expected, actual)
 		}

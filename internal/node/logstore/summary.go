@@ -25,8 +25,14 @@ func (d *Database) SummarizeLog(listsCopies bool) wire.LogSummary {
 		summary.LastLSN = d.records[len(d.records)-1].lsn
 	}
 	if listsCopies {
-		summary.Ranges, summary.CorruptChunks = listIntactRanges(d.records), slices.Clone(d.corruptChunks)
-		summary.IntactChunks = slices.SortedFunc(maps.Keys(d.chunks), compareChunkIDs)
+		summary.Ranges = listIntactRanges(d.records)
+		for _, id := range d.listChunksLocked() {
+			if d.chunks[id].isLost {
+				summary.CorruptChunks = append(summary.CorruptChunks, id)
+			} else {
+				summary.IntactChunks = append(summary.IntactChunks, id)
+			}
+		}
 	}
 	return summary
 }
