@@ -10,7 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// An entry has a manifest, and the later version, only if its shard has run files or has taken part in a fork.
+// An entry has a manifest, and the later version, only if its shard has run files, has taken part in a fork, or is being replaced.
 const (
 	entryFormatVersion         = 1
 	manifestEntryFormatVersion = 2
@@ -35,6 +35,8 @@ type header struct {
 	// FileID is part of the name of the shard file, unless it is 0.
 	FileID uint64
 	Image  *image
+	// Replacement applies to one entry. It is zero in a published header.
+	Replacement replacementStep
 }
 
 // entry is the only type of log entry. Each one repeats the whole header, so
@@ -51,7 +53,7 @@ type entry struct {
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
-	if !e.RunFiles.isEmpty() || e.FileID != 0 {
+	if !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0 {
 		formatVersion = manifestEntryFormatVersion
 	}
 	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion && formatVersion != manifestEntryFormatVersion {
@@ -73,6 +75,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		e.RunFiles.CodeFields(c)
 		codec.CodeInteger(c, &e.FileID)
 		codeImageReference(c, &e.Image)
+		codec.CodeInteger(c, &e.Replacement)
 	}
 	codec.CodeInteger(c, &e.Stamp)
 	codec.CodeBytes(c, &e.Deltas)
@@ -88,6 +91,9 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	}
 	if record.FoldedSerial == record.Serial {
 		record.FoldedVersion = record.AppliedLSN
+	}
+	if shard.endsReplacement(&record.header) {
+		record.Replacement = replacementFolded
 	}
 	const maxFieldsSize = 352
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)

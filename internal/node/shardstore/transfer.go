@@ -88,13 +88,13 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 			}
 		}
 	}
+	if page.IsLastPage && t.request.Since > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
+		next.Replacement = replacementWritten
+	}
 	if added != nil || next != shard.header {
 		if err := s.applyRun(shard, next, added, t.source.BlockCount); err != nil {
 			return err
 		}
-	}
-	if page.IsLastPage && t.request.Since > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
-		s.noteReplacement(shard)
 	}
 	shard.stream, t.request.FirstBlock = stream{transfer: t}, page.NextBlock
 	return nil

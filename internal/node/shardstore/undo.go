@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -17,6 +18,8 @@ const (
 	defaultSavedBlockCount = 1 << 20
 	// maxSavedBlockCountPerPart bounds the delay of a part that shrinks a pinned shard.
 	maxSavedBlockCountPerPart = 1 << 16
+	// undoErasureDelay lets a busy store overwrite most released pages by itself.
+	undoErasureDelay = 20 * time.Second
 )
 
 // undoFile holds the blocks that only pins need, one in each page. The file has no name,
@@ -24,8 +27,12 @@ const (
 type undoFile struct {
 	file      disk.File
 	pageCount int64
-	freePages []int64
-	// referenceCount is the sum over all saved blocks.
+	// freePages is a stack. The first erasedCount of them have no content.
+	freePages   []int64
+	erasedCount int
+	// erasureTimer is nil unless a call of eraseFreePages is due or running.
+	erasureTimer *time.Timer
+	// referenceCount is the sum over all saved blocks, plus one during eraseFreePages.
 	referenceCount int
 	// creationCount makes the temporary names unique.
 	creationCount uint64
@@ -44,6 +51,7 @@ func (u *undoFile) allocateBlock(checksum uint64) *savedBlock {
 	saved := &savedBlock{page: u.pageCount, checksum: checksum}
 	if count := len(u.freePages); count > 0 {
 		saved.page, u.freePages = u.freePages[count-1], u.freePages[:count-1]
+		u.erasedCount = min(u.erasedCount, count-1)
 	} else {
 		u.pageCount++
 	}
@@ -63,16 +71,60 @@ func (u *undoFile) releaseBlock(saved *savedBlock) {
 	}
 }
 
+// closeUnusedUndoFile follows each release. If the file stays open, it schedules the erasure of the released pages.
 func (s *Store) closeUnusedUndoFile() {
 	var unused disk.File
 	s.pins.mutex.Lock()
 	if u := &s.pins.undo; u.referenceCount == 0 {
+		if u.erasureTimer != nil {
+			u.erasureTimer.Stop()
+		}
 		unused, *u = u.file, undoFile{creationCount: u.creationCount}
+	} else if u.erasureTimer == nil && u.erasedCount < len(u.freePages) {
+		u.erasureTimer = time.AfterFunc(undoErasureDelay, s.eraseFreePages)
 	}
 	s.pins.mutex.Unlock()
 	if unused != nil {
 		_ = unused.Close() // Its content is obsolete.
 	}
+}
+
+// eraseFreePages removes the content of the released pages, which may be that of a deleted database. No block is saved in them meanwhile.
+func (s *Store) eraseFreePages() {
+	u := &s.pins.undo
+	s.pins.mutex.Lock()
+	file, pages := u.file, slices.Clone(u.freePages[u.erasedCount:])
+	u.freePages = u.freePages[:u.erasedCount]
+	u.referenceCount++
+	s.pins.mutex.Unlock()
+	var err error
+	if slices.Sort(pages); file != nil {
+		err = erasePages(file, pages)
+	}
+	defer s.closeUnusedUndoFile()
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	u.referenceCount--
+	if u.freePages, u.erasureTimer = slices.Insert(u.freePages, u.erasedCount, pages...), nil; err == nil {
+		u.erasedCount += len(pages)
+	}
+}
+
+// erasePages zeroes pages, which are ascending.
+func erasePages(file disk.File, pages []int64) (err error) {
+	for len(pages) > 0 && err == nil {
+		count := 1
+		for count < len(pages) && pages[count] == pages[0]+int64(count) {
+			count++
+		}
+		if file.PunchHole(pages[0]*blockSize, int64(count)*blockSize) != nil {
+			// Not every file system has holes.
+			count = min(count, windowSize)
+			_, err = file.WriteAt(disk.AllocateAligned(count*blockSize), pages[0]*blockSize)
+		}
+		pages = pages[count:]
+	}
+	return err
 }
 
 // openUndoFile creates the file on first use. The caller holds a reference to a saved block, which keeps the file open.
@@ -170,7 +222,7 @@ func (s *Store) saveBlock(shard *shard, index slot, checksum uint64, content []b
 		}
 	}
 	t.undo.releaseBlock(saved)
-	for t.undo.referenceCount > s.options.SavedBlockCount {
+	for t.undo.referenceCount > s.options.SavedBlockCount && len(t.versions) > 0 {
 		t.evictLargestVersionLocked()
 	}
 	return err

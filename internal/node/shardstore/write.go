@@ -66,13 +66,14 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if part.IsLast {
 		next.AppliedLSN, next.BlockCount = part.Target, part.BlockCount
 	}
+	if part.IsLast && part.Base == 0 && hadContent {
+		next.Replacement = replacementWritten
+	}
 	if err := s.applyRun(shard, next, added, part.BlockCount); err != nil {
 		return err
 	}
 	if !part.IsLast {
 		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: part.Index + 1, lastPartTime: time.Now()}
-	} else if part.Base == 0 && hadContent {
-		s.noteReplacement(shard)
 	}
 	return nil
 }
