@@ -32,10 +32,14 @@ type obsoleteShards struct {
 	verdicts map[shardstore.Key]verdict
 }
 
-// verdict says that the states of a shard are obsolete up to rank.
+// verdict says that the states of a shard are obsolete up to epoch and version. A live database's versions can be below its earlier epochs.
 type verdict struct {
-	rank   uint64
-	expiry time.Time
+	epoch, version uint64
+	expiry         time.Time
+}
+
+func (v verdict) coversState(state *wire.ShardState) bool {
+	return !v.expiry.IsZero() && state.Epoch <= v.epoch && state.MaxWrittenLSN <= v.version
 }
 
 func getShardRank(state *wire.ShardState) uint64 { return max(state.Epoch, state.MaxWrittenLSN) }
@@ -78,14 +82,18 @@ func (o *obsoleteShards) addVerdict(state *wire.ShardState) {
 		o.verdicts = make(map[shardstore.Key]verdict)
 	}
 	key := shardstore.GetKey(state)
-	o.verdicts[key] = verdict{max(o.verdicts[key].rank, getShardRank(state)), time.Now().Add(verdictLifetime)}
+	o.verdicts[key] = verdict{max(o.verdicts[key].epoch, state.Epoch), max(o.verdicts[key].version, state.MaxWrittenLSN), time.Now().Add(verdictLifetime)}
 }
 
-// getObsoleteRank returns the rank up to which the shard is known to be obsolete, or 0.
-func (o *obsoleteShards) getObsoleteRank(key shardstore.Key) uint64 {
+// getVerdict returns the zero value unless the shard is known to be obsolete.
+func (o *obsoleteShards) getVerdict(key shardstore.Key) verdict {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.verdicts[key].rank
+	return o.verdicts[key]
+}
+
+func (o *obsoleteShards) getObsoleteVersion(key shardstore.Key) uint64 {
+	return o.getVerdict(key).version
 }
 
 // noteSuspects selects the empty shards of own, and the shards and hints that a replica lacks.
@@ -95,10 +103,10 @@ func (r *Repairer) noteSuspects(inventory *groupInventory, own []wire.ShardState
 	for index := range inventory.listings {
 		answer := &inventory.listings[index]
 		answer.shards = slices.DeleteFunc(answer.shards, func(state wire.ShardState) bool {
-			return r.obsolete.getObsoleteRank(shardstore.GetKey(&state)) >= max(getShardRank(&state), 1)
+			return r.obsolete.getVerdict(shardstore.GetKey(&state)).coversState(&state)
 		})
 		answer.hints = slices.DeleteFunc(answer.hints, func(hint wire.HintRange) bool {
-			return r.obsolete.getObsoleteRank(shardstore.Key{Name: hint.Name, Shard: hint.Shard}) >= hint.Target
+			return r.obsolete.getObsoleteVersion(shardstore.Key{Name: hint.Name, Shard: hint.Shard}) >= hint.Target
 		})
 		if !isHolder(inventory.group, answer.node.ID) {
 			continue
@@ -131,7 +139,7 @@ func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 				if !r.confirmObsolete(ctx, suspects[key]) {
 					return nil
 				}
-				r.options.Hints.DropHints(r.options.GetMap().Layout.GetShardGroup(key.Name, key.Shard), r.obsolete.getObsoleteRank)
+				r.options.Hints.DropHints(r.options.GetMap().Layout.GetShardGroup(key.Name, key.Shard), r.obsolete.getObsoleteVersion)
 				return r.store.DropObsoleteShard(suspects[key])
 			})
 		}
