@@ -73,8 +73,8 @@ func (c *client) closeSessions() {
 	}
 }
 
-// runOperation checks that operation takes bounded time, and fails only in the ways that P4 allows.
-func (c *client) runOperation(description string, extraTime time.Duration, operation func() error) error {
+// runOperation checks that operation takes bounded time, and fails only in the ways that P4 allows, or with one of extraErrors.
+func (c *client) runOperation(description string, extraTime time.Duration, operation func() error, extraErrors ...error) error {
 	start, pausedTime := time.Now(), c.pausedTime.Load()
 	err := operation()
 	if elapsed := time.Since(start) - time.Duration(c.pausedTime.Load()-pausedTime); elapsed > operationTimeout+extraTime {
@@ -84,7 +84,7 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 		return nil
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
-	isAllowed := slices.ContainsFunc([]error{quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, quorum.ErrPinLost, wire.StatusShardAhead},
+	isAllowed := slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {

@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	transientDatabaseCount = 2
-	skipsName              = "checkpoints that skip LSNs"
+	// The seeds from purgeSeedOffset on have purges. Their short lease and frequent repairs would hide
+	// other faults, so they are additional: there is one for every seedsPerPurgeSeed others.
+	purgeSeedOffset, seedsPerPurgeSeed = 1_000_000_000, 5
+	transientDatabaseCount             = 2
+	skipsName                          = "checkpoints that skip LSNs"
 )
 
 // addPurges makes a purge take a few seconds, so that faults and new databases meet each of its steps.

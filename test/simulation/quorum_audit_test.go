@@ -64,7 +64,7 @@ func (c *cluster) fetchLogInventory(name string, record committedRecord) logInve
 		route.Reading = readings[node]
 		return &wire.ReadLog{Route: route, FirstLSN: record.lsn, LastLSN: record.lsn, OmitsPayloads: true}
 	})
-	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn || c.observer.getDeletedLSN(name) >= record.lsn {
+	if record.group != placement.HomeGroup && c.observer.getStoredCheckpointLSN(name) >= record.lsn {
 		// The members may have forgotten the log.
 		return logInventory{group: group, isCheckpointed: true}
 	}
@@ -74,7 +74,7 @@ func (c *cluster) fetchLogInventory(name string, record committedRecord) logInve
 	missingCounts := make([]int, len(record.chunks)+1)
 	for _, response := range collector.Successes {
 		page := response.Reply.Body.(*wire.LogPage)
-		if page.Checkpoint.LSN >= record.lsn {
+		if page.Checkpoint.LSN >= record.lsn || page.Checkpoint.LSN == 0 && c.mayHavePurged(response.Node, name, record.lsn) {
 			inventory.isCheckpointed = true
 			continue
 		}
@@ -87,6 +87,18 @@ func (c *cluster) fetchLogInventory(name string, record committedRecord) logInve
 	inventory.missingCount = slices.Max(missingCounts)
 	inventory.holderCount = len(collector.Successes) - inventory.missingCount
 	return inventory
+}
+
+// mayHavePurged reports whether both a deletion and the purged floor of the home member cover lsn. A member that no longer answers may have.
+func (c *cluster) mayHavePurged(member placement.NodeID, name string, lsn uint64) bool {
+	if c.observer.getDeletedLSN(name) < lsn {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, quorumAuditTimeout)
+	defer cancel()
+	request := &wire.ListLocks{Group: c.Layout.GetLockGroup(name)}
+	list, err := transport.Fetch[*wire.LockList](ctx, c.auditor, c.getNode(member).getEndpoint(), transport.ClassControl, request)
+	return err != nil || list.Floors.Purged >= lsn
 }
 
 // auditQuorums checks until ctx ends that no majority of voters lacks the last

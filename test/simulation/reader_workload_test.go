@@ -48,7 +48,7 @@ func (f *follower) runStart(verb string, start func() error) error {
 			return cmp.Or(f.observeContent(nil), err)
 		}
 		return err
-	})
+	}, quorum.ErrPinLost)
 }
 
 // readContent calls pause after the first block.
@@ -61,7 +61,7 @@ func (f *follower) readContent(pause func()) (content []byte, err error) {
 				err = f.observeContent(content)
 			}
 			return err
-		})
+		}, quorum.ErrPinLost)
 	}
 	firstSize := min(blockSize, len(content))
 	if err := readPart(0, firstSize); err != nil {

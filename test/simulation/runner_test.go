@@ -152,14 +152,26 @@ func (s *summary) addResults(results []seedResult, err error) bool {
 	return s.failureCount < maxFailureCount
 }
 
+type seedBatch struct{ start, end uint64 }
+
+func splitSeeds(first, count, batchSize uint64) (batches []seedBatch) {
+	for start := first; start < first+count; start += batchSize {
+		batches = append(batches, seedBatch{start, min(start+batchSize, first+count)})
+	}
+	return batches
+}
+
 func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	start, total := time.Now(), &summary{counts: map[string]uint64{}}
 	batchSize := min(maxBatchSize, 1+count/uint64(4**workerCountFlag))
 	var batches errgroup.Group
 	batches.SetLimit(*workerCountFlag)
-	for batchStart := first; batchStart < first+count && total.addResults(nil, nil); batchStart += batchSize {
+	for _, batch := range slices.Concat(splitSeeds(first, count, batchSize), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed, batchSize)) {
+		if !total.addResults(nil, nil) {
+			break
+		}
 		batches.Go(func() error {
-			for seed, end := batchStart, min(batchStart+batchSize, first+count); seed < end; seed++ {
+			for seed, end := batch.start, batch.end; seed < end; seed++ {
 				results, output, err := worker.runSeeds(t.Context(), seed, end-seed)
 				if seed += uint64(len(results)); err != nil {
 					t.Errorf("seed %d failed: %v\n%.4000s\nreplay: go test ./test/simulation %s -run TestSeeds -v -seed %d",

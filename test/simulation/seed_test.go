@@ -65,14 +65,14 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 	if seed%4 == 3 {
 		createSettings = drawRunFileSettings
 	}
-	if seed%5 == 4 {
+	if seed >= purgeSeedOffset {
 		createSettings = addPurges(createSettings)
 	}
 	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
 		c.HasReaders = seed%7 >= 5
-		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2 || seed%25 == 4)
+		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2)
 		c.requireSuccess("commit before the faults", c.waitUntil(func() error {
 			if count := c.commitCount.Load(); count < warmUpCommitCount {
 				return fmt.Errorf("%d commits, expected %d", count, warmUpCommitCount)

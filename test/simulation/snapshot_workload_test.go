@@ -90,7 +90,11 @@ func (d *database) noteOutcome(commit history.Commit) {
 func (c *client) getCatalog() *catalog.Catalog { return catalog.New(c.quorumClient, c.manager) }
 
 func (c *client) runCommand(verb string, d *derived, command func(*catalog.Catalog) error) error {
-	err := c.runOperation(fmt.Sprint(verb, " ", d.Reference), cloneTimeout, func() error { return command(c.getCatalog()) })
+	var cloneErrors []error
+	if verb == "create" || verb == "restore" {
+		cloneErrors = []error{quorum.ErrPinLost}
+	}
+	err := c.runOperation(fmt.Sprint(verb, " ", d.Reference), cloneTimeout, func() error { return command(c.getCatalog()) }, cloneErrors...)
 	if err == nil {
 		c.cluster.addCount("commands: "+verb, 1)
 	}
