@@ -21,6 +21,8 @@ type command struct {
 	responder transport.Responder
 	result    wire.Message
 	err       error
+	// processes are those of the sender of a heartbeat.
+	processes observedProcesses
 }
 
 func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
@@ -82,13 +84,13 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
-			if isNewProcess := c.applyHeartbeat(editor, request); c.recordOldDisk(editor, request) || isNewProcess {
+			if isNewProcess := c.applyHeartbeat(editor, request, command.processes); c.recordOldDisk(editor, request) || isNewProcess {
 				bootedNodes[request.Report.Node] = true
 			}
 		case *wire.DrainNode:
 			command.err = drainNode(editor, request)
 		case *wire.AcceptOldDisks:
-			command.err = c.acceptOldDisks(editor, request, bootedNodes)
+			command.err = c.acceptOldDisks(editor, request)
 		case *wire.AbandonDisks:
 			command.result = c.abandonDisks(editor, request)
 		}
@@ -110,7 +112,7 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 }
 
 // applyHeartbeat adds or updates the node's row, and reports whether it registers a new process.
-func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat) bool {
+func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat, processes observedProcesses) bool {
 	row := placement.Node{
 		ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, HostLabel: heartbeat.HostLabel, State: placement.NodeLost,
 	}
@@ -123,7 +125,10 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 	}
 	isNewProcess := !row.IsInitialized || row.BootID != heartbeat.Report.BootID
 	if isNewProcess {
-		row.BootVersion, row.PreviousBootVersion = c.base.Version+1, row.BootVersion
+		if row.Predecessor = (placement.Registration{}); processes.confirmsLatestProcess(&row) {
+			row.Predecessor = placement.Registration{BootID: row.BootID, BootVersion: row.BootVersion}
+		}
+		row.BootVersion = c.base.Version + 1
 	}
 	editor.SetNode(registerNode(row, heartbeat))
 	return isNewProcess

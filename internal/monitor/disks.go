@@ -120,8 +120,8 @@ func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbe
 	return true
 }
 
-// acceptOldDisks executes request, and adds the nodes whose groups need a new generation to changedNodes.
-func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOldDisks, changedNodes map[placement.NodeID]bool) error {
+// acceptOldDisks executes request, which gives the groups of its nodes a new generation.
+func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOldDisks) error {
 	for _, id := range request.Nodes {
 		if row := editor.GetMap().GetNode(id); row == nil || row.OldDisk.Version == 0 {
 			return fmt.Errorf("%w: %s has not reported an old disk; start it first, and see `picket status`", wire.StatusInvalid, id.GetName())
@@ -132,8 +132,14 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 	}
 	for _, id := range request.Nodes {
 		row := *editor.GetMap().GetNode(id)
-		row.OldDisk.AcceptedVersion, row.HasLostCommits, changedNodes[id] = c.base.Version+1, true, true
+		row.OldDisk.AcceptedVersion = c.base.Version + 1
 		editor.SetNode(row)
+	}
+	for _, row := range editor.GetMap().Groups {
+		if group := *row; slices.ContainsFunc(group.Members, func(member placement.Member) bool { return slices.Contains(request.Nodes, member.Node) }) {
+			group.HasLostCommits = true
+			editor.SetGroup(group)
+		}
 	}
 	c.logger.Warn("an operator accepted old disks; commits may be lost", "nodes", placement.JoinNodeNames(request.Nodes))
 	return nil

@@ -73,6 +73,9 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 	if _, isReport := command.request.(*wire.GetMonitorReport); isReport {
 		return new(m.getReportLocked()), nil
 	}
+	if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat {
+		command.processes = m.processes.addProcess(&heartbeat.Report)
+	}
 	if leader == nil {
 		return nil, wire.StatusNotLeader
 	}

@@ -46,7 +46,8 @@ type Monitor struct {
 
 	mutex sync.Mutex
 	// leader is nil unless this monitor leads.
-	leader *leader
+	leader    *leader
+	processes processTable
 }
 
 // New returns a Monitor that does not lead yet.
@@ -56,7 +57,7 @@ func New(options Options) *Monitor {
 	timeouts.Down = cmp.Or(timeouts.Down, servertiming.DefaultDownTimeout)
 	timeouts.Lost = max(timeouts.Down, cmp.Or(timeouts.Lost, servertiming.DefaultLostTimeout))
 	timeouts.Promote = min(timeouts.Lost, max(timeouts.Down, cmp.Or(timeouts.Promote, servertiming.DefaultPromoteTimeout)))
-	return &Monitor{options: options, wake: make(chan struct{}, 1)}
+	return &Monitor{options: options, wake: make(chan struct{}, 1), processes: processTable{}}
 }
 
 // Run leads the cluster whenever the store elects this monitor, until ctx ends.

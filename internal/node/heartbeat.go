@@ -24,6 +24,7 @@ func (n *Node) runHeartbeats() {
 	var cause error
 	updates := make(chan *wire.MapUpdate, maxQueuedUpdateCount)
 	trigger := newFlushTrigger(n.heartbeatRequest)
+	var followerTime time.Time
 	for n.handleMonitorUpdates(updates) {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
@@ -37,7 +38,10 @@ func (n *Node) runHeartbeats() {
 			return
 		}
 		if err == nil {
-			failureCount, silentIndex = 0, -1
+			if failureCount, silentIndex = 0, -1; n.isRegistered.Load() && time.Since(followerTime) >= servertiming.FollowerHeartbeatInterval {
+				followerTime = time.Now()
+				n.notifyFollowers(monitorIndex, request, updates)
+			}
 		} else if !errors.Is(err, wire.StatusOverloaded) {
 			if failureCount == 0 && errors.Is(err, context.DeadlineExceeded) {
 				silentIndex = monitorIndex
@@ -62,6 +66,15 @@ func (n *Node) runHeartbeats() {
 		}
 		if clock.Sleep(n.ctx, time.Until(earliestTime)) != nil {
 			return
+		}
+	}
+}
+
+// notifyFollowers lets any later leader name this process as placement.Node.Predecessor.
+func (n *Node) notifyFollowers(leaderIndex int, request *wire.Heartbeat, updates chan *wire.MapUpdate) {
+	for index, monitor := range n.options.Monitors {
+		if index != leaderIndex {
+			n.sendHeartbeat(monitor, request, updates)
 		}
 	}
 }

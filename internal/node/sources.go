@@ -36,7 +36,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	switch requiredCount := quorum.CountRequiredSources(answers); {
 	case len(selected) >= requiredCount:
 		sources = slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool { return !slices.Contains(selected, response.Node) })
-	case quorum.CanResume(answers) && !slices.ContainsFunc(collector.Successes, n.hasLaterMap):
+	case quorum.CanResume(answers):
 		sources, isResuming = collector.Successes, true
 	default:
 		awaited = slices.DeleteFunc(candidates, func(node placement.NodeID) bool { return answers[node].HasCopy() })
@@ -47,11 +47,6 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	defer g.mutex.Unlock()
 	g.awaitedNodes = awaited
 	return sources, isResuming, err
-}
-
-// hasLaterMap reports whether the sender of response may know a process of this node that restored monitors have forgotten.
-func (n *Node) hasLaterMap(response fanout.Response) bool {
-	return response.Reply.MapVersion > n.clusterMap.Load().Version
 }
 
 func classifyResponses(collector *fanout.Collector) catchup.Answers {

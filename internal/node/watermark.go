@@ -30,14 +30,15 @@ const (
 // process and that no restore of the disk changes. Its layout is covered by watermarkFormatVersion.
 type WatermarkMemory struct {
 	// bootVersion is 0 while the other fields are invalid.
-	bootVersion, firstVersion atomic.Uint64
-	commitLog, chunkLog       wal.PositionMirror
+	bootVersion, bootID, firstVersion atomic.Uint64
+	commitLog, chunkLog               wal.PositionMirror
 }
 
 // Clone returns a copy that later flushes do not change.
 func (m *WatermarkMemory) Clone() *WatermarkMemory {
 	clone := new(WatermarkMemory)
 	clone.bootVersion.Store(m.bootVersion.Load())
+	clone.bootID.Store(m.bootID.Load())
 	clone.firstVersion.Store(m.firstVersion.Load())
 	clone.commitLog.SetPosition(m.commitLog.GetPosition())
 	clone.chunkLog.SetPosition(m.chunkLog.GetPosition())
@@ -46,7 +47,7 @@ func (m *WatermarkMemory) Clone() *WatermarkMemory {
 
 func (m *WatermarkMemory) getWatermark() catchup.Watermark {
 	return catchup.Watermark{
-		BootVersion: m.bootVersion.Load(), FirstVersion: m.firstVersion.Load(),
+		Registration: placement.Registration{BootID: m.bootID.Load(), BootVersion: m.bootVersion.Load()}, FirstVersion: m.firstVersion.Load(),
 		Position: wire.DiskPosition{wire.LogPosition(m.commitLog.GetPosition()), wire.LogPosition(m.chunkLog.GetPosition())},
 	}
 }
@@ -54,8 +55,13 @@ func (m *WatermarkMemory) getWatermark() catchup.Watermark {
 // beginWatermark replaces the previous process's watermark with that of this one, which self has just registered and which has not voted yet.
 func (n *Node) beginWatermark(self *placement.Node) {
 	memory := n.options.WatermarkMemory
-	firstVersion := catchup.FindFirstVersion(self, n.getDiskRecord().Position, memory.getWatermark(), n.storedWatermark)
+	var storedGeneration uint64
+	for _, index := range n.locks.ListGroups() {
+		storedGeneration = max(storedGeneration, n.locks.GetCatchUpGeneration(index))
+	}
+	firstVersion := catchup.FindFirstVersion(self, n.getDiskRecord().Position, storedGeneration, memory.getWatermark(), n.storedWatermark)
 	memory.bootVersion.Store(0)
+	memory.bootID.Store(self.BootID)
 	memory.firstVersion.Store(firstVersion)
 	commitLog, chunkLog := n.locks.GetLogs()
 	commitLog.SetMirror(&memory.commitLog)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -32,8 +34,9 @@ func mapWatermarkMemory(memoryDirectory, dataDirectory string, owner identity) (
 	if err := unix.Statfs(memoryDirectory, &fileSystem); err != nil || fileSystem.Type != unix.TMPFS_MAGIC {
 		return nil, nil, errors.Join(fmt.Errorf("%s is not a tmpfs", memoryDirectory), err)
 	}
-	removeUnusedWatermarks(memoryDirectory)
-	name := fmt.Sprintf("%s%d-%016x", watermarkFilePrefix, watermarkFormatVersion, xxh3.HashString(fmt.Sprint(owner, dataDirectory)))
+	clusterPrefix := fmt.Sprintf("%s%d-%016x-", watermarkFilePrefix, watermarkFormatVersion, xxh3.HashString(owner.ClusterID))
+	removeUnusedWatermarks(memoryDirectory, clusterPrefix)
+	name := fmt.Sprintf("%s%016x", clusterPrefix, xxh3.HashString(fmt.Sprint(owner, dataDirectory)))
 	file, err := openWatermarkMemoryFile(filepath.Join(memoryDirectory, name), os.O_CREATE)
 	if err != nil {
 		return nil, nil, err
@@ -65,9 +68,10 @@ func openWatermarkMemoryFile(path string, flags int) (*os.File, error) {
 }
 
 // removeUnusedWatermarks deletes this user's files whose data directories no longer exist. A failure only leaves a page of memory in use.
-func removeUnusedWatermarks(memoryDirectory string) {
-	paths, _ := filepath.Glob(filepath.Join(memoryDirectory, fmt.Sprintf("%s%d-*", watermarkFilePrefix, watermarkFormatVersion)))
-	for _, path := range paths {
+// It keeps those with clusterPrefix: a stopped node of this cluster may have its directory in another mount namespace.
+func removeUnusedWatermarks(memoryDirectory, clusterPrefix string) {
+	paths, _ := filepath.Glob(filepath.Join(memoryDirectory, fmt.Sprintf("%s%d-*-*", watermarkFilePrefix, watermarkFormatVersion)))
+	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), clusterPrefix) }) {
 		file, err := openWatermarkMemoryFile(path, 0)
 		if err != nil {
 			continue

@@ -24,7 +24,10 @@ func TestWatermarkMemoryOutlivesItsMapping(t *testing.T) {
 	require.Zero(t, swapVersion(otherDirectory, 8))
 	require.NoError(t, os.Remove(otherDirectory))
 	require.EqualValues(t, 7, swapVersion(dataDirectory, 9))
+	require.EqualValues(t, 8, swapVersion(otherDirectory, 10), "the directory was only invisible to a node of the same cluster")
+	owner.ClusterID = "later cluster"
+	require.Zero(t, swapVersion(dataDirectory, 11))
 	entries, err := os.ReadDir(memoryDirectory)
 	require.NoError(t, err)
-	require.Len(t, entries, 1, "the file of the removed directory")
+	require.Len(t, entries, 2, "the files of the existing directory")
 }

@@ -217,7 +217,7 @@ func TestMetricsServeTheAlertRulesAndHealthFollowsTheQuorum(t *testing.T) {
 	}
 
 	cluster.GetNode(0).Kill()
-	cluster.GetNode(0).Wipe() // With its disk it would not need node 1.
+	cluster.GetMonitor(0).Kill() // Its next process cannot confirm the node's watermark, so the intact disk needs node 1.
 	cluster.GetNode(1).Pause()
 	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return current.Groups.Waiting > 0 })

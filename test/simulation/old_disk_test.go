@@ -69,7 +69,11 @@ func (s *scenario) commitAndCrash(members string) *session {
 func (s *scenario) acceptOldDisks(members string) {
 	request := &wire.AcceptOldDisks{IsForced: true}
 	s.applyToMembers(members, func(host *nodeHost) { request.Nodes = append(request.Nodes, host.id) })
-	s.requireSuccess("accept the disks of "+members, s.waitUntil(func() (err error) {
+	s.requireMonitorCommand("accept the disks of "+members, request)
+}
+
+func (s *scenario) requireMonitorCommand(description string, request wire.Message) {
+	s.requireSuccess(description, s.waitUntil(func() (err error) {
 		for _, endpoint := range s.monitors.endpoints {
 			if _, err = transport.Call(s.ctx, s.admin, endpoint, transport.ClassControl, request); err == nil {
 				break

@@ -10,6 +10,12 @@ func listPurgeMutations() []mutation {
 		{"comparison of the members' tombstones", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CanPurge", Statement: "others = nil",
 		}, "TestRulePurgeNeedsTombstoneOnEveryMember", "open on CDE"},
+		{"flush before the answer to a purge", harness.Patch{
+			Path: "internal/node/purge.go", Function: "listDurableLocks", Statement: "request.AwaitsFlush = false",
+		}, "TestRulePurgeNeedsDurableTombstones", "open on ABE"},
+		{"limit of denials after a loss", harness.Patch{
+			Path: "internal/protocol/wire/floor.go", Function: "LimitDenials", Statement: "return f",
+		}, "TestRuleLostLockObjectDeletesNoShard", "replicas of the shards"},
 		{"floor of epochs", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CheckFloor", Statement: "return nil",
 		}, "TestRulePurgeKeepsOwnerFenced", "after it granted epoch"},

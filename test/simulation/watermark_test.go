@@ -146,6 +146,51 @@ func TestRuleRestoredMapProvesNothing(t *testing.T) {
 	})
 }
 
+// A and B are stopped throughout the life of a process of C, so after the restore nothing but D and E knows of that process.
+func TestRuleRestoredMonitorsProveNothing(t *testing.T) {
+	for name, stopNode := range map[string]func(*nodeHost){"stale memory": (*nodeHost).killProcess, "file": (*nodeHost).shutDownMachine} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				s.blockCheckpoints()
+				s.applyToMembers("ABC", stopNode)
+				restored := s.getMember('C')
+				restoreDisk, restoreMonitors, memory := s.copyDisks("C"), s.monitors.store.TakeSnapshot(), restored.memory.Clone()
+				restored.startProcess()
+				s.model = s.addDatabase("later")
+				s.commitAndCrash("CDE")
+				s.applyToMembers("CDE", (*nodeHost).cutPower)
+				startMonitors := s.cutPower(nil)
+				restoreDisk()
+				restoreMonitors()
+				restored.memory = memory
+				startMonitors()
+				s.applyToMembers("ABC", (*nodeHost).startProcess)
+				time.Sleep(20 * time.Second)
+				s.requireFailedOpen("ABC", quorum.ErrUnavailable)
+			})
+		})
+	}
+}
+
+// The leading monitor shares its machine with C.
+func TestPromiseThirdMemberResumesUnderNewLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		owner := s.commitAndCrash("CDE")
+		s.applyToMembers("DE", (*nodeHost).cutPower)
+		for index := range monitorCount {
+			s.getMember('C').shutDownMachine()
+			s.monitors.electLeader(index)
+			s.monitors.deposeOldLeaders()
+			time.Sleep(registrationDelay)
+			s.getMember('C').startProcess()
+			s.verifyOn("ABC", owner)
+		}
+	})
+}
+
 // requireWaitForD starts C, which must vote only once D has started too.
 func (s *scenario) requireWaitForD(owner *session) {
 	s.getMember('C').startProcess()
@@ -230,11 +275,14 @@ func listWatermarkMutations() []mutation {
 			Path: path, Function: "isReachedBy", Statement: "return true",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},
 		{"process check of a watermark", harness.Patch{
-			Path: path, Function: "describesPredecessor", Statement: "return w.BootVersion != 0",
+			Path: path, Function: "describesPredecessor", Statement: "return w.Registration.BootVersion != 0",
 		}, "TestRuleWatermarkOfEarlierProcessProvesNothing", lostCommits},
-		{"comparison with the sources' maps before a resumption", harness.Patch{
-			Path: "internal/node/sources.go", Function: "hasLaterMap", Statement: "return false",
-		}, "TestRuleRestoredMapProvesNothing", lostCommits},
+		{"monitor's check of a predecessor", harness.Patch{
+			Path: "internal/monitor/processes.go", Function: "confirmsLatestProcess", Statement: "return true",
+		}, "TestRuleRestored(Map|Monitors)Proves?Nothing", lostCommits},
+		{"heartbeats to the followers", harness.Patch{
+			Path: "internal/node/heartbeat.go", Function: "notifyFollowers", Statement: "return",
+		}, "TestPromiseThirdMemberResumesUnderNewLeader", "cluster is unavailable"},
 		{"first version of a watermark", harness.Patch{
 			Path: path, Function: "FindFirstVersion", Statement: "candidates[0].FirstVersion = 0",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},

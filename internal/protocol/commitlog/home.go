@@ -29,10 +29,13 @@ func ConfirmAtHome(ctx context.Context, network transport.Network, clusterMap *p
 	probes, majority := SendToHome(network, clusterMap, name, func(route wire.Route) wire.Message { return &wire.Probe{Route: route} })
 	probes.Check = func(response *fanout.Response) error {
 		state, err := wire.GetBody[*wire.LockState](&response.Reply)
-		if err == nil && !predicate(state) {
+		if err != nil {
+			return err
+		}
+		if state.Floors = state.Floors.LimitDenials(clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]); !predicate(state) {
 			return errNotConfirmed
 		}
-		return err
+		return nil
 	}
 	err := probes.AwaitSuccesses(ctx, majority)
 	if err != nil && probes.HasFailure(errNotConfirmed) {

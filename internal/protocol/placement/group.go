@@ -47,12 +47,16 @@ type Group struct {
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
+	// HasLostCommits is set permanently once an operator has abandoned the disk of a member, or accepted an old
+	// one. A missing lock object may then be lost instead of purged, so the group keeps its tombstones.
+	HasLostCommits bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
 func (g *Group) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		g.codeFormat1Fields(c)
+		codec.CodeBool(c, &g.HasLostCommits)
 	})
 }
 

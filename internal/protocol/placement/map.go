@@ -39,6 +39,18 @@ const (
 	NodeLost
 )
 
+// Registration identifies one registration of a node's process. Restored monitors
+// use a version again, and a delayed heartbeat can register a boot ID again.
+type Registration struct {
+	BootID, BootVersion uint64
+}
+
+// CodeFields implements codec.Value.
+func (r *Registration) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &r.BootID)
+	codec.CodeInteger(c, &r.BootVersion)
+}
+
 // Node is one row of the node table.
 type Node struct {
 	ID NodeID
@@ -55,14 +67,14 @@ type Node struct {
 	// registered it raised the generation of each of the node's groups.
 	BootID  uint64
 	OldDisk OldDisk
-	// BootVersion is the map version that registered BootID, and PreviousBootVersion that of the registration before, or 0.
-	BootVersion, PreviousBootVersion uint64
+	// BootVersion is the map version that registered BootID.
+	BootVersion uint64
+	// Predecessor is the registration before that. It is zero if restored monitors may have forgotten one.
+	Predecessor Registration
 	// HostLabel is the operator's name for the node's host, if any, and MachineID identifies
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
 	MachineID uint64
-	// HasLostCommits is set for good once an operator has abandoned a disk of the node, or accepted an old one.
-	HasLostCommits bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -73,8 +85,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeFixed64(c, &n.MachineID)
 		n.OldDisk.CodeFields(c)
 		codec.CodeInteger(c, &n.BootVersion)
-		codec.CodeInteger(c, &n.PreviousBootVersion)
-		codec.CodeBool(c, &n.HasLostCommits)
+		n.Predecessor.CodeFields(c)
 	})
 }
 

@@ -27,16 +27,9 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 			sourceCount--
 		}
 		if remainingCount < len(group.Members) && sourceCount < int(group.SourceCount) {
-			group.SourceCount = uint8(sourceCount)
+			group.SourceCount, group.HasLostCommits = uint8(sourceCount), true
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)
-		}
-	}
-	for _, id := range nodes {
-		if row := editor.GetMap().GetNode(id); row != nil && len(overridden) > 0 {
-			abandoned := *row
-			abandoned.HasLostCommits = true
-			editor.SetNode(abandoned)
 		}
 	}
 	return overridden

@@ -17,6 +17,8 @@ const (
 	// raises it in a large cluster, up to HeartbeatInterval, so that the leader receives at most 4,000 per second.
 	MinHeartbeatInterval        = 25 * time.Millisecond
 	MinHeartbeatIntervalPerNode = 250 * time.Microsecond
+	// FollowerHeartbeatInterval is the time between two heartbeats to each monitor that does not lead.
+	FollowerHeartbeatInterval = 10 * time.Second
 	// HeartbeatTimeout is the wait before a node tries the next monitor. Two silent monitors do not make it count as down.
 	HeartbeatTimeout = time.Second
 	// TickInterval is the period of a monitor's leadership and timeout checks, and is below HeartbeatInterval.

@@ -25,6 +25,15 @@ func MergeFloors(left, right Floors) Floors {
 	return Floors{Epoch: max(left.Epoch, right.Epoch), Purged: max(left.Purged, right.Purged)}
 }
 
+// LimitDenials returns the floors of a member of group for a decision about a name's data in other groups.
+// They deny nothing if the group may have lost the lock object.
+func (f Floors) LimitDenials(group *placement.Group) Floors {
+	if group.HasLostCommits {
+		f.Purged = 0
+	}
+	return f
+}
+
 // GetRank returns the highest epoch or LSN in the state.
 func (l *LockState) GetRank() uint64 { return max(l.Lock.Epoch, l.Last.LSN) }
 
