@@ -88,8 +88,9 @@ Nothing sets a Go memory limit. "Runs in a process limited to 512 MB" is plausib
 | `fsync` reports a write-back error, and may drop the pages | man, fsync(2) | A fold syncs the descriptor that wrote, an error is fatal, and the repeated fold writes every block again |
 | A write into an allocated range cannot fail for space | man, fallocate(2) | Reasoned: not on btrfs or ZFS, where a full disk stops the node. Without `fallocate` a node does not start |
 | A write leaves other physical sectors intact, and those have at most 4 KiB | Reasoned | A property of the drive; checksums detect a violation |
+| A torn write leaves each byte old or new | Reasoned | A repeated fold and the erasure of a log entry in place rely on it; checksums detect a violation |
 | A shard file's truncation is durable | `truncateFile` | Holds since the flush was added |
-| Hole punching | | Not used |
+| Hole punching | Reasoned | Used for shared shard files and the undo file. The latter gets zeros if it fails |
 
 ## etcd
 

@@ -47,7 +47,7 @@ Without a restart the nodes kept 44-51 MiB. A cluster of 0.1.0 with 101 deleted 
 
 - In a group that has purged a name, a creation takes two more flushed round trips. That is probably most of the import's difference above; the load varied too.
 - The floor grows by the LSNs of each purged database. Shard files hold 48 bits, and the deletion of a broken log adds 2^32, so one group allows about 65,000 of those in a row.
-- If all five copies of a lock object are lost, its shards stay until later purges raise the floors above them. Nothing can open that database anyway.
+- If all five copies of a lock object are lost, the floors at first dropped its shards. [Such a group now keeps them, and its tombstones](purge-and-watermark-review.md#lost-lock-objects).
 - A shard that is dropped loses its fence. Only the lease deadline then stops an old owner's batch, which no new database would read.
 
 With transient databases in every seed, 800 seeds passed, with 8,634 acknowledged copies of a skip's checkpoint. None of this is model-checked.

@@ -23,7 +23,7 @@ Details that mattered:
 - An idle commit log has one incomplete segment. Padding it would write 8 MiB for each erasure, so the log's start moves inside the segment instead.
 - Spare segments are zeroed in pieces of 256 KiB between two flushes. A lock on the file would have been on every commit's path.
 - A replica that has missed a deletion and a new creation is never empty. It erases its old content when a batch or a transfer has replaced every block.
-  A restart between that and the following fold forgets this, and the old deltas then stay until the log reuses their segments.
+  At first a restart forgot this; [the log now records it](purge-and-watermark-review.md).
 
 ## Measurements
 

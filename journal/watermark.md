@@ -27,7 +27,7 @@ Both are a *watermark*. It proves a group's copy under three conditions, each of
 
 1. Both logs have reached its position.
 2. It is from the previous registered process. The map has the versions of the last two registrations. Boot IDs would not do, because a delayed heartbeat can register a dead process again.
-   Restored monitors can have forgotten a process, so a source with a later map than the node's prevents the resumption.
+   Restored monitors can have forgotten a process. A comparison with the sources' maps did not suffice for that, and [was replaced](purge-and-watermark-review.md#restored-monitors).
 3. The group's last catch-up is not older than the unbroken chain of proofs. Otherwise a second restart would make an old disk valid: the first process on it writes a correct watermark without ever voting.
 
 ## Resuming is no catch-up
