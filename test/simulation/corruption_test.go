@@ -216,6 +216,7 @@ func TestRuleCorruptReplicaKeepsBulkLoadVersion(t *testing.T) {
 
 // corruptLastCopy lets writeShards reach A and B, and damages both. It returns A's version of shard 0 after the repair.
 func (s *scenario) corruptLastCopy(writeShards func(owner *session)) (version uint64) {
+	s.blockMessages(selectTypes("", &wire.ReadHint{}))
 	owner := s.openOn(memberLetters)
 	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
 	s.blockMessages(selectTypes("C", &wire.WriteShard{}))

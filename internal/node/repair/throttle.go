@@ -12,9 +12,9 @@ import (
 
 const (
 	// These bound the share of the time in which a node that serves commits stores pages, for its processor
-	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/shard-repair.md.
+	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/repair-rates.md.
 	dutyCyclePerCore = 1.0 / 16
-	maxDutyCycle     = 1.0 / 2
+	maxDutyCycle     = 1.0
 	// meanFetchCount bounds the pages that queue in front of commits on a slow network or source.
 	meanFetchCount = 2
 	// partSize bounds one write and flush beside commits, whose flushes queue behind it. It is the
