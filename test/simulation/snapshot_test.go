@@ -145,15 +145,17 @@ func TestRepairAndMoveKeepSnapshotsShared(t *testing.T) {
 	})
 }
 
-// No new replica copies the shards that a name had before it became a clone, so the drained node must drop them by itself.
-func TestRegressionShardsOfFormerOriginDoNotDelayDrain(t *testing.T) {
+// The clone's creator has fenced the shards of the name's former database with the epoch that is still the latest.
+func TestRegressionShardsOfFormerOriginAreDropped(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
 		creator, clone := s.startLimitedClient(memberLetters), &derived{Reference: catalog.Reference{Name: "clone"}}
 		former := creator.requireSession(s.addDatabase(clone.Name))
 		s.requireSuccess("use the name", errors.Join(former.fillBlocks(0, 8, 'f'), former.deleteDatabase(), former.closeSession()))
 		s.requireSuccess("clone", creator.cloneDatabase(s.model, clone))
-		s.drainMember('B')
-		s.requireHealth()
+		s.requireSuccess("drop the shard", s.waitUntil(func() error {
+			state, err := s.readShardState(s.getMember('A').id, clone.Name, 0)
+			return errors.Join(err, checkEqual(state, wire.ShardState{}))
+		}))
 	})
 }

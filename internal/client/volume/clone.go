@@ -70,6 +70,7 @@ func (v *Volume) adoptOrigin(ctx context.Context, owner quorumSession, familyNam
 	}
 	owner.SetOrigin(familyName)
 	v.setFamily(familyName)
+	clear(v.checkpointer.shardVersions)
 	return nil
 }
 

@@ -99,6 +99,9 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 		o.sealLayers()
 	}
 	o.endsWithBulkLoadIntent = content.kind == wire.RecordBulkLoadIntent
+	if content.kind == wire.RecordOrigin {
+		o.checkpoint.ShardVersions = nil // They describe other shards.
+	}
 	if content.kind == wire.RecordBulkLoadCommit {
 		o.sealLayers()
 		o.advanceCheckpoint(o.checkpoint.ApplyBulkLoad(position, o.layout))

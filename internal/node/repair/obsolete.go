@@ -47,8 +47,11 @@ func getShardRank(state *wire.ShardState) uint64 { return max(state.Epoch, state
 // isObsoleteAt reports whether the state of one home member shows that no database needs shard. The member has purged its
 // database, or has a later checkpoint that does not use the shard, as a new database of that name may.
 func isObsoleteAt(home *wire.LockState, shard *wire.ShardState) bool {
-	isUnused := home.Checkpoint.GetShardName(home.Name) != shard.Name || home.Checkpoint.GetShardVersion(shard.Shard) == 0
-	isOlder := shard.MaxWrittenLSN > 0 && shard.MaxWrittenLSN < home.Checkpoint.LSN && shard.Epoch < home.Lock.Epoch
+	// The owner that changes the origin has fenced the former shards, but needs that fence no longer.
+	isOfOtherOrigin := home.Checkpoint.GetShardName(home.Name) != shard.Name
+	isUnused := isOfOtherOrigin || home.Checkpoint.GetShardVersion(shard.Shard) == 0
+	isOlder := shard.MaxWrittenLSN > 0 && shard.MaxWrittenLSN < home.Checkpoint.LSN &&
+		(shard.Epoch < home.Lock.Epoch || isOfOtherOrigin && shard.Epoch == home.Lock.Epoch)
 	return home.DeniesRank(getShardRank(shard)) || isUnused && isOlder
 }
 
@@ -172,11 +175,5 @@ func (r *Repairer) isTaskObsolete(ctx context.Context, t *task) bool {
 	own, _ := r.store.GetState(t.key)
 	version := wire.ComputeReachableVersion(t.version, t.hints.ranges)
 	return own.AppliedLSN == 0 && version > 0 &&
-		r.confirmObsolete(ctx, wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, Epoch: t.epoch, MaxWrittenLSN: version})
-}
-
-// isHandoverObsolete keeps a former holder from waiting for replicas that isTaskObsolete stops. It spares
-// the home group a request for each shard of an ordinary move, which has blocks and is on some of the replicas.
-func (r *Repairer) isHandoverObsolete(ctx context.Context, own wire.ShardState, replicaVersions []uint64) bool {
-	return (slices.Max(replicaVersions) == 0 || own.BlockCount == 0 && slices.Min(replicaVersions) == 0) && r.confirmObsolete(ctx, own)
+		r.confirmObsolete(ctx, wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, Epoch: t.epoch, MaxWrittenLSN: max(version, t.maxWrittenLSN)})
 }

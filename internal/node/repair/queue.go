@@ -19,6 +19,8 @@ type task struct {
 	version, epoch uint64
 	// sources are in descending order of version.
 	sources []source
+	// maxWrittenLSN is the highest that a peer has listed.
+	maxWrittenLSN uint64
 	// blockCount is the largest size of the database that a peer has listed.
 	blockCount uint64
 	hints      hintSources

@@ -83,6 +83,7 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 			}
 			if t := tasks[key]; t != nil {
 				t.version, t.epoch = max(t.version, state.AppliedLSN), max(t.epoch, state.Epoch)
+				t.maxWrittenLSN = max(t.maxWrittenLSN, state.MaxWrittenLSN)
 				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN}), max(t.blockCount, state.BlockCount)
 			}
 		}
@@ -146,8 +147,6 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		err := r.store.DropShard(key, slices.Min(versions))
 		if err == nil {
 			r.dropCount.Add(1)
-		} else if errors.Is(err, wire.StatusShardAhead) && r.isHandoverObsolete(ctx, state, versions) {
-			err = r.store.DropObsoleteShard(state)
 		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
 			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
 		}
