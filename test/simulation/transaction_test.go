@@ -120,13 +120,10 @@ type unsettledCommit struct {
 
 // settleCommit holds the volume to its answer as strictly as to the result of a commit.
 func (s *session) settleCommit() (isStored bool, err error) {
-	if s.unsettled == nil {
-		return false, nil
-	}
 	if err := s.runOperation("settle", func() (err error) {
 		isStored, err = s.volume.SettleCommit()
 		return err
-	}); err != nil {
+	}); err != nil || s.unsettled == nil { // The intent of a bulk load is not in the history.
 		return false, err
 	}
 	commit := &s.record.Commits[s.unsettled.index]
