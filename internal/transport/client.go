@@ -87,7 +87,7 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
 func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) {
 	key := connectionKey{endpoint, class}
-	connection, err := c.getConnection(key, request)
+	connection, err := c.getConnection(key)
 	if err == nil {
 		err = connection.startCall(request, completion)
 	}
@@ -115,7 +115,7 @@ func (c *Client) findConnection(key connectionKey) *clientConnection {
 }
 
 // getConnection returns the connection of key, or a substitute while the process has no free descriptors.
-func (c *Client) getConnection(key connectionKey, request wire.Message) (*clientConnection, error) {
+func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
 	connection := c.findConnection(key)
 	if connection != nil {
 		return connection, nil

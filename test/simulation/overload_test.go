@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -261,5 +262,18 @@ func TestOpensRetryRarelyWhileLogGroupCatchesUp(t *testing.T) {
 		s.requireAtMost("requests per second and database", requestCount.Load()/secondCount/databaseCount, 10)
 		s.visitNodes(func(host *nodeHost) { host.getProcess().Serve(host.node) })
 		s.requireSuccess("open", wait())
+	})
+}
+
+// With four copies at a time, the round trips alone would take 3 s.
+func TestUnavailableGroupCopiesManyDatabasesAtOnce(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.openDatabases(100)[0].client.killProcess()
+		s.visitNodes((*nodeHost).cutPower)
+		s.network.SetConditions(simnet.Conditions{MaxDelay: 100 * time.Millisecond})
+		s.visitNodes((*nodeHost).startProcess)
+		time.Sleep(2500 * time.Millisecond)
+		voters := slices.DeleteFunc([]rune(memberLetters), func(letter rune) bool { return !s.isVoter(letter) })
+		s.requireEqual("the voters "+string(voters)+" are a majority", len(voters) >= placement.ReplicaCount, true)
 	})
 }
