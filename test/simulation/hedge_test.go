@@ -86,3 +86,18 @@ func TestAcknowledgementWithInvalidRefusalCountsAsFailure(t *testing.T) {
 		s.requireEqual("copies sent", recordCount.Load(), int64(4))
 	})
 }
+
+// Each node has failed once, and no commit follows that could probe it before the process chooses its group.
+func TestLogsShareGroupAlthoughAllNodesAreAvoided(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		time.AfterFunc(100*time.Millisecond, s.blockMessages(selectTypes("", &wire.Append{})))
+		s.visitNodes(func(host *nodeHost) { host.disk.SetLatency(10 * time.Millisecond) })
+		owner := s.startLimitedClient(memberLetters)
+		sessions := []*session{owner.requireSession(s.model), owner.requireSession(s.addDatabase("other"))}
+		s.requireEqual("the home groups differ", s.Layout.GetLockGroup("db") != s.Layout.GetLockGroup("other"), true)
+		time.Sleep(3 * time.Second)
+		s.visitNodes(func(host *nodeHost) { host.disk.SetLatency(0) })
+		s.measureCommits(sessions, 10)
+		s.requireSharedGroup(sessions)
+	})
+}

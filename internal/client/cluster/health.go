@@ -58,7 +58,7 @@ func (h *AppendHealth) RecordAcknowledgement(latency time.Duration, isTimely boo
 	}
 }
 
-// StartProbe reports whether the caller must send a probe and then call FinishProbe.
+// StartProbe reports whether the caller must send a probe and then call FinishProbe. interval is the pause after a late probe.
 func (h *AppendHealth) StartProbe(now time.Time, interval time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -66,6 +66,9 @@ func (h *AppendHealth) StartProbe(now time.Time, interval time.Duration) bool {
 	if h.isProbing {
 		h.penalty.Store(int64(max(elapsed, h.GetPenalty())))
 		return false
+	}
+	if h.timelyProbeCount > 0 {
+		interval = timing.ProbeInterval
 	}
 	if elapsed < interval {
 		return false

@@ -64,7 +64,8 @@ func chooseTarget(view *cluster.View, current logTarget, rate float64) logTarget
 	}
 	for _, candidate := range current.candidates {
 		group, count := view.Groups[candidate.index], candidate.countUsableVoters(view)
-		if count < group.CountMajority() {
+		// Under overload most nodes count as slow. Logs that stayed at home would share no frames, and so prolong it.
+		if count < group.CountMajority() && (current.nodes != nil || len(candidate.probes.Successes) < len(group.Members)) {
 			continue
 		}
 		nodes := placement.ListNodes(group.Members)

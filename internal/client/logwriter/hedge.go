@@ -104,6 +104,10 @@ func (r *round) getMaxJitterMargin() time.Duration {
 	return maxJitterFactor * r.stream.getTypicalLatency(r.class)
 }
 
-func (r *round) getProbeInterval() time.Duration {
+// getProbeInterval is shortest if the copy at index is sent anyway, as after an outage in which all members have failed.
+func (r *round) getProbeInterval(index int) time.Duration {
+	if index < placement.ReplicaCount {
+		return timing.ProbeInterval
+	}
 	return max(timing.ProbeInterval, probeSpacingFactor*r.stream.getTypicalLatency(r.class))
 }

@@ -132,7 +132,7 @@ func (r *round) sendFirstCopies() {
 	receivers := make([]*memberCopy, 0, placement.MaxMemberCount)
 	for index := range r.copies {
 		c := &r.copies[index]
-		c.isProbe = r.class == transport.ClassCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start, r.getProbeInterval())
+		c.isProbe = r.class == transport.ClassCommit && c.peer.Appends.GetPenalty() > 0 && c.peer.Appends.StartProbe(r.start, r.getProbeInterval(index))
 		if index < placement.ReplicaCount || c.isProbe {
 			c.state, c.isHedged = copyPending, index >= placement.ReplicaCount
 			receivers = append(receivers, c)
