@@ -15,8 +15,8 @@ With a buffer of 0.13% of the data, a commit of 400 changed bytes cost one repli
 
 I built the run files first, because they remove the scattered I/O, and left the shard file mutable. That had three benefits. A directory of 0.1.0 is already valid,
 as shards without run files, so there is no migration. The log, versions, transfers and repair are the same code. And a write-back in place is safe to repeat after a power loss,
-since deltas hold final bytes and stay in their run file until a later manifest is durable. The cost is that a manifest cannot be pinned yet.
-With one store there is also no Go interface in front of it. The tests that hold for any layout run once more with run files forced on.
+since deltas hold final bytes and stay in their run file until a later manifest is durable. Pins, shared files and the store's interface came later; see [versions.md](versions.md).
+The tests that hold for any layout run once more with run files forced on.
 
 The manifest is two file references in the shard's header, so one log entry replaces the files and releases the deltas in memory.
 A damaged chunk loses only its own blocks, because the index says which they are. A damaged index or a missing run file empties the replica, as a damaged shard header does.
@@ -94,7 +94,6 @@ On these VMs any flush also saves all new file names, so only the unit tests cov
 
 ## Not built
 
-- **Immutable images and pins.** A pin must keep its run files, and a write-back must either wait for it or first save the old blocks.
 - **A larger default buffer.** It is still 256 MiB, which is 0.13% of 200 GB, and a restart still replays all of it first. On a node of 25 TB with every shard busy, folds are so small
   that `planFold` expects little or no gain. Its cost constants are estimates, the crossover was not measured, and a shard that has run files keeps using them.
 - **Erasing a deleted database from the logs.** Its shard files and run files go at once, but its deltas stay in log segments until those are overwritten.

@@ -1,4 +1,4 @@
-// Package catalog lists, imports, exports and deletes whole databases.
+// Package catalog lists, imports, exports, clones and deletes whole databases, and manages their snapshots.
 package catalog
 
 import (

@@ -6,6 +6,9 @@
 // dense enough for a sequential write, or at once if that is cheaper; see plan.go.
 // Whole blocks that extend a shard skip the log.
 //
+// A pin keeps a version readable for a short time; see pin.go. A fork creates another
+// shard that shares the files of its source until either changes; see fork.go and image.go.
+//
 // Every block of a replica below ShardState.BlockCount either has the content of
 // some LSN in [AppliedLSN, MaxWrittenLSN], or fails its checksum and is lost. Damage that
 // checksums cannot detect, such as a stale file or a gap in the log, lowers AppliedLSN.
