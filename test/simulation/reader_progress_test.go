@@ -168,3 +168,23 @@ func TestReaderPinsNoEmptiedShard(t *testing.T) {
 		s.requireRead(s.openFollowerOn(memberLetters, ""), owner.state)
 	})
 }
+
+func TestReaderFollowsCommitsInTwoRoundTrips(t *testing.T) {
+	for _, offset := range []uint32{homeOffset, firstOffset} {
+		runMoveScenario(t, func(s *moveScenario) {
+			const roundTripTime = 5 * time.Millisecond
+			s.blockCheckpoints()
+			owner := s.openOn(memberLetters)
+			s.commitMove(owner, offset)
+			reader := s.openFollowerOn(memberLetters, "")
+			s.requireRead(reader, owner.state)
+			owner.requireCommit(1, "first")
+			owner.requireCommit(2, "second")
+			s.delayMessages(selector{client: reader.client.name, isReply: true}, roundTripTime)
+			start := time.Now()
+			time.Sleep(time.Microsecond)
+			s.requireRead(reader, owner.state)
+			s.requireEqual("number of round trips", int(time.Since(start)/roundTripTime), 2)
+		})
+	}
+}

@@ -27,7 +27,8 @@ func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collec
 	address := cluster.LogAddress{Name: r.lease.Name, Group: previous.Next}
 	majority := view.GetLogGroup(address).CountMajority()
 	request := wire.ConfirmRecord{Epoch: r.lastEntry.Epoch, Position: last.Position}
-	votes := r.collectVotes(ctx, view, address, request)
+	votes := r.sendConfirmation(view, address, request)
+	awaitVotes(ctx, votes, majority)
 	isAbsent, hasLease := countAbsences(votes) >= majority, lease.MergeStates(r.listHomeStates()).RemainingLease > 0
 	if isAbsent && (hasLease || !r.progress.ReportsEveryTakeover) {
 		return false, nil
@@ -64,14 +65,12 @@ func (r *Reader) sendConfirmation(view *cluster.View, address cluster.LogAddress
 	})
 }
 
-// collectVotes returns once a majority holds the record, a majority lacks it, or the members that would decide are late.
-func (r *Reader) collectVotes(ctx context.Context, view *cluster.View, address cluster.LogAddress, request wire.ConfirmRecord) *fanout.Collector {
-	votes, majority := r.sendConfirmation(view, address, request), view.GetLogGroup(address).CountMajority()
+// awaitVotes returns once a majority holds the record, a majority lacks it, or the members that would decide are late.
+func awaitVotes(ctx context.Context, votes *fanout.Collector, majority int) {
 	awaitCondition(ctx, votes, func() bool { return len(votes.Successes)+len(votes.Failures) >= majority })
 	ctx, cancel := cluster.WithLazyTimeout(ctx, timing.PollInterval)
 	defer cancel()
 	awaitCondition(ctx, votes, func() bool { return max(len(votes.Successes), countAbsences(votes)) >= majority })
-	return votes
 }
 
 func countAbsences(votes *fanout.Collector) (count int) {

@@ -6,36 +6,33 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // FollowLog makes one attempt to find every commit that was acknowledged before the call, and no record that a takeover can discard.
 // It seals nothing, and readerLease is never acquired. known is an earlier result, or empty, and the new one shares its memory.
 func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, progress *Progress) (Recovery, error) {
-	reader, probes, err := progress.probeHome(ctx, readerLease)
+	reader, probes, err := progress.probeHome(ctx, readerLease, known.GetLast().Next)
 	if err != nil {
 		return known, err
 	}
 	// The purge of a deleted database lowers its checkpoint.
 	home := lease.MergeStates(reader.listHomeStates())
+	var commits []wire.Record
+	log, isComplete := known, false
 	if home.Checkpoint.LSN > known.GetLast().LSN || !home.Last.Exists {
-		known = Recovery{Checkpoint: home.Checkpoint}
+		log = Recovery{Checkpoint: home.Checkpoint}
+	} else if known.GetLast().Exists {
+		commits, isComplete = reader.tryReadFromHolder(ctx, probes, known.GetLast())
 	}
-	tail, err := reader.ReadTail(ctx, known.GetLast())
-	if err != nil {
-		return known, err
+	if !isComplete {
+		commits, err = reader.readCommits(ctx, probes, log.GetLast())
 	}
-	log := known
-	if count := len(tail); count > 0 {
-		log.Records = append(log.Records, tail[:count-1]...)
-		isCommitted, err := reader.decideLastRecord(ctx, probes, log.GetLast(), &tail[count-1])
-		if err != nil {
-			return log, err
-		}
-		if isCommitted {
-			log.Records = append(log.Records, tail[count-1])
-		}
+	if log.Records = append(log.Records, commits...); err != nil {
+		return log, err
 	}
 	log.advanceCheckpoint(home.Checkpoint)
 	if loaded := log.Checkpoint.FindBulkLoad(readerLease.Layout, log.Records...); loaded != nil {
@@ -45,26 +42,46 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 	return log, nil
 }
 
+// readCommits returns the committed records after known. With an error, it may return the first of them.
+func (r *Reader) readCommits(ctx context.Context, homeProbes *fanout.Collector, known wire.Position) ([]wire.Record, error) {
+	tail, err := r.ReadTail(ctx, known)
+	lastIndex := len(tail) - 1
+	if err != nil || lastIndex < 0 {
+		return nil, err
+	} else if lastIndex > 0 {
+		known = tail[lastIndex-1].Position
+	}
+	if isCommitted, err := r.decideLastRecord(ctx, homeProbes, known, &tail[lastIndex]); !isCommitted {
+		return tail[:lastIndex], err
+	}
+	return tail, nil
+}
+
 // probeHome returns a reader that starts from a majority of the home group. probes still receives the other members' answers.
-func (p *Progress) probeHome(ctx context.Context, readerLease *lease.Lease) (reader *Reader, probes *fanout.Collector, err error) {
+// It probes expectedGroup at the same time.
+func (p *Progress) probeHome(ctx context.Context, readerLease *lease.Lease, expectedGroup placement.LogGroup) (reader *Reader, probes *fanout.Collector, err error) {
 	client := readerLease.Client
 	view, term := client.GetView(), lease.StartTerm(client)
 	probes = client.ProbeMembers(view, cluster.GetHomeAddress(readerLease.Name))
+	reader = p.newReader(readerLease, lease.Grant{Term: term})
+	if reader.isBesideOwner = true; expectedGroup != placement.HomeGroup {
+		address := cluster.LogAddress{Name: readerLease.Name, Group: expectedGroup}
+		reader.earlyProbes = map[placement.LogGroup]*fanout.Collector{expectedGroup: client.SendToMembers(view, address, transport.ClassControl, reader.buildSeal)}
+	}
 	err = probes.AwaitSuccesses(ctx, view.Groups[readerLease.HomeGroup].CountMajority())
-	reader = p.newReader(readerLease, lease.Grant{Term: term, Responses: probes.Successes})
-	reader.isBesideOwner = true
+	reader.groups[0].responses = probes.Successes
 	return reader, probes, err
 }
 
 // FetchCheckpoint returns the highest checkpoint on a majority of the home group.
 func FetchCheckpoint(ctx context.Context, readerLease *lease.Lease, progress *Progress) (wire.Checkpoint, error) {
-	reader, _, err := progress.probeHome(ctx, readerLease)
+	reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
 	return lease.MergeStates(reader.listHomeStates()).Checkpoint, err
 }
 
 // FindLSNBound returns an upper bound of the LSNs that were committed before the call. It reads no record, so no checkpoint makes it fail.
 func FindLSNBound(ctx context.Context, readerLease *lease.Lease, progress *Progress) (uint64, error) {
-	reader, _, err := progress.probeHome(ctx, readerLease)
+	reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
 	// The members' last records can differ at one LSN, so it follows the move of each.
 	for index := 0; err == nil && index < len(reader.listAllStates()); index++ {
 		_, err = reader.fetchResponses(ctx, reader.listAllStates()[index].Last.Next)

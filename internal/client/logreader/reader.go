@@ -30,6 +30,8 @@ type Reader struct {
 	progress *Progress
 	// isBesideOwner says that the log may grow during the read, and that no later seal checks the result.
 	isBesideOwner bool
+	// earlyProbes were sent together with the home group's.
+	earlyProbes map[placement.LogGroup]*fanout.Collector
 	// lastEntry has the highest LSN that readGroup has returned.
 	lastEntry wire.LogEntry
 }
@@ -76,7 +78,11 @@ func (r *Reader) fetchResponses(ctx context.Context, group placement.LogGroup) (
 	err := client.RetryOperation(ctx, func(_ context.Context, view *cluster.View) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
 		defer cancel()
-		responses, err = r.lease.AwaitStates(ctx, view.GetLogGroup(address), client.SendToMembers(view, address, transport.ClassControl, r.buildSeal))
+		requests := r.earlyProbes[group]
+		if delete(r.earlyProbes, group); requests == nil {
+			requests = client.SendToMembers(view, address, transport.ClassControl, r.buildSeal)
+		}
+		responses, err = r.lease.AwaitStates(ctx, view.GetLogGroup(address), requests)
 		// While members catch up, repeating the whole takeover would take five times as many requests from their time.
 		if err == nil || errors.Is(err, wire.StatusNotReady) && !errors.Is(err, wire.StatusStaleReading) && !errors.Is(err, wire.StatusStaleEpoch) {
 			return err
@@ -146,16 +152,13 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	group := view.GetLogGroup(address)
 	sources, rotation := make([]commitlog.Source, len(responses)), int(r.lease.Owner.Token%uint64(len(responses)))
 	for index, response := range responses {
-		member, _ := group.FindMember(response.Node) // A node that has left the group refuses the zero Member.
 		// Payloads come from the first source that has them. The fastest member would be that for all databases.
 		sources[(index+rotation)%len(sources)] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			request.Route = address.GetRoute(group, member)
-			request.Reading = r.term.Readings.GetReading(response.Node).Node
 			if r.isBesideOwner {
 				// A later record can reach one source after its predecessor has missed the reads of the others.
 				request.LastLSN = min(request.LastLSN, merged.Last.LSN)
 			}
-			return r.progress.loader.fetchPage(ctx, response.Node, &request)
+			return r.fetchPage(ctx, address, group, response.Node, request)
 		}
 	}
 	union, err := commitlog.ReadUnion(ctx, sources, firstLSN)
@@ -172,6 +175,13 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 		r.lastEntry = union.Entries[count-1]
 	}
 	return union, err
+}
+
+func (r *Reader) fetchPage(ctx context.Context, address cluster.LogAddress, group *placement.Group, node placement.NodeID, request wire.ReadLog) (*wire.LogPage, error) {
+	member, _ := group.FindMember(node) // A node that has left the group refuses the zero Member.
+	request.Route = address.GetRoute(group, member)
+	request.Reading = r.term.Readings.GetReading(node).Node
+	return r.progress.loader.fetchPage(ctx, node, &request)
 }
 
 // reuseLog returns what readLog would if prefetched has it, and otherwise nil. The last record's
