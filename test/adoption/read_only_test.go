@@ -43,6 +43,7 @@ func TestReadOnlyCertificate(t *testing.T) {
 	cluster.MustRunPicket("snapshot", "create", name, "first")
 	lock := describeDatabase(t, cluster, name).Lock
 	network, clusterMap := cluster.ConnectNetwork(configPath), cluster.GetNode(0).FetchMap()
+	route := wire.Route{Name: name, Generation: clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)].Generation, Joined: placement.InitialVersion}
 
 	t.Run("SQLite reads, and a writable open does not wait for the owner", func(t *testing.T) {
 		for _, clientInterface := range []harness.Interface{harness.Driver, harness.Extension} {
@@ -90,7 +91,6 @@ func TestReadOnlyCertificate(t *testing.T) {
 	t.Run("a reader's messages store no record of its making", func(t *testing.T) {
 		owner.MustExecute(insertRows(11, 11))
 		last := describeDatabase(t, cluster, name).Last
-		route := wire.Route{Name: name, Generation: clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)].Generation, Joined: placement.InitialVersion}
 		deletion := wire.Record{Position: wire.Position{LSN: last.LSN + 1}, PreviousChecksum: last.Checksum}
 		deletion.Checksum = deletion.ComputeChecksum()
 		for _, node := range clusterMap.Nodes {
@@ -110,4 +110,21 @@ func TestReadOnlyCertificate(t *testing.T) {
 
 	owner.MustExecute(insertRows(12, 12))
 	expectEqual(t, "lock", describeDatabase(t, cluster, name).Lock, lock)
+
+	t.Run("a node finishes an abandoned takeover for it", func(t *testing.T) {
+		owner.Kill()
+		contender := cluster.ConnectNetwork(cluster.ClientConfigPath)
+		for _, node := range clusterMap.Nodes {
+			for _, request := range []wire.Message{
+				&wire.Release{Claim: wire.Claim{Route: route, Epoch: lock.Epoch, Token: lock.Owner.Token}},
+				&wire.Acquire{Route: route, Epoch: lock.Epoch + 1, Owner: wire.Owner{Token: 1}},
+				&wire.Release{Claim: wire.Claim{Route: route, Epoch: lock.Epoch + 1, Token: 1}},
+			} {
+				_, err := transport.Call(t.Context(), contender, transport.GetNodeEndpoint(&node), transport.ClassControl, request)
+				require.NoError(t, err)
+			}
+		}
+		cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name + "?mode=ro", ConfigPath: configPath}).ExpectOutput(selectRows, formatRows(12))
+		expectEqual(t, "epoch", describeDatabase(t, cluster, name).Lock.Epoch, lock.Epoch+2)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
@@ -187,4 +188,24 @@ func TestReaderFollowsCommitsInTwoRoundTrips(t *testing.T) {
 			s.requireEqual("number of round trips", int(time.Since(start)/roundTripTime), 2)
 		})
 	}
+}
+
+// Each block has a prefetch that starts just before the previous one times out. runOperation bounds the time.
+func TestReadWaitsForOneFailedPrefetch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const blockCount = 6
+		s.createStripes()
+		reader := s.openFollowerOn(memberLetters, "")
+		s.requireSuccess("begin a read", reader.beginRead())
+		s.blockMessages(selector{client: reader.client.name})
+		for block := range int64(blockCount) {
+			time.AfterFunc(time.Duration(block)*(timing.OperationTimeout-time.Second), func() { reader.volume.StartPrefetch(block*blockSize, blockSize) })
+		}
+		time.Sleep(time.Millisecond)
+		s.requireError("read", reader.client.runOperation("read", 0, func() error {
+			_, err := reader.volume.ReadAt(make([]byte, blockCount*blockSize), 0)
+			return err
+		}), quorum.ErrUnavailable)
+		s.requireSuccess("close", reader.volume.Close(s.ctx))
+	})
 }

@@ -28,8 +28,9 @@ func (r *reader) readCommitted(p []byte, offset int64) error {
 		return err
 	}
 	var missing []segment
+	awaitsRequests := true
 	for part := range splitSegments(p, offset) {
-		if !r.readCached(part) {
+		if !r.readCached(part, &awaitsRequests) {
 			missing = append(missing, part)
 		}
 	}
@@ -63,12 +64,14 @@ func (r *reader) fetchSegments(missing []segment, mode fetchMode) error {
 	return nil
 }
 
-// readCached fills part from the cache, or from a read-ahead request in flight.
-func (r *reader) readCached(part segment) bool {
+// readCached fills part from the cache, or from a read-ahead request in flight. It clears awaitsRequests
+// if that has not brought the block, so that one read does not wait for the timeouts of many.
+func (r *reader) readCached(part segment, awaitsRequests *bool) bool {
 	key := r.state.getKey(part.block)
 	priority, isFound := r.state.cache.Visit(key, part.copyFrom)
-	if !isFound && r.readAhead.waitForBlock(part.block) {
+	if !isFound && *awaitsRequests && r.readAhead.waitForBlock(part.block) {
 		priority, isFound = r.state.cache.Visit(key, part.copyFrom)
+		*awaitsRequests = isFound
 	}
 	if !isFound {
 		r.counters.cacheMisses.Add(1)
