@@ -12,6 +12,7 @@ Each fault below was found by reading. Its test failed before the fix, except wh
 | Monitors that were restored with a stopped node confirmed its old watermark. An open then said that a database with five commits did not exist. A stale page in `/dev/shm` did the same | `TestRuleRestoredMonitorsProveNothing` | See below |
 | Restored monitors use a version again. A forgotten process's watermark or catch-up could then pass as current | `TestVersionsOfRestoredMonitorsProveNothing`, which needs the new fields | A watermark has the boot ID too, and a new chain of proofs starts above every stored generation |
 | After `node abandon` or `node accept-old-disk`, the floors denied a lost lock object, and all six shard replicas were dropped | `TestRuleLostLockObjectDeletesNoShard` | See below |
+| A new database with the name of a lost one started at the same LSNs. The old shards acknowledged its batches without applying them, and it then read the lost database's pages | `TestRuleNewDatabaseOutranksLostOne` | Each loss raises the group's epoch floor by 2^38, which is 21 years of 400 commits/s. That covers 512 losses |
 | A corrupt chunk was listed only in memory, and its entry was erased. After a restart the log was intact, and the node denied a chunk that it had acknowledged. A resumption does not copy it back | `TestCorruptChunkStaysListedAfterRestart` | The entry stays live, and compaction replaces it with a marker, as for a record |
 | A verdict on an obsolete shard was the maximum of its epoch and version. Where epochs exceed LSNs, it dropped a live database's hints, which are a third copy | `TestVerdictCoversNoLaterVersion` | Two numbers |
 | A restart between the replacement of a shard and its erasure kept the old deltas | `TestReplacedContentIsErasedAfterFaultAtEveryOperation` | The log entries of the last part and of the fold record both steps |
@@ -37,6 +38,7 @@ The cost is availability: if all monitors restart while C is stopped, C waits fo
 
 A denial proves a purge only while no majority has lost data, and only an operator's command continues after such a loss. The map now marks the group, and its denials then drop no shard, hint or moved log.
 A later deletion still needs a proof, or an old disk would spread the deleted shards again. So such a group keeps its tombstones, as every group of 0.1.0 did.
+My first floor came only from the map of the member that catches up. The test failed when an accepted disk answered an earlier request, so sources now report it too.
 I rejected "most replicas lack the shard" as the proof, because the disks that lost the lock object can be those replicas.
 
 ## No fault
@@ -51,6 +53,7 @@ I rejected "most replicas lack the shard" as the proof, because the disks that l
 
 - Corruption that turns exactly the highest size byte of an entry into `0xe5` passes as an erasure. That takes five flipped bits in one byte, and none in the rest of the size, link and tag.
 - A restore that no monitor or witness detects marks no group. If it restores the lock objects but not the shards, later purges can still drop the shards of a database that it has lost.
+- After a loss, the shards of a name that was purged before it stay on a node that still has them, and return to the other replicas, until the name is used again.
 - A catch-up still drops a lock object that half of the members deny, also from an abandoned disk that returns.
 
 ## Tests that had become less strict

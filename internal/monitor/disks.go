@@ -137,7 +137,7 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 	}
 	for _, row := range editor.GetMap().Groups {
 		if group := *row; slices.ContainsFunc(group.Members, func(member placement.Member) bool { return slices.Contains(request.Nodes, member.Node) }) {
-			group.HasLostCommits = true
+			group.LossCount++
 			editor.SetGroup(group)
 		}
 	}

@@ -64,7 +64,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	if err := c.copyDatabases(states); err != nil {
 		return err
 	}
-	return n.raiseFloors(row.Index, floors)
+	return n.raiseFloors(row.Index, catchup.SkipLostRanks(row, floors))
 }
 
 // excludeRemnants ignores the home states for which isRemnant is true. Only a member that does not vote can have any.

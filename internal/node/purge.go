@@ -64,7 +64,7 @@ func (n *Node) listHomeLocks(layout placement.Layout, index placement.GroupIndex
 // an earlier pass has seen unchanged. lists are the durable lists of the other members that have answered.
 func (n *Node) purgeTombstones(clusterMap *placement.Map, index placement.GroupIndex, lists []*wire.LockList) error {
 	row := clusterMap.Groups[index]
-	if row.HasLostCommits || !isListedByAllMembers(row, lists) {
+	if row.LossCount > 0 || !isListedByAllMembers(row, lists) {
 		return nil
 	}
 	own := n.listHomeLocks(clusterMap.Layout, index)

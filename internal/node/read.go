@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -93,7 +94,9 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not caught up in group %d", wire.StatusNotReady, request.Group)
 	}
-	list.Generation, list.Floors = n.clusterMap.Load().Groups[request.Group].Generation, n.locks.GetFloors(request.Group)
+	// An accepted disk answers catch-ups whose map does not have the loss yet.
+	row := n.clusterMap.Load().Groups[request.Group]
+	list.Generation, list.Floors = row.Generation, catchup.SkipLostRanks(row, n.locks.GetFloors(request.Group))
 	if peer.Role == transport.RoleNode {
 		list.Disks = n.getDiskEvidence()
 	}

@@ -34,6 +34,24 @@ func TestRuleLostLockObjectDeletesNoShard(t *testing.T) {
 	}
 }
 
+// The shards of the lost database have a version that the new one would otherwise reach only later, so they would ignore its batches.
+func TestRuleNewDatabaseOutranksLostOne(t *testing.T) {
+	runPurgeScenario(t, func(s *scenario) {
+		for _, name := range []string{"first loss", "second loss"} {
+			s.model = s.addDatabase(name)
+			s.acceptOldLocks()
+			s.requireHealth()
+			s.databases = nil
+			s.model = s.addDatabase(name)
+			s.observer.forgetHistory()
+			creator := s.openOn(memberLetters)
+			s.requireSuccess("fill the new database", creator.fillBlocks(0, 8, 'c'))
+			s.requireSuccess("close", creator.closeSession())
+			s.verifyOn(memberLetters, creator)
+		}
+	})
+}
+
 // Only the tombstone can tell A that its shards are obsolete.
 func TestRuleGroupThatLostCommitsKeepsTombstones(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
@@ -81,6 +99,7 @@ func (s *scenario) acceptOldLocks() {
 	restoreDisks()
 	unblock()
 	s.applyToMembers("CDE", (*nodeHost).startProcess)
+	time.Sleep(registrationDelay)
 	s.acceptOldDisks("CDE")
 }
 
@@ -142,7 +161,7 @@ func TestRuleBatchOfPurgedDatabaseIsNeverRead(t *testing.T) {
 		stopRecording()
 		s.deleteOn(memberLetters)
 		s.waitForPurge()
-		s.observer.forgetFences()
+		s.observer.forgetHistory()
 		s.requireEqual("replicas accept the old batches", resendBatches() > 0, true)
 		s.requireFailedOpen(memberLetters, quorum.ErrNotFound)
 
@@ -160,8 +179,12 @@ func TestRuleBatchOfPurgedDatabaseIsNeverRead(t *testing.T) {
 	})
 }
 
-func (o *observer) forgetFences() {
+// forgetHistory lets a scenario reuse epochs and LSNs.
+func (o *observer) forgetHistory() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	clear(o.fences)
+	clear(o.sentRecords)
+	clear(o.entryChecksums)
+	clear(o.opens)
 }

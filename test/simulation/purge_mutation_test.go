@@ -16,6 +16,9 @@ func listPurgeMutations() []mutation {
 		{"limit of denials after a loss", harness.Patch{
 			Path: "internal/protocol/wire/floor.go", Function: "LimitDenials", Statement: "return f",
 		}, "TestRuleLostLockObjectDeletesNoShard", "replicas of the shards"},
+		{"floor after a loss", harness.Patch{
+			Path: "internal/node/catchup/purged.go", Function: "SkipLostRanks", Statement: "return floors",
+		}, "TestRuleNewDatabaseOutranksLostOne", "wrong bytes"},
 		{"floor of epochs", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CheckFloor", Statement: "return nil",
 		}, "TestRulePurgeKeepsOwnerFenced", "after it granted epoch"},

@@ -104,7 +104,7 @@ func mergeGroupLocks(layout placement.Layout, groups []groupLocks) (states []wir
 // FindHighestLSN asks every group for name, also those to which its log does not lead. It skips the members that do not answer.
 // Such a group has records only after the loss of a move, so it returns 0 at once in a cluster that has never lost commits.
 func (c *Client) FindHighestLSN(ctx context.Context, name string) (uint64, error) {
-	if err := c.cluster.EnsureMap(ctx); err != nil || !slices.ContainsFunc(c.cluster.GetView().Groups, func(group *placement.Group) bool { return group.HasLostCommits }) {
+	if err := c.cluster.EnsureMap(ctx); err != nil || !slices.ContainsFunc(c.cluster.GetView().Groups, func(group *placement.Group) bool { return group.LossCount > 0 }) {
 		return 0, err
 	}
 	lsns, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]uint64, error) {

@@ -78,11 +78,12 @@ func (r *replayer) applyChunkEntry(location wal.Location, data []byte) error {
 	}
 	r.store.lastDatabaseID = max(r.store.lastDatabaseID, e.databaseID)
 	database := r.store.GetDatabase(e.name, e.group)
-	if database == nil || database.id != e.databaseID || e.chunkID.LSN <= database.checkpoint.LSN {
+	switch {
+	case database == nil || database.id != e.databaseID || e.chunkID.LSN <= database.checkpoint.LSN:
 		r.addDeadLocation(location)
-	} else if e.kind == kindLostChunk && database.hasIntactChunkLocked(e.chunkID) {
+	case e.kind == kindLostChunk && database.hasIntactChunkLocked(e.chunkID):
 		r.addDeadLocation(location) // Compaction has raced with the replacement.
-	} else {
+	default:
 		database.setChunkLocked(e.chunkID, indexedChunk{location: location, isLost: e.kind == kindLostChunk}, r.addDeadLocation)
 	}
 	return nil

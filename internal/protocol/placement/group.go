@@ -47,16 +47,16 @@ type Group struct {
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
-	// HasLostCommits is set permanently once an operator has abandoned the disk of a member, or accepted an old
-	// one. A missing lock object may then be lost instead of purged, so the group keeps its tombstones.
-	HasLostCommits bool
+	// LossCount is the number of times that an operator has abandoned the disk of a member, or accepted an old
+	// one. After the first, a missing lock object may be lost instead of purged, so the group keeps its tombstones.
+	LossCount uint32
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
 func (g *Group) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		g.codeFormat1Fields(c)
-		codec.CodeBool(c, &g.HasLostCommits)
+		codec.CodeInteger(c, &g.LossCount)
 	})
 }
 

@@ -27,7 +27,7 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 			sourceCount--
 		}
 		if remainingCount < len(group.Members) && sourceCount < int(group.SourceCount) {
-			group.SourceCount, group.HasLostCommits = uint8(sourceCount), true
+			group.SourceCount, group.LossCount = uint8(sourceCount), group.LossCount+1
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)
 		}

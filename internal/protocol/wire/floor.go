@@ -28,7 +28,7 @@ func MergeFloors(left, right Floors) Floors {
 // LimitDenials returns the floors of a member of group for a decision about a name's data in other groups.
 // They deny nothing if the group may have lost the lock object.
 func (f Floors) LimitDenials(group *placement.Group) Floors {
-	if group.HasLostCommits {
+	if group.LossCount > 0 {
 		f.Purged = 0
 	}
 	return f
