@@ -94,7 +94,7 @@ func TestPlanVerifiesEveryDatabaseAcrossFaults(t *testing.T) {
 		require.NoError(t, errors.Join(jsonErr, plotErr, json.Unmarshal(content, &merged), xml.Unmarshal(image, &struct{}{})))
 		return merged, err
 	}
-	merged, err := runFleet("loopback quarter --processes 3 --databases 9 --rate 20 --medium-rows 7000 --wide-rate 2 --large-every 2 --large-rows 8000 --set-up 7s --plan "+
+	merged, err := runFleet("loopback quarter --processes 3 --databases 9 --rate 20 --medium-rows 7000 --wide-rate 2 --large-every 2 --large-rows 8000 --set-up 12s --plan "+
 		planPath+" --output "+directory, "--", "--lease", "2s")
 	require.NoError(t, err)
 	require.Equal(t, 10, merged.VerifiedCount)

@@ -108,9 +108,9 @@ func (p *plot) drawPanel(current panel, bottom float64) {
 		p.addText(`<path d="M%d %.1fh%d" stroke="#ccc"/><text x="%d" y="%.1f" text-anchor="end">%s</text>`+"\n",
 			plotLeft, getY(tick), plotWidth, plotLeft-6, getY(tick)+4, humanize.Commaf(unscale(tick)))
 	}
-	legend := ""
+	var legend []byte
 	for index, own := range current.curves {
-		legend += fmt.Sprintf(`<tspan dx="14" fill="%s">%s</tspan>`, curveColors[index], own.name)
+		legend = fmt.Appendf(legend, `<tspan dx="14" fill="%s">%s</tspan>`, curveColors[index], own.name)
 		p.addText(`<polyline fill="none" stroke="%s" points="`, curveColors[index])
 		for second := range p.Timeline {
 			p.addText("%.1f,%.1f ", p.getX(float64(second)+0.5), getY(scale(own.getValue(&p.Timeline[second]))))
