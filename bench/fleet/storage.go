@@ -21,8 +21,8 @@ import (
 
 const (
 	restartPollInterval = 500 * time.Millisecond
-	// copyPollInterval is long, because each status makes every node list its shards.
-	copyPollInterval = 4 * time.Second
+	// statusPollInterval is long, because each status starts an audit, which loads every node.
+	statusPollInterval = 4 * time.Second
 )
 
 // storageMachine runs the servers of one host, and their faults. Machine 0 also observes the cluster.
@@ -110,7 +110,7 @@ func (s *storageMachine) startEvent(ctx context.Context, index int) {
 	if s.index == 0 && current.Event.NodeFault == faultLose {
 		startOperation(func(eventContext context.Context) bool {
 			// An audit that begins at once could still count the lost copies.
-			return clock.Sleep(eventContext, time.Second) == nil && waitUntil(eventContext, copyPollInterval, func() bool { return s.hasAllCopies(eventContext) })
+			return clock.Sleep(eventContext, time.Second) == nil && waitUntil(eventContext, statusPollInterval, func() bool { return s.hasAllCopies(eventContext) })
 		})
 	}
 }
@@ -180,7 +180,7 @@ func (s *storageMachine) waitForRestartTurn(ctx context.Context, earlierNodes []
 		predecessor := earlierNodes[len(earlierNodes)-1]
 		return err == nil && clusterMap.Nodes[predecessor].BootID != initialMap.Nodes[predecessor].BootID
 	}
-	return waitUntil(ctx, restartPollInterval, hasPredecessorRestarted) && waitUntil(ctx, restartPollInterval, func() bool { return s.runPicket(ctx, "status") == nil })
+	return waitUntil(ctx, restartPollInterval, hasPredecessorRestarted) && waitUntil(ctx, statusPollInterval, func() bool { return s.runPicket(ctx, "status") == nil })
 }
 
 func (s *storageMachine) hasAllCopies(ctx context.Context) bool {

@@ -84,6 +84,7 @@ func (r *run) evaluatePhase(index int, baselineRate float64) []result {
 	case own.Tenant != "":
 		e.evaluateOperation("End of the "+own.Tenant, maxOperationRatio)
 		e.compareLatency("p99 on the tenant's machine", r.selectRecords(func(record *machineRecord) bool { return record.Index == r.HostCount }), 0, smallSeries...)
+		e.compareLatency("p99 on the other machines", r.selectRecords(func(record *machineRecord) bool { return record.Index != r.HostCount }), 0, smallSeries...)
 	case !isFirst || current.Load.Warmup > 0:
 		e.evaluateSteadyLoad(baselineRate)
 	}
@@ -126,7 +127,7 @@ func (e *evaluation) evaluateDelays(measure string, owners []*ownerRecord, secon
 	if slices.Sort(delays); len(delays) == 0 {
 		e.addFigure(measure, "none of %d databases", len(owners))
 	} else {
-		e.addFigure(measure, "%d of %d databases: %.1f to %.1f s, median %.1f", len(delays), len(owners), delays[0], slices.Max(delays), delays[len(delays)/2])
+		e.addFigure(measure, "%d of %d databases: %.1f to %.2f s, median %.1f", len(delays), len(owners), delays[0], slices.Max(delays), delays[len(delays)/2])
 	}
 	e.setTarget(len(delays) > 0 && len(delays) == len(owners) && slices.Max(delays) <= maxSeconds, "%g s", maxSeconds)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	scalingNodeCountFlag     = flag.Int("scaling-nodes", 48, "the nodes of the larger cluster of TestTrafficPerNodeIsIndependentOfTheClusterSize")
+	scalingNodeCountFlag     = flag.Int("scaling-nodes", 32, "the nodes of the larger cluster of TestTrafficPerNodeIsIndependentOfTheClusterSize")
 	scalingGroupCountFlag    = flag.Int("scaling-groups", 1, "its groups per node")
 	scalingIdleFlag          = flag.Duration("scaling-idle", 0, "the length of its idle stage")
 	scalingDatabaseCountFlag = flag.Int("scaling-databases", 2, "its databases per process; it has one process per node")

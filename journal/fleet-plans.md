@@ -1,0 +1,93 @@
+# Ten minutes of load and faults on the quarter
+
+## Problem
+
+The fleet's 420 machines can be held only briefly, so its run must be scripted to the second. Two tools each had half of what that needs. `fleet load` had takeovers and a timeline, but only
+the Go driver and one fault per run. `fleet machine` used the extension, but had no fault, and its longest phase so far was 6 s.
+
+## The tool
+
+| Decision | Alternative, and why not |
+|---|---|
+| One plan of phases, which every machine follows by its clock | A coordinator would be one more thing to fail under the faults |
+| The C host keeps each database's totals in shared memory | A killed process cannot report. The old tool woke its "dead" processes to ask them |
+| Each owner reads the commit count at its open | Comparing only the final content accepts a commit in flight that is applied after the takeover |
+| A histogram with 9% buckets and interpolation, for each second and process | `bench.Timeline` has thousands of buckets. With the small one, 105 machines and 634 s took 10 MB, logs included |
+| Each phase starts a new schedule | A backlog would spoil the later phases. The price is that a slow machine's backlog grows within each phase, which raises the ratios, so one phase has no fault |
+| The large databases are filled as local files and imported | Not measured against SQL. 10,000 small and 38 large databases took 42 s |
+
+The reference is the bare three-way append of [performance.md](../docs/performance.md), changed only to take the same rates and to return every latency.
+
+## Why the latencies here are mostly queueing
+
+A database has one commit in flight, and a commit takes 7 to 10 ms on these machines. A closed loop therefore reaches 70 to 90 commits/s per database, and a mean of 50 leaves little room.
+With a Zipf exponent of 0.1 for the rates, several of the reference's processes fell behind. The runs below use 0.05 within a process and 0.02 between processes, so **their rates are only mildly skewed**.
+Keys have an exponent of 0.99, and sizes are 0.4 MB, 2 MB and 1 GB.
+
+One process has more than 1% of the quarter's commits, so one slow machine sets the p99 of all. In the second run two machines were at times 70% to 80% busy, where the mean was 46%, and had a p99 of 4 to 73 s.
+The report therefore also gives the *service time*, which omits the wait for the database's earlier transactions. Targets still apply to the latency from the scheduled start.
+The reference's p99 was still rising when its phase ended, since it never leaves a slow node, so only its service time is a fair comparison.
+
+## The first run degraded after a minute
+
+Its p99 was 97 ms in the first 40 s, and 2 to 6 s from the fourth minute on. I first suspected the folds, which begin then. A profile showed otherwise:
+
+| Observation | Cause |
+|---|---|
+| Compacting the commit log took 43% of a node's CPU time, 30% in sorting | It sorted all the node's logs for each 4 MiB segment |
+| A node had 58,000 to 124,000 logs, where 1,700 have their home | From their growth, every process changed its group about every 2.5 s. Each move leaves an empty log per database and member, for minutes |
+| An instrumented client counted 8 to 11 of 30 nodes as unusable, though with three dead and one not voting | Being late by 10 ms once marks a node for up to a minute, and that is routine here |
+| A restarted node did not vote in 141 of its 168 groups after 255 s | It copied the empty logs four at a time |
+| The rolling restart never began. The rack loss made 12 groups unavailable, failed 1,085 operations and left 73 databases unread | That node still did not vote. No database that was read had wrong content |
+
+| Option | Verdict |
+|---|---|
+| Scale the 10 ms with the typical latency | Not built. It would bound nothing on another network, and moves for load would remain |
+| A budget for moves while every member is up | Chosen. Changing to other members of the same group stays free. In `TestStreamRarelyMovesUnderJitter` the old code moves 10 times in 30 s |
+| A catch-up skips the logs without records | Not built. Such a log can hold the chunks of a running transaction |
+| It copies them 32 at a time | Chosen |
+| Compaction sorts only the logs in its segment | Chosen |
+
+The three changes were measured only together. A node then had 4,300 to 8,400 logs, and took 43 to 46 µs per commit in the tenant's phases instead of 70 to 77. On 10 nodes, a restarted one voted everywhere after 8 s.
+
+## Results
+
+30 storage and 75 application VMs of 4 cores, 10,000 databases, 500,000 commits/s. Each column is one run, and other changes landed between them. The second, at `925ef81`, had 15 databases of 1 GB,
+no failed operation, and verified every database. Ratios are those of the p99, with that of the service time in parentheses.
+
+| Measure | First run | Second run | Target |
+|---|---|---|---|
+| All processes start and open | 0.5 s | 0.8 s | 15 s |
+| p99 in the first 40 s, and the reference's, ms | 97 (29); 1,224 (32) | 89 (22); 469 (26) | 1.25x |
+| Closed loop, commits/s | 780,000; reference 925,000 | 899,000 | |
+| No fault | | 0.95x (0.97x) | |
+| Disk at 20 IOPS | **2.03x** (1.16x) | **1.28x** (1.07x) | 1.25x |
+| 200 ms of network delay | **2.20x** (1.13x) | **1.64x** (0.99x) | 1.25x |
+| The same two, in the processes whose group has the node | **2.02x**, **2.91x** | 0.65x, **1.52x** | 1.25x |
+| The same two, 300 pages | 1.04x, 1.01x | 1.08x, 1.02x | 1.25x |
+| Paused node; dead node | 1.15x (0.99x); **1.99x** (1.07x) | | 1.25x |
+| Last first commit after a rack is killed; paused; killed with loaded successors | 11.5 s; **just over 12 s**; 10.5 s | | 12 s |
+| The same with backlogs of up to 3 and 2 MiB; with a dead node | 11.7 s; 11.9 s | 11.8 s; **12.03 s** | 12 s |
+| Full rate in those two | 13 s; **17 s** | 13 s; 13 s | 15 s |
+| The other databases in those two | **2.50x**; **3.73x** | 1.02x; 0.89x | 1.5x |
+| Import of 1 GB | **1.99x** (1.04x) | **10.0x** (1.12x); 1.17x without the importing machine | 1.5x |
+| Scan; vacuum, which takes 65 and 75 s | **2.45x**; **4.99x** | 1.39x; 1.04x in its first 55 s | 1.5x |
+| Rolling restart | Never began | **4.41x** (1.39x); one node in 30 s | 1.5x |
+| Storage rack lost | **Unavailable** | **8.52x** (1.14x); three copies after 119 s | 2x |
+
+In steady load the storage machines were 49% busy and the application machines 46%. Their profiles were flat. In one, the node process had 19% of the samples and the network tunnel 10%.
+In the other, the extension had 12%, the kernel 11% on the process's behalf, and SQLite 5%. Picket's top function there was `accessBlock` of the block cache, at 1.1%.
+
+## Not resolved
+
+- The rolling restart asked for a status twice a second, and each status starts an audit. Latency had also begun to rise 3 s before it. The tool now asks every 4 s, which has not run on separate machines.
+- The window before the rack loss included the end of the vacuum, so its ratios are too low.
+- On 10 nodes, one that was down for 18 s lost its replica roles and copied its shards again. When another was lost 77 s after its return, it had 434 of the 854 remaining copies.
+- Goodput dips in the first 2 s after all processes start, and every 5 s the service time's p99 can double. The reference shows that period too.
+
+## 1,000 nodes
+
+`TestTrafficPerNodeIsIndependentOfTheClusterSize` runs a load, a restart, a lost node, a takeover of everything and an idle minute, and counts requests and bytes by type. Going from 250 nodes with 1,000 databases to
+1,000 with 4,000 would raise a cost of nodes times databases fourfold per node. No request count rose by more than 1.4x. The only larger rise in bytes is the map that a new process reads, from 22 to 92 KB.
+
+The test has two groups per node instead of 32, and does not count CPU time or memory. An attempt with eight groups and eight databases per node passed 14 GB, and I ended it.
