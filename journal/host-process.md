@@ -8,7 +8,7 @@ below, but adds two process switches to each commit and a second thing to run. I
 | Hazard | Evidence | Handling |
 |---|---|---|
 | Workers forked before loading share `math/rand`'s seed, which Go takes from `AT_RANDOM` | A parent could not open a database after its child: the nodes saw one owner token. Two live workers would have taken each other's lease | Tokens are seeded from `crypto/rand` |
-| A child forked after loading has no runtime threads | A prototype hung | `pthread_atfork` sets a flag, and the C glue returns `SQLITE_IOERR` |
+| A child forked after loading has no runtime threads | A prototype hung | `pthread_atfork` sets a flag, and the C glue returns `SQLITE_IOERR`. Its own opens now get [a new runtime](fork.md) |
 | A handler without `SA_ONSTACK` runs on a goroutine's small stack | Without the handling, `testdata/host.c` dies | In 0.1.0 each open added the flag to existing handlers. [host-signals.md](host-signals.md) replaces that |
 | Go's threads take a signal that the host blocks for `sigwait` | Without the handling, SIGTERM ends the process | They start with all signals blocked |
 | `atexit` handlers of the host may still use a database | `testdata/host.c` commits from one | Leases are released in a destructor, which runs later |

@@ -13,7 +13,7 @@ with closing(sqlite3.connect(":memory:")) as loader:
     loader.load_extension(os.environ["PICKET_EXTENSION"])
 
 # Without CONN_MAX_AGE, each request would take the lease and release it.
-SQLITE_SETTINGS = {"ENGINE": "django.db.backends.sqlite3", "CONN_MAX_AGE": None}
+SQLITE_SETTINGS: dict[str, object] = {"ENGINE": "django.db.backends.sqlite3", "CONN_MAX_AGE": None}
 DATABASES = {
     "default": {**SQLITE_SETTINGS, "NAME": os.environ.get("DATABASE_URI", "file:site?vfs=picket")},
     "reader": {**SQLITE_SETTINGS, "NAME": "file:site?vfs=picket&mode=ro"},

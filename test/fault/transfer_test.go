@@ -186,9 +186,11 @@ func (w *transferWorkload) auditRound() {
 				o := &operation{Kind: kinds[0]}
 				if time.Now().After(deadline) {
 					return fmt.Errorf("no %s succeeded within P5's limit:\n%s", o.Kind, formatOperations(database.operations))
-				} else if !w.runStep(database, o) {
+				}
+				if !w.runStep(database, o) {
 					return nil
-				} else if o.Outcome == outcomeAcknowledged || o.Outcome == outcomeNotFound {
+				}
+				if o.Outcome == outcomeAcknowledged || o.Outcome == outcomeNotFound {
 					kinds = kinds[1:]
 				}
 			}

@@ -102,7 +102,7 @@ func TestReaderConnections(t *testing.T) {
 			require.Equal(t, 1, rowCount)
 		})
 
-		t.Run("an attached reader follows the owner", func(t *testing.T) {
+		t.Run("an attached reader follows the owner", func(*testing.T) {
 			local := cluster.StartClient(harness.Extension, mode+"-main")
 			local.MustExecute("CREATE TABLE copied(value)", "ATTACH 'file:"+mode+"?mode=ro' AS live")
 			for range 2 {
