@@ -25,7 +25,8 @@ var (
 // traffic counts requests, and the bytes of those and of their replies.
 type traffic struct{ requestCount, size float64 }
 
-// measureTraffic returns the traffic per node, by stage and request type, in the life of a cluster with one process per node.
+// measureTraffic returns the traffic per node, by request type, in the life of a cluster with one process per node.
+// It adds up the stages, because periodic work falls on either side of their boundaries.
 func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 	var mutex sync.Mutex
 	perNode := map[string]traffic{}
@@ -40,7 +41,7 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 			defer s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 				mutex.Lock()
 				defer mutex.Unlock()
-				key := fmt.Sprintf("%s, %T", name, message.Request)
+				key := fmt.Sprintf("%T", message.Request)
 				sum := perNode[key]
 				var content codec.Value = message.Reply
 				if message.Reply == nil {
