@@ -47,7 +47,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 	if err := f.copyShard(); err != nil {
 		return err
 	}
-	t.source, t.request.Since, t.hasRelative = new(peer.State), 0, true
+	t.source, t.request.Since, t.relative = new(peer.State), 0, new(f.sourceState)
 	return f.continueStream(func(shard *shard) error {
 		shard.stream = stream{transfer: t}
 		return nil
@@ -96,6 +96,9 @@ func (s *Store) visitStoredBlocks(shard *shard, slots []slot, visit func(index s
 }
 
 // listKnownChecksums returns wire.ReadChanges.KnownChecksums. After an error they are 0, and the peer sends every block.
+//
+// A table keeps the entries of the blocks that a truncation has removed. Those lie beyond the
+// relative's size, or anywhere if it is between two versions, in which case the blocks are verified.
 func (t *Transfer) listKnownChecksums() []uint64 {
 	shard := t.store.findShard(Key{t.request.Name, t.request.Shard})
 	if shard == nil {
@@ -104,11 +107,17 @@ func (t *Transfer) listKnownChecksums() []uint64 {
 	first := shard.countSlots(t.request.FirstBlock)
 	blocks := span{first, max(min(first+comparedWindowCount*windowSize, shard.countSlots(t.source.BlockCount)), first)}
 	checksums := make([]uint64, blocks.getSize())
+	blocks.end = min(blocks.end, shard.countSlots(t.relative.BlockCount))
 	_ = t.store.readStoredWindows(shard, blocks, func(w *window) error {
 		for next := first; next < blocks.end; next = w.end {
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
+			if t.relative.AppliedLSN < t.relative.MaxWrittenLSN {
+				t.store.loadContent(w, w.getBuffer())
+			}
 			for index, block := range w.blocks[:w.getSize()] {
-				checksums[int(next-first)+index] = block.checksum
+				if !block.isLost {
+					checksums[int(next-first)+index] = block.checksum
+				}
 			}
 		}
 		return nil
@@ -142,9 +151,9 @@ func (h *shard) finishPage(page *wire.ChangePage, next slot) {
 	page.IsLastPage = next >= h.countSlots(page.State.BlockCount)
 }
 
-// reduceToDifferences replaces whole blocks by their differences from the replica's. As whole
+// reduceToDifferences replaces whole blocks below end by their differences from the replica's. As whole
 // blocks, small changes would make a fold copy the shared windows. The caller holds writeLock.
-func (s *Store) reduceToDifferences(shard *shard, added *run) (*run, error) {
+func (s *Store) reduceToDifferences(shard *shard, added *run, end slot) (*run, error) {
 	slots := make([]slot, len(added.index))
 	for index, element := range added.index {
 		slots[index] = element.slot
@@ -152,7 +161,7 @@ func (s *Store) reduceToDifferences(shard *shard, added *run) (*run, error) {
 	var deltas []byte
 	var received [blockSize]byte
 	err := s.visitStoredBlocks(shard, slots, func(index slot, stored windowBlock, content []byte) error {
-		if change := added.getBlock(added.findElements(index)[0]); stored.isLost || !change.IsWhole() {
+		if change := added.getBlock(added.findElements(index)[0]); index >= end || stored.isLost || !change.IsWhole() {
 			deltas = delta.AppendBlock(deltas, change)
 		} else if change.Apply(received[:]); stored.checksum != change.Checksum {
 			deltas = delta.AppendDifference(deltas, change.Index, change.Checksum, content, received[:])

@@ -41,14 +41,22 @@ func (s *Store) getPointReadFile(shard *shard, mode readMode) *shardFile {
 	return &file
 }
 
-// verifyPointReadFile returns errNotReadable unless file is still the one that the shard's header describes.
-func (h *shard) verifyPointReadFile(file *shardFile) error {
+// verifyPointReadFile returns errNotReadable unless the file that has the window is still the one that the shard's header describes.
+func (w *window) verifyPointReadFile() error {
+	file, generation := w.file, w.shard.header.FileGeneration
+	if w.frozen != nil {
+		shared, _ := w.file.frozen.getFile(w.frozen, true)
+		if shared == nil {
+			return errNotReadable
+		}
+		file, generation = new(*shared), w.frozen.generation
+	}
 	// The first check detects a deletion or a rename over the file, the second a copy into it.
-	if file == nil || file.IsLinked() && file.verifyHeader(h.header.FileGeneration) == nil {
+	if file == nil || file.IsLinked() && file.verifyHeader(generation) == nil {
 		return nil
 	}
-	if !file.isCachedOnly {
-		h.closePointReadFile()
+	if !w.file.isCachedOnly {
+		w.shard.closePointReadFile()
 	}
 	return errNotReadable
 }

@@ -39,8 +39,10 @@ type fork struct {
 
 	// captured has the source's files, with a reference to each until they are installed.
 	captured header
-	runs     []*run
-	damage   []span
+	// sourceState, runs and damage are those of the source at the same time.
+	sourceState wire.ShardState
+	runs        []*run
+	damage      []span
 }
 
 var errAlreadyApplied = errors.New("the part is already applied")
@@ -143,7 +145,7 @@ func (f *fork) captureSource(source *shard) error {
 		return err
 	}
 	state := &source.header
-	f.runs, f.captured = source.runs, header{FileExtent: state.FileExtent, RunFiles: state.RunFiles}
+	f.sourceState, f.runs, f.captured = state.ShardState, source.runs, header{FileExtent: state.FileExtent, RunFiles: state.RunFiles}
 	if state.Image != nil {
 		f.captured.Image = &image{}
 	}

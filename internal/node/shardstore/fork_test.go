@@ -136,6 +136,42 @@ func TestTransferRebuildsSharing(t *testing.T) {
 	peer.requireWindowCount(3, source, unchanged, changed)
 }
 
+// The table of the source's last window still has the checksums of the blocks that it has cut off, and the clone needs those.
+func TestTransferCopiesBlocksThatRelativeHasRemoved(t *testing.T) {
+	t.Parallel()
+	for name, regrowSource := range map[string]func(peer *replica, source *shardtest.History) error{
+		"smaller relative": func(*replica, *shardtest.History) error { return nil },
+		"relative whose peer shrank during a transfer": func(peer *replica, source *shardtest.History) error {
+			state := peer.getState()
+			state.AppliedLSN, state.MaxWrittenLSN, state.BlockCount = source.GetLSN()+1, source.GetLSN()+2, 96
+			return peer.StartTransfer(testKey).ApplyPage(&wire.ChangePage{State: state, IsLastPage: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, source := createForkSource(t, 96)
+			clone, peer := r.requireFork(source, "clone"), openReplica(t, memdisk.New(memdisk.Options{}), forkOptions)
+			require.NoError(t, source.WriteBatch(peer.Store, 0))
+			source.Commit(48)
+			require.NoError(t, errors.Join(source.WriteBatch(peer.Store, source.GetLSN()-1), peer.FoldAll(), regrowSource(peer, source)))
+			_, err := clone.CopyReplica(r.Store, peer.Store)
+			require.NoError(t, errors.Join(err, clone.VerifyCurrent(peer.Store), peer.FoldAll(), clone.VerifyCurrent(peer.Store)))
+		})
+	}
+}
+
+func TestPointReadDetectsStaleFrozenFile(t *testing.T) {
+	t.Parallel()
+	r, stale, source := createPair(t, 48)
+	commitToAll(t, source, 12, r)
+	require.NoError(t, r.FoldAll())
+	path, _, _ := r.GetBlockLocation(testKey, 12)
+	r.requireFork(source, "clone")
+	request := createPointRead(source)
+	require.NotNil(t, r.ReadPointBlocks(request))
+	copyFile(t, stale.fileSystem, r.fileSystem, path)
+	require.True(t, r.ReadCachedBlocks(request) == nil && r.ReadPointBlocks(request) == nil, "a point read returns the stale block")
+}
+
 // A replica that has missed the deletion of an earlier database of the clone's name needs every block.
 func TestForkedBlocksCountAsChanged(t *testing.T) {
 	t.Parallel()

@@ -157,9 +157,8 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 			data = make([]byte, count*blockSize)
 		}
 		result = &wire.BlockRange{AppliedLSN: state.AppliedLSN, MaxWrittenLSN: state.MaxWrittenLSN, Checksums: make([]uint64, count), Data: data}
-		dependsOnFile := false
 		for next := blocks.first; next < blocks.end; next = w.end {
-			offset := int(next - firstSlot)
+			offset, dependsOnFile := int(next-firstSlot), false
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
 			s.loadContent(w, result.Data[offset*blockSize:])
 			for index, block := range w.blocks[:w.getSize()] {
@@ -169,9 +168,11 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 				// A block that has the checksum of its latest delta is right, whatever the file is.
 				dependsOnFile = dependsOnFile || !block.isLost && !block.isOverlaid || block.isLost && mode == readPoint
 			}
-		}
-		if dependsOnFile && !mode.isByPath() {
-			return shard.verifyPointReadFile(w.file)
+			if dependsOnFile && !mode.isByPath() {
+				if err := w.verifyPointReadFile(); err != nil {
+					return err
+				}
+			}
 		}
 		return nil
 	})

@@ -30,8 +30,8 @@ type Transfer struct {
 	// source is the peer's state in the first page. Blocks that the peer changes
 	// later are either copied or not, so they only raise MaxWrittenLSN.
 	source *wire.ShardState
-	// hasRelative says that AdoptRelative has filled the replica with the blocks of another shard.
-	hasRelative bool
+	// relative, unless it is nil, is the state of the shard with whose blocks AdoptRelative has filled the replica.
+	relative *wire.ShardState
 	// blockCount is the number of blocks in the pages so far.
 	blockCount int
 }
@@ -45,7 +45,7 @@ func (s *Store) StartTransfer(key Key) Receiver {
 // GetRequest returns the request for the next page.
 func (t *Transfer) GetRequest() *wire.ReadChanges {
 	request := t.request
-	if t.hasRelative {
+	if t.relative != nil {
 		request.KnownChecksums = t.listKnownChecksums()
 	}
 	return &request
@@ -64,8 +64,8 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		return err
 	}
 	added, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
-	if added != nil && t.hasRelative {
-		added, err = s.reduceToDifferences(shard, added)
+	if added != nil && t.relative != nil {
+		added, err = s.reduceToDifferences(shard, added, shard.countSlots(min(t.relative.BlockCount, t.source.BlockCount)))
 	}
 	if err != nil {
 		return err
