@@ -11,24 +11,30 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// restartWithSuspendedReplay restarts a member whose shard log cannot be read until finishReplay.
+func (s *scenario) restartWithSuspendedReplay(letter rune) (finishReplay func()) {
+	host, replayed := s.getMember(letter), make(chan struct{})
+	finishReplay = sync.OnceFunc(func() { close(replayed) })
+	host.cutPower()
+	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
+		fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Kind == memdisk.OperationRead && strings.HasPrefix(operation.Path, "shards/log/") {
+				<-replayed
+			}
+			return nil
+		})
+	})
+	host.startProcess()
+	time.Sleep(10 * time.Second)
+	s.requireEqual("the member votes", s.isVoter(letter), true)
+	return finishReplay
+}
+
 func TestNodeAcceptsCommitsDuringReplayOfShardLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		host, replayed := s.getMember('A'), make(chan struct{})
-		finishReplay := sync.OnceFunc(func() { close(replayed) })
+		finishReplay := s.restartWithSuspendedReplay('A')
 		defer finishReplay()
-		host.cutPower()
-		host.changeDisk(func(fileSystem *memdisk.FileSystem) {
-			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
-				if operation.Kind == memdisk.OperationRead && strings.HasPrefix(operation.Path, "shards/log/") {
-					<-replayed
-				}
-				return nil
-			})
-		})
-		host.startProcess()
-		time.Sleep(10 * time.Second)
-		s.requireEqual("A votes", s.isVoter('A'), true)
 
 		unblock := s.blockMessages(selectTypes("DE", &wire.Append{}))
 		owner := s.openOn(memberLetters)

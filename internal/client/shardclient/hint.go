@@ -73,11 +73,13 @@ func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
 }
 
 // listHintCandidates returns the responsive members first. Among those it prefers a replica
-// that is behind, which needs no other node in order to apply its hints, to the standbys.
+// that is behind or replays its log, which needs no other node in order to apply its hints, to the standbys.
 func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 	for _, failure := range a.collector.Failures {
-		if errors.Is(failure.Err, wire.StatusShardBehind) || errors.Is(failure.Err, wire.StatusShardAhead) {
+		switch wire.GetStatus(failure.Err) {
+		case wire.StatusShardBehind, wire.StatusShardAhead, wire.StatusNotReady:
 			candidates = append(candidates, failure.Node)
+		default:
 		}
 	}
 	for _, standby := range a.group.Members[placement.ReplicaCount:] {

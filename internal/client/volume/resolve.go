@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -74,7 +75,11 @@ func (w *batchWriter) appendResolvedBlock(ctx context.Context, plan *batchPlan, 
 		mode: fetchUncached, receive: func(uint64, []byte) {}, scratch: content[:], pending: []pendingBlock{{changes[0].Index, changes}},
 	}
 	if !changes.isComplete() || !attempt.completeBlock(attempt.pending[0], nil, 0) {
-		if err := attempt.readReplicas(ctx, plan.base); err != nil {
+		if err := attempt.readReplicas(ctx, plan.base); errors.Is(err, ErrCorrupt) {
+			// The checksum alone keeps the block lost. An error would fail every checkpoint, and so stop all commits.
+			w.manager.logger.Error("a changed block is lost on every replica", "database", w.name, "error", err)
+			return delta.AppendBlock(part, delta.Block{Index: changes[0].Index, Checksum: changes[0].Checksum}), nil
+		} else if err != nil {
 			return part, fmt.Errorf("read block %d to resolve its copies: %w", changes[0].Index, err)
 		}
 	}

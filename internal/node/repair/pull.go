@@ -32,7 +32,9 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 		// replace the older copies, from which the commit log may still build it.
 		err := r.catchUp(ctx, t.key, source.node, isIncomplete && source.version == t.version)
 		if errors.Is(err, errLostBlock) && source.version == t.version {
-			isIncomplete = true
+			// A replica that has accepted the lost block can no longer build it from the hints.
+			hintErr := r.rebuildFromHints(ctx, t)
+			isIncomplete, err = hintErr == nil || errors.Is(hintErr, errLostBlock), errors.Join(err, hintErr)
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -3,7 +3,7 @@
 // In each round the node lists the shards of the other nodes of its groups. It
 // then pulls the changes of the shards that are behind, patches lost blocks, and
 // drops the shards that it has handed over. It replays hints if no peer has their
-// version, and drops its own once three replicas have. A scrubber finds lost blocks that
+// version intact, and drops its own once three replicas have. A scrubber finds lost blocks that
 // nobody reads. None of this involves a database's owner.
 package repair
 

@@ -35,6 +35,20 @@ func (r *Repairer) replayHints(ctx context.Context, t *task) error {
 	return nil
 }
 
+// rebuildFromHints advances the replica without the peers that have t.version. It first copies an older peer if the hints need that as their base.
+func (r *Repairer) rebuildFromHints(ctx context.Context, t *task) error {
+	for _, older := range t.sources {
+		state, _ := r.store.GetState(t.key)
+		ownVersion := wire.ComputeReachableVersion(state.AppliedLSN, t.hints.ranges)
+		if older.version < t.version && wire.ComputeReachableVersion(older.version, t.hints.ranges) > max(older.version, ownVersion) {
+			if err := r.transferChanges(ctx, t.key, older.node, false); err != nil {
+				return fmt.Errorf("pull the base of the hints from %s: %w", older.node.ID.GetName(), err)
+			}
+		}
+	}
+	return r.replayHints(ctx, &task{key: t.key, hints: t.hints})
+}
+
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
 func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *placement.Node) error {
 	transfer := r.store.StartTransfer(key)
