@@ -79,10 +79,10 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		return report
 	}
 	report.Counters = slices.Concat(report.Counters, n.shards.GetCounters(), n.hints.GetCounters(), n.repairer.GetCounters())
-	report.StoredGroupCount = uint32(len(n.repairer.ListStoredGroups()))
-	if !n.shards.IsRecovered() {
-		report.StoredGroupCount++ // 0 would say that the node can be removed.
+	if !n.shards.IsRecovered() || !n.hints.IsLoaded() {
+		report.StoredGroupCount = 1 // 0 would say that the node can be removed.
 	}
+	report.StoredGroupCount += uint32(len(n.repairer.ListStoredGroups()))
 	if includesGroups {
 		report.Groups = n.reportGroups(clusterMap)
 	}

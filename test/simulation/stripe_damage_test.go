@@ -64,11 +64,23 @@ func TestRegressionLostBlockWithCopiesAllowsCheckpoint(t *testing.T) {
 func TestRegressionReplayingReplicaStoresHint(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		finishReplay := s.restartWithSuspendedReplay('A')
+		finishReplay := s.restartWithSuspendedReplay('A', "shards/log/")
 		defer finishReplay()
 		s.blockMessages(selectTypes("DE", &wire.WriteHint{}))
 		owner := s.openOn(memberLetters)
 		commitCheckpoints(owner, 2)
 		s.requireRestoration(owner, finishReplay)
+	})
+}
+
+// A node that reports no stored group may be removed.
+func TestRegressionUnreadHintsCountAsStoredData(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockRepair()
+		s.leaveReplicaBehind()
+		s.requireEqual("stored groups of D", s.getMember('D').getReport().StoredGroupCount, uint32(1))
+		defer s.restartWithSuspendedReplay('D', "hints/")()
+		s.requireEqual("stored groups of D during the replay", s.getMember('D').getReport().StoredGroupCount, uint32(1))
 	})
 }

@@ -11,14 +11,14 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// restartWithSuspendedReplay restarts a member whose shard log cannot be read until finishReplay.
-func (s *scenario) restartWithSuspendedReplay(letter rune) (finishReplay func()) {
+// restartWithSuspendedReplay restarts a member whose log in directory cannot be read until finishReplay.
+func (s *scenario) restartWithSuspendedReplay(letter rune, directory string) (finishReplay func()) {
 	host, replayed := s.getMember(letter), make(chan struct{})
 	finishReplay = sync.OnceFunc(func() { close(replayed) })
 	host.cutPower()
 	host.changeDisk(func(fileSystem *memdisk.FileSystem) {
 		fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
-			if operation.Kind == memdisk.OperationRead && strings.HasPrefix(operation.Path, "shards/log/") {
+			if operation.Kind == memdisk.OperationRead && strings.HasPrefix(operation.Path, directory) {
 				<-replayed
 			}
 			return nil
@@ -33,7 +33,7 @@ func (s *scenario) restartWithSuspendedReplay(letter rune) (finishReplay func())
 func TestNodeAcceptsCommitsDuringReplayOfShardLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		finishReplay := s.restartWithSuspendedReplay('A')
+		finishReplay := s.restartWithSuspendedReplay('A', "shards/log/")
 		defer finishReplay()
 
 		unblock := s.blockMessages(selectTypes("DE", &wire.Append{}))

@@ -187,15 +187,21 @@ func TestForkedBlocksCountAsChanged(t *testing.T) {
 
 // runWithFailedWrite is Injector.RunWithFault for a write that finds no space. A failed read would count as damage.
 func runWithFailedWrite(fileSystem *memdisk.FileSystem, faultIndex int, workload func()) (*memdisk.FileSystem, bool) {
-	var writeCount atomic.Int64
+	writeCount := failWrite(fileSystem, faultIndex)
+	workload()
+	return fileSystem.Crash(), writeCount.Load() > int64(faultIndex)
+}
+
+// failWrite fails write faultIndex to the files of the shards, counted from 0.
+func failWrite(fileSystem *memdisk.FileSystem, faultIndex int) (writeCount *atomic.Int64) {
+	writeCount = new(atomic.Int64)
 	fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
 		if operation.Kind == memdisk.OperationWrite && strings.HasPrefix(operation.Path, fileDirectory) && writeCount.Add(1)-1 == int64(faultIndex) {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
-	workload()
-	return fileSystem.Crash(), writeCount.Load() > int64(faultIndex)
+	return writeCount
 }
 
 func TestFaultAtEveryOperationOfFork(t *testing.T) {

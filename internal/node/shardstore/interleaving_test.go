@@ -44,7 +44,7 @@ type versionedOperation struct {
 	run     func() error
 }
 
-// Each round runs batches, forks, transfers and folds of related shards concurrently, and often stops the store at a random I/O operation.
+// Each round runs batches, forks, transfers and folds of related shards concurrently, and often fails a write or stops the store.
 func TestConcurrentOperationsSurviveCrashes(t *testing.T) {
 	t.Parallel()
 	for seed := range *interleavingSeedCount {
@@ -126,14 +126,17 @@ func (f *familyRun) planOperations(history *shardtest.History, round int) (opera
 	}
 	if version == 0 {
 		history.Commit(0)
-	} else if len(f.histories) < maxFamilySize && f.random.IntN(3) == 0 {
+	} else if state, _ := target.GetState(history.Key); len(f.histories) < maxFamilySize && f.random.IntN(3) == 0 {
 		_, err := history.PinVersion(target.Store)
 		require.NoError(f.t, err)
 		clone, parts := history.Fork(fmt.Sprint("clone-", round, "-", len(f.histories)), version)
 		f.histories = append(f.histories, clone)
 		operations = append(operations, versionedOperation{clone, clone.GetLSN(), func() error {
 			defer target.ReleasePin(history.Key, version)
-			return clone.WriteParts(target.Store, parts...)
+			if err := clone.WriteParts(target.Store, parts...); err != nil || state.MaxWrittenLSN > version {
+				return err
+			}
+			return history.VerifyPin(target.Store, version, version)
 		}})
 	}
 	var parts []*wire.ShardPart
@@ -168,11 +171,16 @@ func (f *familyRun) runConcurrently(operations []versionedOperation) {
 		}
 		group.Wait()
 	}
-	if f.random.IntN(2) == 0 {
+	switch faultIndex := f.random.IntN(8 << f.random.IntN(7)); f.random.IntN(4) {
+	case 0:
 		runOperations()
 		require.NoError(f.t, errors.Join(errs...))
-	} else {
-		survivor, _ := injector.RunWithFault(target.fileSystem, f.random.IntN(8<<f.random.IntN(7)), runOperations)
+	case 1:
+		failWrite(target.fileSystem, faultIndex/4)
+		runOperations()
+		target.fileSystem.SetFaultHook(nil)
+	default:
+		survivor, _ := injector.RunWithFault(target.fileSystem, faultIndex, runOperations)
 		survivor.SetLatency(0)
 		target.restartOn(survivor)
 	}
