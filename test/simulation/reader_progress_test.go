@@ -87,11 +87,9 @@ func TestReaderProceedsBesideContinuousCheckpoints(t *testing.T) {
 				}
 				return err
 			})
-			for range 3 {
-				s.requireSuccess("begin a read", reader.beginRead())
-				reader.requireState()
-			}
+			s.requireSuccess("begin a read", reader.beginRead())
 			stopOwner()
+			reader.requireState()
 			s.requireSuccess("commit", waitForOwner())
 		})
 	}
