@@ -36,7 +36,7 @@ func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.T
 		w.handover.token = l.Client.GenerateToken()
 		// The owner still commits during this read, and the takeover then needs only the later records.
 		prefetchCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, timing.HandoverPrefetchTimeout))
-		prefetch(prefetchCtx, w.responses)
+		prefetch(prefetchCtx, w.responses, time.Now())
 		cancel()
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), time.Until(w.expiry), wire.HandoverWaitTimeout))

@@ -1,13 +1,17 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -41,7 +45,8 @@ type Watcher struct {
 }
 
 // PrefetchFunc reads the log of an owner that is probably dead, or about to hand over. responses holds the states of a home majority.
-type PrefetchFunc func(ctx context.Context, responses []fanout.Response)
+// It spreads its reads over the time until endTime.
+type PrefetchFunc func(ctx context.Context, responses []fanout.Response, endTime time.Time)
 
 // NewWatcher returns the watcher for all attempts of one open.
 func (m *Manager) NewWatcher() *Watcher {
@@ -121,14 +126,18 @@ func (w *Watcher) GetNextDelay() time.Duration {
 
 // AwaitChange returns when the lease has expired, has been renewed or released, or deadline
 // has passed. Meanwhile it polls one member at a time, and calls prefetch for a silent owner. It requires HasSeenOwner.
-func (w *Watcher) AwaitChange(ctx context.Context, l *Lease, deadline time.Time, prefetch PrefetchFunc) error {
+func (w *Watcher) AwaitChange(ctx context.Context, l *Lease, deadline time.Time, prefetch PrefetchFunc) (err error) {
 	c := l.Client
 	w.manager.contenderCount.Add(1)
 	defer w.manager.contenderCount.Add(-1)
 	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	leaseCtx, cancelLease := context.WithDeadline(waitCtx, w.expiry)
-	defer cancelLease()
+	var prefetcher errgroup.Group
+	defer func() {
+		cancelLease()
+		err = cmp.Or(prefetcher.Wait(), err)
+	}()
 	needsPrefetch := !deadline.Before(w.expiry)
 	for index := 0; clock.Sleep(leaseCtx, max(w.GetNextDelay(), c.AddJitter(w.manager.getContenderSpacing()))) == nil; index++ {
 		if !l.isLeaseUnchanged(leaseCtx, &w.holders[index%len(w.holders)]) {
@@ -137,12 +146,16 @@ func (w *Watcher) AwaitChange(ctx context.Context, l *Lease, deadline time.Time,
 		// An owner that has missed two renewals is probably dead.
 		if leaseDuration := c.GetView().LeaseDuration; needsPrefetch && time.Until(w.expiry) < leaseDuration-2*leaseDuration/timing.RenewalsPerLease {
 			needsPrefetch = false
-			prefetch(leaseCtx, w.responses)
+			prefetcher.Go(func() (err error) {
+				defer panics.Capture(&err)
+				prefetch(leaseCtx, w.responses, w.expiry.Add(-leaseDuration/timing.PrefetchMarginsPerLease))
+				return nil
+			})
 		}
 	}
 	if leaseCtx.Err() != nil {
 		// A dead process's leases expire at the same instant, and a burst of takeovers would delay other databases' commits.
-		_ = clock.Sleep(waitCtx, c.DrawDuration(w.manager.getContenderSpacing()/2))
+		_ = clock.Sleep(waitCtx, c.DrawDuration(w.manager.getContenderSpacing()/3))
 	}
 	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -34,6 +35,8 @@ type Reader struct {
 	earlyProbes map[placement.LogGroup]*fanout.Collector
 	// lastEntry has the highest LSN that readGroup has returned.
 	lastEntry wire.LogEntry
+	// endTime becomes commitlog.Union.EndTime.
+	endTime time.Time
 }
 
 // groupResponses holds the lock states of a majority of one group.
@@ -167,6 +170,10 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	}
 	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
 		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
+	}
+	if union.EndTime = r.endTime; merged.Last.Next != logGroup {
+		// The log continues in another group, which usually has most of its records.
+		union.EndTime = time.Now().Add(time.Until(r.endTime) / 4)
 	}
 	r.progress.restorePayloads(union.Entries)
 	err = union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })

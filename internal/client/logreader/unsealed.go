@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -34,12 +35,21 @@ func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease, progress *Prog
 }
 
 // PrefetchLog reads as much of the log into progress as it can. Only reuseLog makes the result trustworthy, so the clock readings need no confirmation.
-func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanout.Response, progress *Progress) {
-	const maxAttemptCount = 3
+// The reads of payloads are spread over the time until endTime, because a burst of them delays the commits of other databases.
+func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanout.Response, progress *Progress, endTime time.Time) {
+	const maxAttemptCount = 6
+	var delay time.Duration
 	for range maxAttemptCount {
-		grant := lease.Grant{Term: lease.StartTerm(ownerLease.Client), Responses: responses}
-		if log, err := progress.newReader(ownerLease, grant).readLog(ctx, math.MaxUint64); !errors.Is(err, wire.StatusStaleReading) {
-			progress.prefetched = log
+		reader := progress.newReader(ownerLease, lease.Grant{Term: lease.StartTerm(ownerLease.Client), Responses: responses})
+		if reader.endTime = endTime; delay > 0 {
+			// A member has failed, or the generation has changed. The reader probes the home group again.
+			reader.groups = nil
+		}
+		var err error
+		if progress.prefetched, err = reader.readLog(ctx, math.MaxUint64); errors.Is(err, wire.StatusStaleReading) {
+			continue
+		}
+		if err == nil || !time.Now().Before(endTime) || ownerLease.Client.PauseBeforeRetry(ctx, &delay) != nil {
 			return
 		}
 	}

@@ -120,8 +120,8 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
-		prefetchLog := func(ctx context.Context, responses []fanout.Response) {
-			logreader.PrefetchLog(ctx, session.lease, responses, progress)
+		prefetchLog := func(ctx context.Context, responses []fanout.Response, endTime time.Time) {
+			logreader.PrefetchLog(ctx, session.lease, responses, progress, endTime)
 		}
 		switch {
 		// Once one member has seen a renewal, the others are about to.

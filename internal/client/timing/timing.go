@@ -66,6 +66,8 @@ const (
 	// A renewal within one RenewalDelaysPerLease-th of a lease after the first probe may have been
 	// sent before it, by an owner that has died since: a member reads transport.ClassRenewal late.
 	RenewalDelaysPerLease = 25
+	// The read of a silent owner's log is scheduled to end one PrefetchMarginsPerLease-th of a lease before the expiry.
+	PrefetchMarginsPerLease = 20
 )
 
 // Handovers. Package wire has the durations that the nodes share.

@@ -41,8 +41,10 @@ type checkpointer struct {
 
 	// state.mutex guards the remaining fields.
 
-	// thresholdFactor randomizes the size at which the next checkpoint starts.
-	thresholdFactor float64
+	// thresholdFraction, in [0, 1), randomizes the size at which the next checkpoint starts.
+	thresholdFraction float64
+	// recoveredSize is the memtable's size at the open, or 0 after the first checkpoint.
+	recoveredSize int64
 	// isRequested is set from when a checkpoint is due until it has finished.
 	isRequested bool
 	lastError   error
@@ -60,6 +62,7 @@ func newCheckpointer(d *database, state *committedState) *checkpointer {
 		running:       semaphore.NewWeighted(1),
 		shardVersions: make([]uint64, d.layout.ShardCount),
 		finished:      make(chan struct{}),
+		recoveredSize: state.memtable.memorySize,
 	}
 	c.stopCtx, c.stop = context.WithCancel(context.Background())
 	c.batches = batchWriter{d, c.stopCtx}
@@ -69,7 +72,7 @@ func newCheckpointer(d *database, state *committedState) *checkpointer {
 }
 
 func (c *checkpointer) scheduleNextLocked() {
-	c.thresholdFactor = 0.5 + c.random.Float64()
+	c.thresholdFraction = c.random.Float64()
 	c.isRequested = c.isDueLocked()
 }
 
@@ -81,9 +84,13 @@ func (c *checkpointer) getThreshold() int64 {
 	return min(manager.limits.CheckpointSize, fairShare*3/4)
 }
 
+// isDueLocked compares the memtable with a size between half and one and a half times the threshold. That
+// range starts at the recovered size, or many of the databases of a dead process would checkpoint as they open.
 func (c *checkpointer) isDueLocked() bool {
-	memtable := &c.state.memtable
-	return memtable.chunkedBlockCount > 0 || float64(memtable.memorySize) > c.thresholdFactor*float64(c.getThreshold())
+	memtable, threshold := &c.state.memtable, c.getThreshold()
+	maxSize := threshold * 3 / 2
+	minSize := min(max(threshold/2, c.recoveredSize), maxSize)
+	return memtable.chunkedBlockCount > 0 || float64(memtable.memorySize-minSize) > c.thresholdFraction*float64(maxSize-minSize)
 }
 
 // notifyRecordLocked is called after a record joins the memtable. It wakes the goroutine at most twice per checkpoint.
@@ -175,6 +182,7 @@ func (c *checkpointer) runCheckpoint(ctx context.Context) error {
 	defer c.state.mutex.Unlock()
 	if err == nil {
 		c.counters.checkpoints.Add(1)
+		c.recoveredSize = 0
 		c.scheduleNextLocked()
 	} else {
 		err = fmt.Errorf("checkpoint at LSN %d: %w", checkpoint.LSN, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // A record's deltas may have copies, which are right only on the block's exact previous content. A replica may have any content
@@ -17,7 +18,7 @@ import (
 // Other changes, such as those of a recovery, keep their copies until a checkpoint reads their blocks.
 
 // resolveConcurrency bounds the reads of one batch.
-const resolveConcurrency = 8
+const resolveConcurrency = 2
 
 // applyToCachedBlock applies changed to content, and replaces its copies by final values. Those are valid until the next record.
 func (c *committer) applyToCachedBlock(changed *change, content []byte) {
@@ -51,15 +52,18 @@ func (w *batchWriter) insertResolvedBlocks(ctx context.Context, plan *batchPlan,
 	if len(blocks) == 0 {
 		return part, nil
 	}
-	pieces, start := make([][]byte, 2*len(blocks)), 0
+	pieces, histories, start := make([][]byte, 2*len(blocks)), make([]history, len(blocks)), 0
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(resolveConcurrency)
 	for index, block := range blocks {
 		pieces[2*index], start = part[start:block.offset], block.offset
+		histories[index] = block.changes
+	}
+	for firstIndex := 0; firstIndex < len(blocks); firstIndex += wire.MaxListedBlockCount {
 		reads.Go(func() (err error) {
 			defer panics.Capture(&err)
-			pieces[2*index+1], err = w.appendResolvedBlock(ctx, plan, nil, block.changes)
-			return err
+			selected := histories[firstIndex:min(firstIndex+wire.MaxListedBlockCount, len(blocks))]
+			return w.resolveHistories(ctx, plan, selected, func(index int, resolved []byte) { pieces[2*(firstIndex+index)+1] = resolved })
 		})
 	}
 	err := reads.Wait()
@@ -68,26 +72,58 @@ func (w *batchWriter) insertResolvedBlocks(ctx context.Context, plan *batchPlan,
 
 // appendResolvedBlock appends the union of changes, which have copies, with the values that the block has at the plan's target.
 func (w *batchWriter) appendResolvedBlock(ctx context.Context, plan *batchPlan, part []byte, changes history) ([]byte, error) {
-	content := w.manager.blockPool.Get().(*[blockSize]byte)
-	defer w.manager.blockPool.Put(content)
-	attempt := fetch{
-		reader: &reader{database: w.database}, snapshot: snapshot{head: plan.target},
-		mode: fetchUncached, receive: func(uint64, []byte) {}, scratch: content[:], pending: []pendingBlock{{changes[0].Index, changes}},
+	err := w.resolveHistories(ctx, plan, []history{changes}, func(_ int, resolved []byte) { part = append(part, resolved...) })
+	return part, err
+}
+
+// resolveHistories passes the index of each of histories, and its delta without copies, to receive. Their
+// blocks are ascending. Those whose history is incomplete are read in one request.
+func (w *batchWriter) resolveHistories(ctx context.Context, plan *batchPlan, histories []history, receive func(index int, resolved []byte)) error {
+	scratch := w.manager.blockPool.Get().(*[blockSize]byte)
+	defer w.manager.blockPool.Put(scratch)
+	findIndex := func(block uint64) int {
+		return slices.IndexFunc(histories, func(changes history) bool { return changes[0].Index == block })
 	}
-	if !changes.isComplete() || !attempt.completeBlock(attempt.pending[0], nil, 0) {
-		if err := attempt.readReplicas(ctx, plan.base); errors.Is(err, ErrCorrupt) {
-			// The checksum alone keeps the block lost. An error would fail every checkpoint, and so stop all commits.
-			w.manager.logger.Error("a changed block is lost on every replica", "database", w.name, "error", err)
-			return delta.AppendBlock(part, delta.Block{Index: changes[0].Index, Checksum: changes[0].Checksum}), nil
-		} else if err != nil {
-			return part, fmt.Errorf("read block %d to resolve its copies: %w", changes[0].Index, err)
+	attempt := fetch{reader: &reader{database: w.database}, snapshot: snapshot{head: plan.target}, mode: fetchUncached, scratch: scratch[:]}
+	attempt.receive = func(block uint64, content []byte) {
+		index := findIndex(block)
+		receive(index, histories[index].appendResolvedUnion(nil, content))
+	}
+	for _, changes := range histories {
+		if block := (pendingBlock{changes[0].Index, changes}); !changes.isComplete() || !attempt.completeBlock(block, nil, 0) {
+			attempt.pending, attempt.blocks.list = append(attempt.pending, block), append(attempt.blocks.list, block.index)
 		}
 	}
+	if len(attempt.pending) == 0 {
+		return nil
+	}
+	switch err := attempt.readReplicas(ctx, plan.base); {
+	case err == nil:
+		return nil
+	case !errors.Is(err, ErrCorrupt):
+		return fmt.Errorf("read %d blocks from block %d on to resolve their copies: %w", len(attempt.blocks.list), attempt.blocks.list[0], err)
+	case len(histories) == 1:
+		// The checksum alone keeps the block lost. An error would fail every checkpoint, and so stop all commits.
+		w.manager.logger.Error("a changed block is lost on every replica", "database", w.name, "error", err)
+		receive(0, delta.AppendBlock(nil, delta.Block{Index: histories[0][0].Index, Checksum: histories[0][0].Checksum}))
+		return nil
+	}
+	// A replica refuses a whole request for one corrupt block.
+	for _, block := range attempt.pending {
+		if err := w.resolveHistories(ctx, plan, []history{block.history}, func(_ int, resolved []byte) { receive(findIndex(block.index), resolved) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendResolvedUnion appends one delta that sets the ranges of h to their values in content.
+func (h history) appendResolvedUnion(part, content []byte) []byte {
 	var union delta.Union
 	var ranges []byte
-	for _, added := range slices.Backward(changes) {
-		ranges = added.AppendFinalRanges(ranges[:0], content[:])
+	for _, added := range slices.Backward(h) {
+		ranges = added.AppendFinalRanges(ranges[:0], content)
 		union.AddBlock(delta.Block{Index: added.Index, Checksum: added.Checksum, Ranges: ranges})
 	}
-	return union.Flush(part), nil
+	return union.Flush(part)
 }

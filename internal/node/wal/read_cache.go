@@ -12,6 +12,9 @@ const (
 	cacheBlockSize = 256 << 10
 	// A block is cached once minCacheReadCount reads of its entries have cost about as much as reading it whole.
 	minCacheReadCount = 8
+	// Once busyCacheBlockCount blocks are cached, many readers are passing through the log, and busyCacheReadCount reads suffice.
+	busyCacheBlockCount = 8
+	busyCacheReadCount  = 2
 	// The cache holds at most 1/cacheMemoryDivisor of the memory of the machine or the cgroup.
 	cacheMemoryDivisor = 16
 	// A block that has had no read for one cacheSweepInterval is freed within another.
@@ -79,7 +82,11 @@ func (c *readCache) countRead(position uint64) (block *cachedBlock, mustLoad boo
 	if block.loaded != nil {
 		return block, false
 	}
-	if block.readCount < minCacheReadCount || c.loadedCount >= c.maxLoadedCount {
+	requiredReadCount := minCacheReadCount
+	if c.loadedCount >= busyCacheBlockCount {
+		requiredReadCount = busyCacheReadCount
+	}
+	if block.readCount < requiredReadCount || c.loadedCount >= c.maxLoadedCount {
 		return nil, false
 	}
 	block.loaded = make(chan struct{})

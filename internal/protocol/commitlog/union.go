@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -31,6 +33,8 @@ type Union struct {
 	Entries []wire.LogEntry
 	// RivalCopyCount is the number of sources that hold another record with the LSN and the epoch of the last entry.
 	RivalCopyCount int
+	// EndTime, if it is in the future, makes FetchPayloads space its requests evenly until then.
+	EndTime time.Time
 
 	sources []Source
 	// headers holds all pages of each source as one.
@@ -131,8 +135,15 @@ func (u *Union) FetchPayloads(ctx context.Context, isSufficientWithout func(sour
 func (u *Union) fetchMissing(ctx context.Context) (corruptIndexes []int, err error) {
 	var causes []error
 	missing := u.listIncomplete()
+	dueTime, recordInterval := time.Now(), max(time.Until(u.EndTime), 0)/time.Duration(max(len(missing), 1))
 	for index, source := range u.sources {
 		for _, request := range planRequests(missing, u.headers[index].Entries) {
+			if delay := min(time.Until(dueTime), time.Until(u.EndTime)); delay > 0 {
+				if err := clock.Sleep(ctx, delay); err != nil {
+					return nil, err
+				}
+			}
+			dueTime = dueTime.Add(time.Duration(len(request.LSNs)) * recordInterval)
 			if err := readPages(ctx, source, request, u.copyPayloads); err != nil {
 				if causes = append(causes, err); errors.Is(err, wire.StatusCorrupt) {
 					corruptIndexes = append(corruptIndexes, index)
