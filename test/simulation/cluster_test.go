@@ -50,6 +50,8 @@ type settings struct {
 	NetworkDelay        time.Duration
 	AntiEntropyInterval time.Duration
 	RepairInterval      time.Duration
+	// RepairRate is that of repair.Options.
+	RepairRate int
 	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.

@@ -78,7 +78,7 @@ func (h *nodeHost) startProcess() {
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
 		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},
 	}
-	options.WatermarkMemory = h.memory
+	options.WatermarkMemory, options.RepairOptions.RepairRate = h.memory, h.cluster.RepairRate
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
 	diskVersion := h.diskVersion

@@ -8,7 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// A node that is no replica copies a shard once its hints have maxHintSizeFactor times the shard's size, or are
+// A node, replica or not, copies a shard before all others once its hints have maxHintSizeFactor times the shard's size, or are
 // maxHintBatchCount batches. The copy replaces them, which bounds their disk space and their memory.
 const (
 	maxHintSizeFactor = 2
@@ -74,9 +74,20 @@ func (r *Repairer) planHintCompactions(inventory *groupInventory, own []wire.Sha
 	if len(usages) == 0 {
 		return nil, own
 	}
-	tasks = slices.DeleteFunc(r.compareShards(inventory, own, nil), func(t task) bool {
-		shardSize := estimateShardSize(r.options.Layout, t.blockCount)
-		return usages[t.key].Size <= maxHintSizeFactor*shardSize && usages[t.key].BatchCount < maxHintBatchCount
-	})
+	tasks = r.compareShards(inventory, own, nil)
+	r.markExcessiveHints(inventory.group.Index, tasks)
+	tasks = slices.DeleteFunc(tasks, func(t task) bool { return !t.hasExcessiveHints })
 	return tasks, slices.DeleteFunc(own, func(state wire.ShardState) bool { return usages[shardstore.GetKey(&state)].BatchCount > 0 })
+}
+
+// markExcessiveHints sets hasExcessiveHints in tasks, which are of group.
+func (r *Repairer) markExcessiveHints(group placement.GroupIndex, tasks []task) {
+	if len(tasks) == 0 {
+		return
+	}
+	usages := r.options.Hints.GetUsage(group)
+	for index, t := range tasks {
+		usage, shardSize := usages[t.key], estimateShardSize(r.options.Layout, t.blockCount)
+		tasks[index].hasExcessiveHints = usage.Size > maxHintSizeFactor*shardSize || usage.BatchCount >= maxHintBatchCount
+	}
 }

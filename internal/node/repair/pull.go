@@ -48,12 +48,16 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 }
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.
-// Each pass copies what changed during the previous one.
+// Each pass copies what changed during the previous one, unless the node has those batches as hints.
 func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
+	passThrottle := r.throttle
 	for range maxPassCount {
-		err := r.transferChanges(ctx, key, source, acceptsLostBlocks)
+		err := r.transferChanges(ctx, passThrottle, key, source, acceptsLostBlocks)
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
+		}
+		if passThrottle = r.laterPassThrottle; err == nil {
+			r.replayRefusedBatches(ctx, key)
 		}
 		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.AppliedLSN {
 			return nil
@@ -65,7 +69,7 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 	return nil
 }
 
-func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
+func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
 	transfer, finish, err := r.startTransfer(ctx, key, source)
 	if err != nil {
 		return err
@@ -83,7 +87,7 @@ func (r *Repairer) transferChanges(ctx context.Context, key shardstore.Key, sour
 	}
 	for !isComplete {
 		storesParts := r.options.CoreCount < wholePageCoreCount && r.options.IsServingCommits()
-		if err := r.pullPage(ctx, source, transfer.GetRequest(), storesParts, storePage); err != nil {
+		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), storesParts, storePage); err != nil {
 			return err
 		}
 	}
@@ -103,16 +107,16 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 
 // pullPage reads a page and passes it to storePage, in parts if storesParts. The throttle waits
 // before the read, which keeps the page fresh, as the last pass of a catch-up needs.
-func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges,
+func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *placement.Node, request *wire.ReadChanges,
 	storesParts bool, storePage func(*wire.ChangePage) error,
 ) error {
-	reserved, err := r.throttle.reservePage(ctx)
+	reserved, err := throttle.reservePage(ctx)
 	if err != nil {
 		return err
 	}
 	page, fetchTime, err := r.fetchPage(ctx, source, request)
 	if err != nil {
-		r.throttle.finishPage(reserved, 0, 0, 0)
+		throttle.finishPage(reserved, 0, 0, 0)
 		return err
 	}
 	for pageSize := max(len(page.Deltas), 1); ; {
@@ -120,12 +124,12 @@ func (r *Repairer) pullPage(ctx context.Context, source *placement.Node, request
 		r.pulledBytes.Add(uint64(size))
 		start := time.Now()
 		err := storePage(&part)
-		r.throttle.finishPage(reserved, size, fetchTime*time.Duration(len(part.Deltas))/time.Duration(pageSize), time.Since(start))
+		throttle.finishPage(reserved, size, fetchTime*time.Duration(len(part.Deltas))/time.Duration(pageSize), time.Since(start))
 		if err != nil || len(rest) == 0 {
 			return err
 		}
 		page.Deltas = rest
-		if reserved, err = r.throttle.reservePage(ctx); err != nil {
+		if reserved, err = throttle.reservePage(ctx); err != nil {
 			return err
 		}
 	}
@@ -185,7 +189,7 @@ func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLos
 	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
 	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
 	for _, source := range t.sources {
-		if err = r.pullPage(ctx, source.node, request, false, storePage); err == nil {
+		if err = r.pullPage(ctx, r.throttle, source.node, request, false, storePage); err == nil {
 			r.patchCount.Add(1)
 			return false, nil
 		}

@@ -24,6 +24,8 @@ type task struct {
 	// blockCount is the largest size of the database that a peer has listed.
 	blockCount uint64
 	hints      hintSources
+	// hasExcessiveHints puts the task at the front of its queue.
+	hasExcessiveHints bool
 }
 
 type source struct {
@@ -37,11 +39,11 @@ type taskQueue struct {
 
 	mutex   sync.Mutex
 	waiting []task
-	running map[shardstore.Key]bool
+	running map[shardstore.Key]context.CancelFunc
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{signal: make(chan struct{}, 1), running: make(map[shardstore.Key]bool)}
+	return &taskQueue{signal: make(chan struct{}, 1), running: make(map[shardstore.Key]context.CancelFunc)}
 }
 
 func (q *taskQueue) replaceTasks(tasks []task) {
@@ -55,36 +57,53 @@ func (q *taskQueue) replaceTasks(tasks []task) {
 func (q *taskQueue) isRunning(key shardstore.Key) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.running[key]
+	return q.running[key] != nil
 }
 
-func (q *taskQueue) startTask() (next task, isFound bool) {
+func (q *taskQueue) startTask(ctx context.Context) (taskContext context.Context, next task, isFound bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.waiting) == 0 {
-		return task{}, false
+		return nil, task{}, false
 	}
 	next, q.waiting = q.waiting[0], q.waiting[1:]
-	q.running[next.key] = true
+	taskContext, cancel := context.WithCancel(ctx)
+	q.running[next.key] = cancel
 	if len(q.waiting) > 0 {
 		channels.Notify(q.signal)
 	}
-	return next, true
+	return taskContext, next, true
 }
 
 func (q *taskQueue) finishTask(key shardstore.Key) (isDrained bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.running[key]()
 	delete(q.running, key)
 	return len(q.waiting) == 0
+}
+
+func (q *taskQueue) cancelRunningTask(key shardstore.Key) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if cancel := q.running[key]; cancel != nil {
+		cancel()
+	}
 }
 
 // queueTasks replaces the waiting tasks. A shard has at most one running task, since a second would abort its transfer.
 func (r *Repairer) queueTasks(tasks []task) {
 	r.shortQueue.replaceTasks(nil)
 	r.copyQueue.replaceTasks(nil)
-	var shortTasks, copyTasks []task
+	var urgentTasks, otherTasks, shortTasks, copyTasks []task
 	for _, t := range tasks {
+		if t.hasExcessiveHints {
+			urgentTasks = append(urgentTasks, t)
+		} else {
+			otherTasks = append(otherTasks, t)
+		}
+	}
+	for _, t := range append(urgentTasks, otherTasks...) {
 		switch state, _ := r.store.GetState(t.key); {
 		case r.shortQueue.isRunning(t.key) || r.copyQueue.isRunning(t.key):
 		case state.AppliedLSN == 0:
@@ -99,7 +118,7 @@ func (r *Repairer) queueTasks(tasks []task) {
 
 func (r *Repairer) runWorker(ctx context.Context, queue *taskQueue) {
 	for ctx.Err() == nil {
-		next, isFound := queue.startTask()
+		taskContext, next, isFound := queue.startTask(ctx)
 		if !isFound {
 			select {
 			case <-ctx.Done():
@@ -108,10 +127,10 @@ func (r *Repairer) runWorker(ctx context.Context, queue *taskQueue) {
 			continue
 		}
 		var err error
-		if !r.isTaskObsolete(ctx, &next) {
-			err = errors.Join(r.repairShard(ctx, &next), r.replayHints(ctx, &next))
+		if !r.isTaskObsolete(taskContext, &next) {
+			err = errors.Join(r.repairShard(taskContext, &next), r.replayHints(taskContext, &next))
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && taskContext.Err() == nil {
 			r.options.Logger.Info("repair is incomplete", "database", next.key.Name, "shard", next.key.Shard, "error", err)
 		}
 		if isDrained := queue.finishTask(next.key); isDrained && err == nil {

@@ -68,6 +68,8 @@ type Repairer struct {
 	store       shardstore.Interface
 	throttle    *throttle
 	roundSignal chan struct{}
+	// laterPassThrottle is for the passes of a catch-up after the first. One must fit between two batches, so they do not queue behind copies.
+	laterPassThrottle *throttle
 	// random is used by the rounds only.
 	random *rand.Rand
 	// Full copies have their own workers, so that they cannot delay short repairs.
@@ -103,15 +105,16 @@ func New(options Options) *Repairer {
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	return &Repairer{
-		options:       options,
-		store:         options.Store,
-		throttle:      newThrottle(&options),
-		roundSignal:   make(chan struct{}, 1),
-		random:        rand.New(rand.NewPCG(options.Seed, 0)),
-		shortQueue:    newTaskQueue(),
-		copyQueue:     newTaskQueue(),
-		formerHolders: make(map[placement.GroupIndex][]placement.NodeID),
-		unpatchable:   make(map[shardstore.Key]bool),
+		options:           options,
+		store:             options.Store,
+		throttle:          newThrottle(&options, min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle)),
+		laterPassThrottle: newThrottle(&options, maxDutyCycle),
+		roundSignal:       make(chan struct{}, 1),
+		random:            rand.New(rand.NewPCG(options.Seed, 0)),
+		shortQueue:        newTaskQueue(),
+		copyQueue:         newTaskQueue(),
+		formerHolders:     make(map[placement.GroupIndex][]placement.NodeID),
+		unpatchable:       make(map[shardstore.Key]bool),
 	}
 }
 

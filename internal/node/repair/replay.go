@@ -41,12 +41,23 @@ func (r *Repairer) rebuildFromHints(ctx context.Context, t *task) error {
 		state, _ := r.store.GetState(t.key)
 		ownVersion := wire.ComputeReachableVersion(state.AppliedLSN, t.hints.ranges)
 		if older.version < t.version && wire.ComputeReachableVersion(older.version, t.hints.ranges) > max(older.version, ownVersion) {
-			if err := r.transferChanges(ctx, t.key, older.node, false); err != nil {
+			if err := r.transferChanges(ctx, r.throttle, t.key, older.node, false); err != nil {
 				return fmt.Errorf("pull the base of the hints from %s: %w", older.node.ID.GetName(), err)
 			}
 		}
 	}
 	return r.replayHints(ctx, &task{key: t.key, hints: t.hints})
+}
+
+// replayRefusedBatches applies the node's own hints of the batches that it has refused during a transfer.
+// They cost no more than those batches, so the replica gains on an owner that changes blocks faster than a transfer copies them.
+func (r *Repairer) replayRefusedBatches(ctx context.Context, key shardstore.Key) {
+	self := &placement.Node{ID: r.options.NodeID}
+	for state, refusedTarget := r.store.GetState(key); state.AppliedLSN < refusedTarget; state, refusedTarget = r.store.GetState(key) {
+		if r.isDamaged(key) || r.replayBatch(ctx, key, self) != nil {
+			return // The next pass copies the changes from a peer.
+		}
+	}
 }
 
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.

@@ -38,7 +38,9 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		} else {
 			compactions, unhinted := r.planHintCompactions(inventory, own)
 			tasks = append(tasks, compactions...)
-			r.dropHandedOverShards(ctx, clusterMap, inventory, unhinted)
+			if !inventory.group.IsDemoted(r.options.NodeID) {
+				r.dropHandedOverShards(ctx, clusterMap, inventory, unhinted)
+			}
 		}
 	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
@@ -50,6 +52,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 			r.adoptEpoch(&t)
 			return !r.isBehind(&t) && !r.isDamaged(t.key) && !r.needsHints(&t)
 		})
+		r.markExcessiveHints(inventory.group.Index, stale)
 		progress[inventory.group.Index] = r.advanceProgress(clusterMap, inventory, stale)
 		tasks = append(tasks, stale...)
 	}
@@ -147,6 +150,9 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		err := r.store.DropShard(key, slices.Min(versions))
 		if err == nil {
 			r.dropCount.Add(1)
+			// A running copy would start again from its next source.
+			r.copyQueue.cancelRunningTask(key)
+			r.shortQueue.cancelRunningTask(key)
 		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
 			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
 		}

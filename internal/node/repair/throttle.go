@@ -42,9 +42,9 @@ type throttle struct {
 	lastInterval time.Duration
 }
 
-func newThrottle(options *Options) *throttle {
+func newThrottle(options *Options, dutyCycle float64) *throttle {
 	return &throttle{
-		bytesPerSecond: options.RepairRate, dutyCycle: min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle),
+		bytesPerSecond: options.RepairRate, dutyCycle: dutyCycle,
 		isServingCommits: options.IsServingCommits, startLock: semaphore.NewWeighted(1),
 	}
 }

@@ -50,6 +50,8 @@ type Group struct {
 	// LossCount is the number of times that an operator has abandoned the disk of a member, or accepted an old
 	// one. After the first, a missing lock object may be lost instead of purged, so the group keeps its tombstones.
 	LossCount uint32
+	// Demotions has an element for each standby that will regain its replica role.
+	Demotions []Demotion
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -57,6 +59,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		g.codeFormat1Fields(c)
 		codec.CodeInteger(c, &g.LossCount)
+		codec.CodeValues(c, &g.Demotions)
 	})
 }
 

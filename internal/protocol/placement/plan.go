@@ -50,17 +50,21 @@ type planner struct {
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
-	for _, steps := range [][]func(Group) bool{
-		{p.finishSteps, p.promoteStandby},
-		{p.evictMember, p.addMember},
-		{p.separateHosts},
-		{p.rebalanceGroup},
-	} {
-		for index := range p.base.Groups {
-			for _, takeStep := range steps {
-				if group := editor.current.Groups[index]; group.Generation > editor.base.Version || takeStep(*group) {
-					break
-				}
+	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.promoteStandby)
+	p.applyFirstStep(p.evictMember, p.addMember)
+	p.applyFirstStep(p.separateHosts)
+	// The imbalance that a demotion causes ends with the return of its node.
+	if !slices.ContainsFunc(editor.current.Groups, func(group *Group) bool { return len(group.Demotions) > 0 }) {
+		p.applyFirstStep(p.rebalanceGroup)
+	}
+}
+
+// applyFirstStep calls steps for each group that is unchanged in this version, until one returns true.
+func (p *planner) applyFirstStep(steps ...func(Group) bool) {
+	for index := range p.base.Groups {
+		for _, takeStep := range steps {
+			if group := p.editor.current.Groups[index]; group.Generation > p.editor.base.Version || takeStep(*group) {
+				break
 			}
 		}
 	}
@@ -196,7 +200,7 @@ func (p *planner) promoteStandby(group Group) bool {
 			continue
 		}
 		standbys := p.listPromotable(&group)
-		if promotion := p.findMove(group.Members, index, moveFilter{standbys: standbys}); promotion.target != 0 {
+		if promotion := p.findPromotion(&group, index, standbys); promotion.target != 0 {
 			p.startMove(group, promotion)
 			return true
 		}
@@ -206,6 +210,22 @@ func (p *planner) promoteStandby(group Group) bool {
 		}
 	}
 	return false
+}
+
+// findPromotion returns the best move of the role at index to one of standbys. At an equal penalty, the least loaded standby
+// ranks behind one that already holds the shards, and behind one that has less than half as many groups to copy.
+func (p *planner) findPromotion(group *Group, index int, standbys []NodeID) move {
+	best := p.findMove(group.Members, index, moveFilter{standbys: standbys})
+	for _, standby := range standbys {
+		hasShorterQueue := p.incomingCounts[best.target] >= 2*p.incomingCounts[standby]+maxIncomingCount
+		if best.target == group.Leaving || standby != group.Leaving && !hasShorterQueue {
+			continue
+		}
+		if other := p.findMove(group.Members, index, moveFilter{standbys: []NodeID{standby}}); other.target != 0 && other.penalty == best.penalty {
+			best = other
+		}
+	}
+	return best
 }
 
 // evictMember swaps out a lost or draining member, or removes a draining one if the cluster shrinks.
@@ -296,11 +316,12 @@ func (p *planner) startMove(group Group, m move) {
 	p.incomingCounts[m.target]++
 	members := p.applyMove(group.Members, m, p.editor.startChange())
 	if m.index < ReplicaCount {
-		if group.Leaving == 0 {
+		if group.Leaving == 0 || m.isReversal(&group) {
 			group.Leaving = group.Members[m.index].Node
 		}
 		members[m.index], members[incomingReplicaIndex] = members[incomingReplicaIndex], members[m.index]
 	}
+	group.Demotions = p.updateDemotions(&group, m, members)
 	if findMemberIndex(group.Members, m.target) < 0 {
 		group.Replaced = slices.DeleteFunc(slices.Concat(group.Replaced, group.Members), func(member Member) bool {
 			return findMemberIndex(members, member.Node) >= 0

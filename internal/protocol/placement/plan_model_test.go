@@ -139,6 +139,7 @@ func (m *model) findViolation(previous, next *Group) string {
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
 	kept := subtractMembers(previous.Members, removed)
+	keepsHolders := slices.Equal(slices.Sorted(slices.Values(previous.ListShardHolders())), slices.Sorted(slices.Values(next.ListShardHolders())))
 	switch {
 	case len(added) > 1 || len(removed) > 1 || len(demoted) > 1:
 		return "more than one member changed"
@@ -158,7 +159,7 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:
 		return "a replica moved without tracking the copy"
-	case previous.Leaving != 0 && next.Leaving != previous.Leaving && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
+	case previous.Leaving != 0 && next.Leaving != previous.Leaving && !keepsHolders && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
 		return "the leaving replica was released before its successor was complete"
 	case m.survivesHostLoss(previous) && !m.survivesHostLoss(next) && m.countHosts(NodeActive, NodeLost) >= ReplicaCount:
 		return "a host received too many copies"

@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReturningRackRegainsItsReplicaRoles(t *testing.T) {
+	for _, isCopyStalled := range []bool{false, true} {
+		cluster := newModel(t, 12, 4, 384)
+		initial := cluster.current
+		for _, isUp := range []bool{false, true, false, true} {
+			for _, node := range initial.Nodes {
+				cluster.stalled[node.ID] = isCopyStalled
+				cluster.setNode(node.ID, NodeActive, isUp || node.Rack != "rack-0")
+			}
+			cluster.runUntilConverged()
+		}
+		for index, group := range cluster.current.Groups {
+			require.ElementsMatch(t, initial.Groups[index].Members[:ReplicaCount], group.Members[:ReplicaCount], "isCopyStalled=%v", isCopyStalled)
+			require.Empty(t, group.Demotions)
+		}
+	}
+}
+
+func TestPromotionsAvoidANodeWithManyUnfinishedCopies(t *testing.T) {
+	cluster := newModel(t, 5, 0, 640)
+	cluster.setNode(1, NodeLost, false)
+	cluster.runUntilConverged()
+	cluster.setNode(1, NodeActive, true)
+	cluster.setNode(2, NodeActive, false)
+	cluster.runPlan()
+	counts := newPlanner(NewEditor(cluster.current), cluster).incomingCounts
+	const promotionCount = 640 * ReplicaCount / 4
+	require.Less(t, slices.Max(counts), promotionCount/2, "copies for each node: %v", counts)
+}

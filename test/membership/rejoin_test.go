@@ -1,0 +1,25 @@
+package membership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+)
+
+func TestNodeKeepsItsShardsAfterThePromoteTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--down-timeout", "2s", "--promote-timeout", "3s")
+	workload, node := fillDatabases(t, cluster), cluster.GetNode(2)
+	waitForThreeCopies(t, cluster)
+	node.Kill()
+	waitForStatus(t, cluster, func(current *status.Cluster) bool {
+		return current.Nodes[2].ReplicaCount+current.Nodes[2].LeavingCount == 0
+	})
+	cluster.Start()
+	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[2].ReplicaCount > 0 })
+	require.Zero(t, node.FetchCounter("repair_pulled_bytes"))
+	require.Zero(t, node.FetchCounter("repair_dropped_shards"))
+	workload.verifyDatabases()
+}
