@@ -14,7 +14,7 @@ with closing(sqlite3.connect(":memory:")) as loader:
 
 # Without CONN_MAX_AGE, each request would take the lease and release it.
 SQLITE_SETTINGS: dict[str, object] = {"ENGINE": "django.db.backends.sqlite3", "CONN_MAX_AGE": None}
-DATABASES = {
+DATABASES: dict[str, dict[str, object]] = {
     "default": {**SQLITE_SETTINGS, "NAME": os.environ.get("DATABASE_URI", "file:site?vfs=picket")},
     "reader": {**SQLITE_SETTINGS, "NAME": "file:site?vfs=picket&mode=ro"},
 }
