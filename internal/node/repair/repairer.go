@@ -45,8 +45,10 @@ type Options struct {
 	GetMap func() *placement.Map
 	// IsServingCommits reports whether repair must leave most of the node to commits.
 	IsServingCommits func() bool
-	Seed             uint64
-	Logger           *slog.Logger
+	// GetFlushLatency returns the recent time of a flush of the commit log. The default returns 0.
+	GetFlushLatency func() time.Duration
+	Seed            uint64
+	Logger          *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested.
 	Interval time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. By default only the throttle's duty cycles do.
@@ -104,6 +106,9 @@ func New(options Options) *Repairer {
 	options.RepairRate = cmp.Or(options.RepairRate, math.MaxInt)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
+	if options.GetFlushLatency == nil {
+		options.GetFlushLatency = func() time.Duration { return 0 }
+	}
 	return &Repairer{
 		options:           options,
 		store:             options.Store,

@@ -15,6 +15,10 @@ const (
 	// and for its disk. A machine that is small, busy or slow so lowers the rate; see journal/repair-rates.md.
 	dutyCyclePerCore = 1.0 / 16
 	maxDutyCycle     = 1.0
+	// A page waits for storeFlushCount flushes, of its file and of the shard log. That takes no processor
+	// time, so it counts only towards diskDutyCycle, which leaves the other half of the disk's time to commits.
+	storeFlushCount = 2
+	diskDutyCycle   = 0.5
 	// meanFetchCount bounds the pages that queue in front of commits on a slow network or source.
 	meanFetchCount = 2
 	// partSize bounds one write and flush beside commits, whose flushes queue behind it. It is the
@@ -33,6 +37,7 @@ type throttle struct {
 	bytesPerSecond   int
 	dutyCycle        float64
 	isServingCommits func() bool
+	getFlushLatency  func() time.Duration
 	// startLock is held by the worker that starts the next page.
 	startLock *semaphore.Weighted
 
@@ -45,7 +50,7 @@ type throttle struct {
 func newThrottle(options *Options, dutyCycle float64) *throttle {
 	return &throttle{
 		bytesPerSecond: options.RepairRate, dutyCycle: dutyCycle,
-		isServingCommits: options.IsServingCommits, startLock: semaphore.NewWeighted(1),
+		isServingCommits: options.IsServingCommits, getFlushLatency: options.GetFlushLatency, startLock: semaphore.NewWeighted(1),
 	}
 }
 
@@ -77,7 +82,8 @@ func (t *throttle) finishPage(reserved time.Duration, size int, fetchTime, store
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 	cycleTime := float64(fetchTime) / meanFetchCount
 	if t.isServingCommits() {
-		cycleTime = max(cycleTime, float64(storeTime)/t.dutyCycle)
+		processingTime := storeTime - storeFlushCount*t.getFlushLatency()
+		cycleTime = max(cycleTime, float64(processingTime)/t.dutyCycle, float64(storeTime)/max(t.dutyCycle, diskDutyCycle))
 	}
 	interval = max(interval, min(time.Duration(cycleTime*min(float64(size)/partSize, 1)), time.Duration(max(size, partSize))*time.Second/minRate))
 	t.mutex.Lock()
