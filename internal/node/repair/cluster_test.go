@@ -33,6 +33,8 @@ type testCluster struct {
 	t          *testing.T
 	nodes      map[placement.NodeID]*testNode
 	clusterMap atomic.Pointer[placement.Map]
+	// homeState, unless it is nil, is every node's answer to a wire.Probe.
+	homeState atomic.Pointer[wire.LockState]
 }
 
 type testNode struct {
@@ -119,6 +121,10 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass,
 		}
 	case *wire.ReadChanges:
 		reply = wire.NewReply(node.store.ReadChanges(request))
+	case *wire.Probe:
+		if state := c.homeState.Load(); state != nil {
+			reply = wire.NewReply(new(*state), nil)
+		}
 	}
 	if !node.hasOldMap.Load() {
 		reply.MapVersion = c.clusterMap.Load().Version
