@@ -62,6 +62,7 @@ func (n *Node) getGroupInventory(
 		list.HasUnreadHints = !n.hints.IsLoaded()
 		list.Hints, list.Shards = n.hints.ListRanges(index), n.repairer.SummarizeShards(index)
 	}
+	list.PurgedFloor = n.locks.GetFloors(index).Purged
 	// The node may have left the group and dropped its logs meanwhile.
 	list.Group, list.IsVoter = index, wasVoter && n.isVoter(index)
 	return list, lastSequence

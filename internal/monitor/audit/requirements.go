@@ -24,6 +24,8 @@ type logRequirement struct {
 	database wire.NameHash
 	lsn      uint64
 	isHome   bool
+	// isDeleted says that the members have only tombstones, which they may purge during the audit.
+	isDeleted bool
 	// movedTrimLSN is the highest trim LSN outside the home group. The home group alone answers for the LSNs up to it.
 	movedTrimLSN uint64
 	// isTrimConcurrent says that movedTrimLSN has risen during the audit, possibly after the home group was read.
@@ -100,18 +102,20 @@ func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) [
 		}
 	}
 	var requirements []logRequirement
+	tombstones := listTombstones(lists)
 	for _, database := range slices.Sorted(maps.Keys(lastLSNs)) {
 		lsns := lastLSNs[database]
-		if tombstoneCounts[database] == len(lsns) {
+		slices.Sort(lsns)
+		lsn, isDeleted := lsns[len(lsns)-1], tombstoneCounts[database] == len(lsns)
+		lacksDeletion := func(voter voterTombstones) bool { return !voter.coversDeletion(database, lsn) }
+		if isDeleted && !slices.ContainsFunc(tombstones, lacksDeletion) {
 			continue
 		}
-		slices.Sort(lsns)
-		lsn := lsns[len(lsns)-1]
 		if index := len(lsns) - countCommitCopies(group); lsn > 0 && (index < 0 || lsns[index] < lsn) {
 			lsn--
 		}
 		required := requirementsByDatabase[database]
-		required.lsn = lsn
+		required.lsn, required.isDeleted = lsn, isDeleted
 		requirements = append(requirements, required)
 	}
 	return requirements

@@ -61,6 +61,8 @@ type GroupInventory struct {
 	Hints       []HintRange
 	// HasUnreadHints says that Hints is empty because the process has yet to read its hint log.
 	HasUnreadHints bool
+	// PurgedFloor is Floors.Purged, read after Logs.
+	PurgedFloor uint64
 }
 
 // CodeFields implements codec.Value.
@@ -72,6 +74,7 @@ func (g *GroupInventory) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &g.Shards)
 	codec.CodeValues(c, &g.Hints)
 	codec.CodeBool(c, &g.HasUnreadHints)
+	codec.CodeInteger(c, &g.PurgedFloor)
 }
 
 // CheckpointSummary is the checkpoint of a lock object, or the one that a committed load implies.
