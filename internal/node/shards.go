@@ -3,18 +3,23 @@ package node
 import (
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxRecoveryWait is how long a start waits for the replay of the shard log, before it serves commits without its shards.
-const maxRecoveryWait = time.Second
+const (
+	// maxRecoveryWait is how long a start waits for the replay of the shard log, before it serves commits without its shards.
+	maxRecoveryWait = time.Second
+	// maxRecoveryRetryDelay bounds the pause between two replays on a full disk.
+	maxRecoveryRetryDelay = 16 * time.Second
+)
 
 // startShardRecovery returns a channel that is closed once the shard store is recovered.
 func (n *Node) startShardRecovery() <-chan struct{} {
 	recovered := make(chan struct{})
 	n.startTask(func() {
-		if err := n.shards.Recover(n.ctx); err == nil {
+		if err := n.recoverShards(); err == nil {
 			close(recovered)
 		} else if n.ctx.Err() == nil {
 			n.options.OnFatalError(err)
@@ -27,6 +32,20 @@ func (n *Node) startShardRecovery() <-chan struct{} {
 		n.options.Logger.Info("serving commits while the shard log is replayed; other replicas serve the shards meanwhile")
 	}
 	return recovered
+}
+
+// recoverShards waits for space on a full disk, because the node may already vote.
+func (n *Node) recoverShards() error {
+	for delay := time.Second; ; delay = min(2*delay, maxRecoveryRetryDelay) {
+		err := n.shards.Recover(n.ctx)
+		if !wire.IsDiskFullError(err) {
+			return err
+		}
+		n.options.Logger.Warn("disk is full: the shards cannot be recovered", "retry_delay", delay, "error", err)
+		if err := clock.Sleep(n.ctx, delay); err != nil {
+			return err
+		}
+	}
 }
 
 func (n *Node) runRepairs(recovered <-chan struct{}) {

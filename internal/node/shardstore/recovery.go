@@ -42,6 +42,16 @@ func (s *Store) recoverShards(ctx context.Context) (err error) {
 	return nil
 }
 
+// discardReplayedState returns the store to its state after New.
+func (s *Store) discardReplayedState() {
+	s.log, s.replayedErasures, s.references = nil, nil, newFileReferences()
+	s.pendingSize.Store(0)
+	s.bufferedShardCount.Store(0)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.groups)
+}
+
 func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.Location, err error) {
 	var record entry
 	if err := codec.DecodeValue(data, &record); err != nil {

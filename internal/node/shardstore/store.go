@@ -165,8 +165,10 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 }
 
 // Recover replays the log, which takes time in proportion to the write buffer, and starts the store. The end of ctx aborts the replay.
+// It may be called again after an error.
 func (s *Store) Recover(ctx context.Context) error {
 	if err := s.recoverShards(ctx); err != nil {
+		s.discardReplayedState()
 		return fmt.Errorf("recover the shards from %q: %w", s.logDirectory, err)
 	}
 	ctx, s.stopTasks = context.WithCancel(context.WithoutCancel(ctx))
