@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -47,7 +48,7 @@ func (r BlockRead) buildRequest(route wire.Route) wire.ReadBlocks {
 	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), Blocks: r.Blocks, MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
 }
 
-// ReadBlocks passes one replica's answer after another to verify, until it returns nil.
+// ReadBlocks passes one replica's answer after another to verify, until it returns nil. verify must not retain the data.
 func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
 	name, shard := c.getShardName(), c.lease.Layout.GetShard(read.FirstBlock)
 	attempt := func(ctx context.Context, view *cluster.View) error {
@@ -92,6 +93,7 @@ func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster
 				return fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), read.BlockCount)
 			}
 			err = read.verify(blocks)
+			codec.RecycleBytes(&blocks.Data)
 			if corrupt, isCorrupt := errors.AsType[*CorruptBlockError](err); isCorrupt {
 				report := &wire.ReportCorruption{Route: read.route, Block: corrupt.Block}
 				client.PostRequest(view, response.Node, transport.ClassControl, report)

@@ -135,7 +135,7 @@ func (b *BlockRange) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &b.AppliedLSN)
 	codec.CodeInteger(c, &b.MaxWrittenLSN)
 	codec.CodeSlice(c, &b.Checksums, codec.CodeFixed64)
-	codec.CodeBytes(c, &b.Data)
+	codec.CodePooledBytes(c, &b.Data)
 }
 
 // GetType implements Message.
