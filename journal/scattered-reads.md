@@ -41,4 +41,4 @@ Batching alone made the index scan no faster: 1.0 s against 0.7 s, at a higher l
 `blobs` is 3.5 to 5.5 times as fast as in 0.1.0, against a goal of 5. About 900 misses precede the transfer of 500 MB. Starting it earlier would slow a program that reads only 500 values.
 The transfer causes about 50 collections, and one run with `GOGC=800` shortened it by a third. Reply buffers could be reused.
 
-`picket bench --workload cold` has a median p50 of 0.333 ms against 0.299 in eight alternating runs. The prefetchers are under 2% of the client's profile. I did not find the cause.
+`picket bench --workload cold` has a median p50 of 0.333 ms against 0.299 in eight alternating runs. The prefetchers are under 2% of the client's profile. [A review](stripe-review.md#cold-point-reads) found twice as many collections.

@@ -40,7 +40,7 @@ func TestRegressionHintReplacesLostBlocks(t *testing.T) {
 func TestRegressionLostBlockWithCopiesAllowsCheckpoint(t *testing.T) {
 	runScenarioWith(t, foldImmediately, func(s *scenario) {
 		s.createStripes()
-		owner, text := s.openOn(memberLetters), fmt.Sprint([]byte("an array of cell pointers"))
+		owner, text := s.openOn(memberLetters), fmt.Sprintf("%d", []byte("an array of cell pointers"))
 		owner.requireCommit(1, text)
 		time.Sleep(checkpointDelay)
 		owner.requireCommit(1, "ab"+text)

@@ -57,7 +57,7 @@ func TestRuleCopyAppliesOnlyToItsBase(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.createStripes()
 				s.blockRepair()
-				owner, text := s.openOn(memberLetters), fmt.Sprint([]byte("an array of cell pointers"))
+				owner, text := s.openOn(memberLetters), fmt.Sprintf("%d", []byte("an array of cell pointers"))
 				owner.requireCommit(1, text)
 				time.Sleep(checkpointDelay)
 				unblockBatches := s.blockMessages(selectTypes(behind, &wire.WriteShard{}))

@@ -54,6 +54,9 @@ func TestNeighborsAreFetchedWithinLimits(t *testing.T) {
 		status = readRandomBlocks(t, openVolume(Limits{}), 40, coldBlockCount)
 		require.EqualValues(t, 40, status.FetchedBlockCount, "fewer than two misses per extent")
 
+		status = readRandomBlocks(t, openVolume(Limits{}), 60, coldBlockCount)
+		require.LessOrEqual(t, status.FetchCount-status.CacheMissCount, status.CacheMissCount/2, "at most one extent for two misses")
+
 		v := openVolume(Limits{})
 		v.manager.neighborLimiter = rate.NewLimiter(1, 512)
 		status = readRandomBlocks(t, v, 300, coldBlockCount)
