@@ -32,13 +32,15 @@ type groupSelector struct {
 	client *cluster.Client
 	// groups is nil while logs stay at home.
 	groups atomic.Pointer[[]placement.GroupIndex]
-	// recordCount counts the small records since updateTime.
+	// recordCount counts the small records.
 	recordCount atomic.Int64
 
 	// Only the renewal goroutine uses the remaining fields.
 	updateTime time.Time
-	targets    []logTarget
-	moves      moveBudget
+	// updateRecordCount is recordCount at updateTime.
+	updateRecordCount int64
+	targets           []logTarget
+	moves             moveBudget
 }
 
 // logTarget is a chosen group.
@@ -115,8 +117,9 @@ func (g *groupSelector) UpdateTargets(view *cluster.View, leases []*lease.Lease)
 	if elapsed < timing.SelectionInterval {
 		return
 	}
-	g.updateTime = time.Now()
-	rate := float64(g.recordCount.Swap(0)) / elapsed.Seconds()
+	recordCount := g.recordCount.Load()
+	rate := float64(recordCount-g.updateRecordCount) / elapsed.Seconds()
+	g.updateTime, g.updateRecordCount = time.Now(), recordCount
 	count := g.chooseTargetCount(len(leases), rate)
 	g.targets = append(g.targets, make([]logTarget, max(count-len(g.targets), 0))...)[:count]
 	var groups []placement.GroupIndex

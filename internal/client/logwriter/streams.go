@@ -35,6 +35,9 @@ func NewStreams(client *cluster.Client) *Streams {
 // GetSelector returns the selector that the lease manager must update.
 func (s *Streams) GetSelector() lease.GroupSelector { return &s.selector }
 
+// GetRecordCount returns the number of records in all frames so far.
+func (s *Streams) GetRecordCount() int64 { return s.selector.recordCount.Load() }
+
 func (s *Streams) getStream(index placement.GroupIndex) *stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

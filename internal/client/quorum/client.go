@@ -65,6 +65,9 @@ func NewClient(options Options) *Client {
 // GetTracker returns the tracker of the client's databases.
 func (c *Client) GetTracker() *activity.Tracker { return c.tracker }
 
+// GetSmallRecordCount returns the number of records that the client's commit streams have sent.
+func (c *Client) GetSmallRecordCount() int64 { return c.streams.GetRecordCount() }
+
 // Close stops renewing leases. Sessions that are still open fail, without releasing their leases.
 func (c *Client) Close() {
 	c.cluster.CancelBackground()

@@ -17,6 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/dutycycle"
 	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -61,6 +62,7 @@ type Manager struct {
 	uploadSlots, batchSlots, readAheadSlots                   *semaphore.Weighted
 	pageReadSlots, neighborSlots, warmupSlots, chunkReadSlots *semaphore.Weighted
 	neighborLimiter                                           *rate.Limiter
+	prefetchPacer                                             prefetchPacer
 	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
 	batchQueue *semaphore.Weighted
 	// memtableSize is the memory of all memtables and large records in flight, and memtableCount the number that are not empty.
@@ -95,6 +97,10 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		limits = ComputeLimits(options.MemoryBudget)
 		limits.MaxCacheSize = options.MaxCacheSize
 	}
+	getCommitCount := func() int64 { return 0 }
+	if client != nil {
+		getCommitCount = client.GetSmallRecordCount
+	}
 	return &Manager{
 		client:              client,
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
@@ -115,6 +121,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		neighborSlots:       semaphore.NewWeighted(maxNeighborRequestCount),
 		warmupSlots:         semaphore.NewWeighted(maxWarmupRequestCount),
 		neighborLimiter:     rate.NewLimiter(neighborBlockRate, neighborBlockBurst),
+		prefetchPacer:       prefetchPacer{getCommitCount: getCommitCount, limiter: dutycycle.NewLimiter(prefetchPauseFactor)},
 		cacheSizer:          cacheSizer{readMemory: sysmemory.ReadStatus},
 		closedVolumesByName: map[string]*list.Element{},
 	}

@@ -73,6 +73,7 @@ func (h *missHistory) isDense() bool {
 
 // fetchNeighborsLocked records a miss of block whose request has blockCount blocks, and starts the speculative requests that are due.
 func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
+	r.manager.prefetchPacer.countMiss()
 	history, extent := &r.misses, r.findTransfer(block)
 	isAscending := extent.first > 0 && extent.first == history.lookaheadEnd
 	isHot := history.countMiss(extent, min(blockCount, maxMissWeight))

@@ -100,11 +100,14 @@ func (r *readAhead) takeRequestLocked(queue *prefetchQueue) *readAheadRequest {
 	if blocks.list != nil {
 		cost *= listedBlockCost
 	}
-	if !r.admitPrefetchLocked(blocks.getCount(), cost) {
+	admitRequest := func() bool { return r.admitPrefetchLocked(blocks.getCount(), cost) }
+	isBypassed := blocks.list == nil && len(r.misses.countsByExtent) > maxAwaitedExtentCount
+	isPaced := isBypassed && r.manager.prefetchPacer.isActive()
+	if isPaced && !r.manager.prefetchPacer.limiter.TryStart(admitRequest) || !isPaced && !admitRequest() {
 		return nil
 	}
 	*queue = (*queue)[1:]
 	request := r.addRequestLocked(blocks)
-	request.isBypassed = blocks.list == nil && len(r.misses.countsByExtent) > maxAwaitedExtentCount
+	request.isBypassed, request.isPaced = isBypassed, isPaced
 	return request
 }

@@ -3,6 +3,7 @@ package volume
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -72,6 +73,8 @@ type readAheadRequest struct {
 	done   chan struct{}
 	// isBypassed makes a read fetch its block itself, instead of waiting for the request.
 	isBypassed bool
+	// isPaced is set if the manager's prefetchPacer has started the request.
+	isPaced bool
 }
 
 // includesBlock reports whether a read of block continues the scan. A B-tree scan
@@ -201,6 +204,9 @@ func (r *readAhead) runReadAhead(request *readAheadRequest, slots *semaphore.Wei
 }
 
 func (r *readAhead) fetchRequest(request *readAheadRequest) (isFetched bool) {
+	if request.isPaced {
+		defer r.manager.prefetchPacer.limiter.FinishRequest(time.Now())
+	}
 	// A read that needs one of these blocks fetches it again and reports the error.
 	err := r.prefetchBlocks(request.blocks)
 	if err != nil {
