@@ -15,6 +15,9 @@ const (
 	fullRateShare      = 0.95
 	minClosedLoopShare = 0.9
 
+	// A machine that loses maxStolenShare of its CPU time to the hypervisor can set the p99 of all, with or without a fault.
+	maxStolenShare = 0.1
+
 	maxStartSeconds       = 15
 	maxFirstCommitSeconds = 12
 	maxFullRateSeconds    = 15
@@ -76,7 +79,7 @@ func (r *run) evaluatePhase(index int, baselineRate float64) []result {
 		e.evaluateTakeover()
 	case own.NodeFault == faultRestart:
 		e.addFigure("Machines that have restarted their nodes", "%d", len(e.listOperationTimes()))
-		e.compareLatency("p99", r.records, maxOperationRatio, smallSeries...)
+		e.compareSmallCommits("p99", r.records, maxOperationRatio)
 	case own.NodeFault == faultLose:
 		e.evaluateOperation("Three copies of all data", maxLostRackRatio)
 	case own.NodeFault != "":
@@ -92,6 +95,18 @@ func (r *run) evaluatePhase(index int, baselineRate float64) []result {
 	e.addFigure("Failed opens and transactions", "%d", errorCount)
 	e.setTarget(errorCount == 0, "0")
 	return e.results
+}
+
+// compareSmallCommits applies maxRatio to all of records. If some have lost maxStolenShare, it adds a figure without them, which has no target.
+func (e *evaluation) compareSmallCommits(measure string, records []*machineRecord, maxRatio float64) {
+	e.compareLatency(measure, records, maxRatio, smallSeries...)
+	others := slices.DeleteFunc(slices.Clone(records), func(record *machineRecord) bool {
+		usages := record.Phases[e.phaseIndex].Usage.Machines
+		return e.isApp(record) && len(usages) > 0 && usages[0].GetStolenFraction() >= maxStolenShare
+	})
+	if len(others) < len(records) && slices.ContainsFunc(others, e.isApp) {
+		e.compareLatency(fmt.Sprintf("  without %d machines with %g%% steal time", len(records)-len(others), 100*maxStolenShare), others, 0, smallSeries...)
+	}
 }
 
 // compareLatency sets no target if maxRatio is 0.
@@ -173,13 +188,13 @@ func (e *evaluation) evaluateNodeFault() {
 	})
 	getRecordCount := func(second secondRecord) int { return second.RecordCount }
 	e.addFigure("Records/s of a faulty machine", "%.0f to %.0f", computeMean(hosts, e.before, getRecordCount), computeMean(hosts, e.during, getRecordCount))
-	e.compareLatency("p99", e.records, maxNodeFaultRatio, smallSeries...)
+	e.compareSmallCommits("p99", e.records, maxNodeFaultRatio)
 	e.compareLatency("p99 of 300 pages", e.records, maxNodeFaultRatio, seriesWide)
 	users := e.selectRecords(func(record *machineRecord) bool {
 		return e.isApp(record) && slices.Contains(e.records[0].Phases[e.phaseIndex].FaultyGroups, record.Phases[e.phaseIndex].LogGroup)
 	})
 	e.addFigure("Processes whose stream's group has it", "%d", len(users))
-	e.compareLatency("Their p99", users, maxNodeFaultRatio, smallSeries...)
+	e.compareSmallCommits("Their p99", users, maxNodeFaultRatio)
 	e.compareLatency("Their p99 of 300 pages", users, maxNodeFaultRatio, seriesWide)
 }
 
@@ -203,7 +218,7 @@ func (e *evaluation) evaluateTakeover() {
 	// A longer window would dilute the takeovers.
 	e.during.end = min(e.after.end, e.during.start+maxFullRateSeconds)
 	others := e.selectRecords(func(record *machineRecord) bool { return !e.isFailing(&e.phase.Event, record.Index-e.HostCount) })
-	e.compareLatency("p99 of the other databases", others, maxOperationRatio, smallSeries...)
+	e.compareSmallCommits("p99 of the other databases", others, maxOperationRatio)
 }
 
 func (e *evaluation) evaluateFullRate(offered float64) {
@@ -236,5 +251,5 @@ func (e *evaluation) evaluateOperation(measure string, maxRatio float64) {
 		e.during.end = min(e.during.end, e.during.start+countSeconds(times[0])+1)
 	}
 	e.setTarget(len(times) > 0 && times[0] <= e.phase.Load.Duration, "in the phase")
-	e.compareLatency("p99", e.records, maxRatio, smallSeries...)
+	e.compareSmallCommits("p99", e.records, maxRatio)
 }

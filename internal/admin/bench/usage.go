@@ -72,6 +72,12 @@ type MachineUsage struct {
 	LoadAverage          float64
 }
 
+// GetStolenFraction returns the share of the cores' time in which the hypervisor did not run them.
+func (m *MachineUsage) GetStolenFraction() float64 {
+	stolenTime := m.Increases["stolen_cpu_us"]
+	return stolenTime / max(stolenTime+m.Increases["cpu_us"]+m.Increases["idle_cpu_us"], 1)
+}
+
 // GetBusyFraction returns the share of the cores' time that was not idle, stolen time included.
 func (m *MachineUsage) GetBusyFraction() float64 {
 	busyTime := m.Increases["cpu_us"] + m.Increases["stolen_cpu_us"]
