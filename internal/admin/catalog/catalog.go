@@ -25,6 +25,7 @@ func Connect(configuration *config.Client) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	client.DeprioritizeTransfers()
 	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20}
 	return New(client, volume.NewManager(client, options)), nil
 }

@@ -42,6 +42,8 @@ type transfer struct {
 type TransferLimiter struct {
 	// listAnswering returns those of the nodes that answer now.
 	listAnswering func(context.Context, []placement.NodeID) []placement.NodeID
+	// pacer is nil unless Client.DeprioritizeTransfers was called.
+	pacer *transferPacer
 
 	mutex   sync.Mutex
 	windows map[placement.NodeID]*transferWindow
@@ -78,6 +80,10 @@ func (l *TransferLimiter) listWindowsLocked(nodes []placement.NodeID) []*transfe
 // RunTransfer calls operation, which moves size bytes to or from nodes, once a majority of their windows have capacity.
 // After a timeout it continues only while a majority of nodes is reachable and has not refused it.
 func (l *TransferLimiter) RunTransfer(ctx context.Context, nodes []placement.NodeID, size int, operation func() error) error {
+	return l.pacer.runTransfer(ctx, nodes, size, func() error { return l.runAttempts(ctx, nodes, size, operation) })
+}
+
+func (l *TransferLimiter) runAttempts(ctx context.Context, nodes []placement.NodeID, size int, operation func() error) error {
 	for attemptCount, firstTime := 1, time.Now(); ; attemptCount++ {
 		t := l.enqueueTransfer(nodes, size)
 		if err := l.awaitAdmission(ctx, t, firstTime); err != nil {

@@ -68,6 +68,9 @@ func (c *Client) GetTracker() *activity.Tracker { return c.tracker }
 // GetSmallRecordCount returns the number of records that the client's commit streams have sent.
 func (c *Client) GetSmallRecordCount() int64 { return c.streams.GetRecordCount() }
 
+// DeprioritizeTransfers is cluster.Client.DeprioritizeTransfers.
+func (c *Client) DeprioritizeTransfers() { c.cluster.DeprioritizeTransfers() }
+
 // Close stops renewing leases. Sessions that are still open fail, without releasing their leases.
 func (c *Client) Close() {
 	c.cluster.CancelBackground()
