@@ -20,7 +20,8 @@ func CodePooledBytes(c *Codec, field *[]byte) {
 	case size >= pooledCapacity:
 		*field = bytes.Clone(c.consumeBytes(size))
 	case size > 0:
-		*field = append(bytesPool.Get().(*[pooledCapacity]byte)[:0], c.consumeBytes(size)...)
+		buffer := bytesPool.Get().(*[pooledCapacity]byte)
+		*field = buffer[:copy(buffer[:], c.consumeBytes(size))]
 	}
 }
 
