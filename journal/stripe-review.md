@@ -15,9 +15,10 @@ A model that had written none of them read the code for their interactions, and 
 | A point read identified the shard's own file, although the block came from a frozen one. An older copy over that open file gave a stale block | It identifies the file that it has read | `TestPointReadDetectsStaleFrozenFile` |
 | A replaying replica votes, but was offered no hint. Without the standbys, the group accepted commits and no checkpoint | It stores the hint itself | `TestRegressionReplayingReplicaStoresHint` |
 | A node that had not read its hints yet reported no stored group, which permits its removal | It reports one | `TestRegressionUnreadHintsCountAsStoredData` |
+| A failed first write left an empty file that no header named, until the next start | It removes the file | `TestFailedFirstWriteLeavesNoFile` |
 
 `TestConcurrentOperationsSurviveCrashes` found the first. It runs batches, forks, transfers, folds and drops of one family on two stores, with power losses, kills and failed writes.
-4 of 100 seeds failed before the fix, and none of 400 after it. The failed writes came later, and passed 100 seeds. It found no fault in the coalescing, the dense folds or the reference counts.
+4 of 100 seeds failed before the fix, and none of 400 after it. The failed writes came later, and found the last fault in 1 of 600 seeds. It found no fault in the coalescing, the dense folds or the reference counts.
 
 Verifying the content of every shared block would be simpler than the first fix. A node would then read a shard once for each of its snapshots.
 

@@ -160,7 +160,9 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	defer s.returnWindow(buffer)
 	if err := s.executePlan(buffer, state, end, plan, pace); err != nil {
 		// The header does not account for the blocks beyond FileExtent, so nothing else would free them.
-		err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent))
+		if err = errors.Join(wrapDiskError(err), file.trimSlots(state.FileExtent)); isNew {
+			err = errors.Join(err, s.removeOwnFile(shard.key, state))
+		}
 		return fmt.Errorf("write the file of %v: %w", shard.key, err)
 	}
 	if isNew {

@@ -357,3 +357,17 @@ func TestSourceThatMissesItsFreezeCannotChangeClone(t *testing.T) {
 	require.NoError(t, r.FoldAll())
 	require.NoError(t, errors.Join(source.VerifyCurrent(r.Store), clone.VerifyCurrent(r.Store)))
 }
+
+// The clone has frozen the first file of that name, so the new file has a name that no header records yet.
+func TestFailedFirstWriteLeavesNoFile(t *testing.T) {
+	t.Parallel()
+	r, source := createForkSource(t, 48)
+	clone := r.requireFork(source, "clone")
+	require.NoError(t, r.DropShard(testKey, math.MaxUint64))
+	failWrite(r.fileSystem, 0)
+	require.ErrorIs(t, source.WriteBatch(r.Store, 0), wire.StatusDiskFull)
+	require.NoError(t, errors.Join(r.DropShard(testKey, math.MaxUint64), r.DropShard(clone.Key, math.MaxUint64)))
+	names, err := r.fileSystem.ListDirectory(fileDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
