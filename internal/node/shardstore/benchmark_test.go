@@ -230,13 +230,14 @@ func BenchmarkTransfer(b *testing.B) {
 	}
 }
 
+var sparseOptions = shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30, BulkBlockCount: 1}
+
 // loadSparseShards writes only the first and last block of each shard, which neither a restart nor an index can tell.
 func loadSparseShards(b *testing.B, store *shardstore.Store, shardCount int) []*shardWriter {
 	writers := loadShards(b, store, shardCount, 1)
 	runWriters(b, writers, func(w *shardWriter) error {
 		return w.writeBlocks(store, []uint64{sparseBlockCount - 1}, 0, sparseBlockCount)
 	})
-	require.NoError(b, store.FoldAll())
 	return writers
 }
 
@@ -260,7 +261,7 @@ func measureHeapSize() float64 {
 // BenchmarkRestart replays a write buffer of 2 GB for 8,000 shards of 750 stripes.
 func BenchmarkRestart(b *testing.B) {
 	const shardCount, partCount, partBlockCount = 8000, 12, 50
-	path, options := b.TempDir(), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30}
+	path, options := b.TempDir(), sparseOptions
 	store, closeStore := openDiskStore(b, path, options)
 	writers := loadSparseShards(b, store, shardCount)
 	for part := range uint64(partCount) {
@@ -280,7 +281,7 @@ func BenchmarkRestart(b *testing.B) {
 // BenchmarkIndexMemory measures 1 TB of shards with a delta in each window of both run files. Run it with -benchtime 1x.
 func BenchmarkIndexMemory(b *testing.B) {
 	const shardCount = 1_000_000_000_000 / (sparseBlockCount * placement.BlockSize)
-	store, closeStore := openDiskStore(b, b.TempDir(), shardstore.Options{Layout: benchmarkLayout, MemoryBudget: 4 << 30})
+	store, closeStore := openDiskStore(b, b.TempDir(), sparseOptions)
 	defer closeStore()
 	writers := loadSparseShards(b, store, shardCount)
 	initialSize := measureHeapSize()
