@@ -42,9 +42,13 @@ func (p *partition) getContent(slot int32) []byte {
 	return p.memory[int(slot-1)*p.stride:][:blockSize]
 }
 
+func (p *partition) getBucket(key Key) *int32 {
+	return &p.buckets[key.computeHash()>>p.hashShift&uint64(len(p.buckets)-1)]
+}
+
 // findLink returns the link that holds the slot of key, or else the noSlot that ends its chain.
 func (p *partition) findLink(key Key) *int32 {
-	link := &p.buckets[key.computeHash()>>p.hashShift&uint64(len(p.buckets)-1)]
+	link := p.getBucket(key)
 	for *link != noSlot && p.entries[*link].key != key {
 		link = &p.entries[*link].nextInBucket
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -73,4 +74,17 @@ func (c *committer) bufferDeltas(payload []byte) error {
 		}
 	}
 	return nil
+}
+
+// Variant selects prefetches.
+var Variant int
+
+// LoadCachedBlock prepares the processor's cache for a write at offset.
+func (v *Volume) LoadCachedBlock(offset int64) {
+	v.state.cache.Inspect(v.state.getKey(uint64(offset/blockSize)), prefetch.LoadBytes)
+}
+
+// PrepareWrites prepares the processor's cache for writes to blocks.
+func (v *Volume) PrepareWrites(blocks []uint64) {
+	v.state.cache.PrepareLookups(v.state.namespace.Load(), blocks)
 }

@@ -2,4 +2,4 @@
 
 package prefetch
 
-func loadCacheLine(address uintptr)
+func loadCacheLines(start, end uintptr)

@@ -2,4 +2,4 @@
 
 package prefetch
 
-func loadCacheLine(uintptr) {}
+func loadCacheLines(_, _ uintptr) {}
