@@ -17,6 +17,7 @@ func createCache(t *testing.T, blockCount int64) *Cache {
 			t.Error(err)
 		}
 		putValue(cache, Key{}, 1, Written)
+		cache.PrepareLookups(0, []uint64{0, 1}) // The index is unmapped.
 		if cache.Contains(Key{}) {
 			t.Error("a closed cache stored a block")
 		}
@@ -52,6 +53,8 @@ func TestReadReturnsLatestContentOrNothing(t *testing.T) {
 					case 1, 2:
 						expected[key] = 1 | random.Uint64()
 						putValue(cache, key, expected[key], Priority(random.IntN(3)-1))
+					case 3:
+						cache.PrepareLookups(namespace, []uint64{key.Block, random.Uint64()})
 					}
 					if actual, isFound := readValue(cache, key); isFound && actual != expected[key] {
 						t.Errorf("key %v has value %d, expected %d", key, actual, expected[key])

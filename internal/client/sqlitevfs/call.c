@@ -2,7 +2,6 @@
 // no thread of the host ever runs Go code. A hand-off is async-signal-safe.
 #include <linux/futex.h>
 #include <sched.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -79,36 +78,7 @@ static void hand_off_request(picket_request *request) {
     *was_slow = history.completion_time - start_time > MAX_SPIN_NANOSECONDS;
 }
 
-int picket_variant;
-static picket_request queue_request;
-static bool is_queue_request_pending;
-
-static void finish_queue_request(void) {
-    if (is_queue_request_pending) {
-        wait_for_completion(&queue_request, read_boot_time() + MAX_SPIN_NANOSECONDS);
-        is_queue_request_pending = false;
-        history.completion_time = read_boot_time();
-        history.was_gap_short = true;
-    }
-}
-
-// A prototype for one thread, which ignores errors.
-void picket_swap_queues(picket_file *file) {
-    static void *spare_queue;
-    finish_queue_request();
-    void *queue = file->state->queue;
-    queue_request.call = (picket_call){OP_APPLY_QUEUE, .handle = file->state->handle, .data = queue,
-                                       .size = file->state->queue_size};
-    queue_request.state = REQUEST_PENDING;
-    queue_request.is_chained = is_queue_request_pending = true;
-    submit_request(&queue_request);
-    file->state->queue = spare_queue != NULL ? spare_queue : malloc(256 << 10);
-    file->state->queue_size = 0;
-    spare_queue = queue;
-}
-
 int picket_call_go(picket_vfs *vfs, const picket_call *call) {
-    finish_queue_request();
     if (picket_is_forked(vfs)) {
         return ABI_IOERR;
     }

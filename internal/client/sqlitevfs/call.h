@@ -38,7 +38,6 @@ typedef enum {
     OP_END_TRANSACTION,
     OP_REPORT_READS,
     OP_REPORT_SCAN,
-    OP_APPLY_QUEUE,
     OP_RUN_PRAGMA,
     OP_REPORT_JOURNAL_OFF,
     OP_OPEN_WAL,
@@ -90,6 +89,5 @@ typedef struct {
 } picket_request_queue;
 
 extern picket_request_queue picket_requests;
-extern int picket_variant;
 
 #endif

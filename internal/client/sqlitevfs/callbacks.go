@@ -154,10 +154,6 @@ var handlers = [C.OPERATION_COUNT]handler{
 		setOutput(r, openFiles.getValue(uintptr(r.call.handle)).database.reportPrefetchedReads(blocks))
 		return nil
 	}},
-	C.OP_APPLY_QUEUE: {errorCode: C.ABI_IOERR, serve: func(r *request) error {
-		openFiles.getValue(uintptr(r.call.handle)).applyWrites(r.getData())
-		return nil
-	}},
 	C.OP_RUN_PRAGMA: handleFile(C.ABI_ERROR, func(f *file, r *request) error {
 		text, err := f.runPragma(r.getText())
 		if err != nil {

@@ -27,11 +27,6 @@ bool picket_try_queue_write(picket_file *file, const void *frame_header, const v
                             int64_t offset) {
     picket_file_state *state = file->state;
     int end = state->queue_size + sizeof(picket_queued_write) + size;
-    if ((picket_variant & 8) != 0 && end > RETAINED_CAPACITY) {
-        void picket_swap_queues(picket_file * file);
-        picket_swap_queues(file);
-        end = sizeof(picket_queued_write) + size;
-    }
     if (size % MIN_PAGE_SIZE != 0 || !picket_may_bypass_go(file) || !reserve_capacity(file, end)) {
         return false;
     }

@@ -1,14 +1,13 @@
 package sqlitevfs
 
-// #include "call.h"
 // #include "shared.h"
 import "C"
 
 import (
+	"encoding/binary"
 	"unsafe"
 
-	"github.com/pumice-fleetworks/picket/internal/client/volume"
-	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 type queuedWrite struct {
@@ -17,58 +16,7 @@ type queuedWrite struct {
 }
 
 func (f *file) listQueuedWrites(yield func(queuedWrite) bool) {
-	listWrites(getBytes(f.state.queue, f.state.queue_size), yield)
-}
-
-func (f *file) applyWrites(queue []byte) {
-	if len(queue) == 0 {
-		return
-	}
-	volume.Variant = int(C.picket_variant)
-	variant, start := volume.StartTrial()
-	defer volume.FinishTrial(0, variant, start, len(queue)/4096)
-	if variant&128 != 0 {
-		for offset := 0; offset < len(queue); offset += 4096 + C.sizeof_picket_queued_write {
-			prefetch.LoadValue(&queue[offset])
-		}
-	}
-	if variant&16 != 0 {
-		blocks := make([]uint64, 0, 64)
-		listWrites(queue, func(write queuedWrite) bool {
-			blocks = append(blocks, uint64(write.offset/4096))
-			return true
-		})
-		f.database.volume.PrepareWrites(blocks)
-	}
-	rest := queue
-	listWrites(queue, func(write queuedWrite) bool {
-		if variant&256 != 0 || variant&512 != 0 && len(rest) == len(queue) {
-			f.database.volume.LoadCachedBlock(write.offset)
-			prefetch.LoadBytes(write.data)
-		}
-		rest = rest[C.sizeof_picket_queued_write+len(write.data):]
-		listWrites(rest, func(next queuedWrite) bool {
-			if variant&2 != 0 {
-				f.database.volume.LoadCachedBlock(next.offset)
-			}
-			if variant&1 != 0 {
-				prefetch.LoadBytes(rest[:min(len(rest), len(next.data)+2*C.sizeof_picket_queued_write)])
-			}
-			return false
-		})
-		switch {
-		case f.queueError != nil:
-		case f.wal != nil:
-			f.queueError = f.wal.appendFrame(write.frameHeader, write.data, write.offset, commitNow)
-		default:
-			f.queueError = f.writeTransaction(write.data, write.offset)
-		}
-		return true
-	})
-}
-
-func listWrites(queue []byte, yield func(queuedWrite) bool) {
-	for len(queue) > 0 {
+	for queue := getBytes(f.state.queue, f.state.queue_size); len(queue) > 0; {
 		write := (*C.picket_queued_write)(unsafe.Pointer(&queue[0]))
 		queue = queue[C.sizeof_picket_queued_write:]
 		if !yield(queuedWrite{getBytes(unsafe.Pointer(&write.frame_header), frameHeaderSize), queue[:write.size], int64(write.offset)}) {
@@ -78,13 +26,38 @@ func listWrites(queue []byte, yield func(queuedWrite) bool) {
 	}
 }
 
+// prepareQueuedWrites tells the volume which blocks the queue is about to write.
+func (f *file) prepareQueuedWrites() {
+	blocks := make([]uint64, 0, 64) // The largest queue has fewer whole blocks.
+	for write := range f.listQueuedWrites {
+		switch {
+		case len(write.data) != placement.BlockSize:
+		case f.wal != nil:
+			blocks = append(blocks, uint64(binary.BigEndian.Uint32(write.frameHeader)-1))
+		default:
+			blocks = append(blocks, uint64(write.offset/placement.BlockSize))
+		}
+	}
+	f.database.volume.PrepareWrites(blocks)
+}
+
 // applyQueue performs the writes that queue.c has acknowledged. SQLite may ignore the failure of
 // a read, so an error is repeated until dropQueue, which needs the end of the transaction.
 func (f *file) applyQueue() error {
 	if f.state.queue_size == 0 {
 		f.queueError = nil // The glue has dropped the frames that SQLite has rolled back.
+		return nil
 	}
-	f.applyWrites(getBytes(f.state.queue, f.state.queue_size))
+	f.prepareQueuedWrites()
+	for write := range f.listQueuedWrites {
+		switch {
+		case f.queueError != nil:
+		case f.wal != nil:
+			f.queueError = f.wal.appendFrame(write.frameHeader, write.data, write.offset, commitNow)
+		default:
+			f.queueError = f.writeTransaction(write.data, write.offset)
+		}
+	}
 	if f.queueError == nil {
 		f.dropQueue()
 	}

@@ -106,29 +106,25 @@ func (c *committer) updateCacheLocked(content commit) {
 		}
 		c.cacheSpilledBlocksLocked()
 	}
-	variant, start := StartTrial()
-	defer FinishTrial(1, variant, start, len(content.changes))
-	for index := range content.changes {
-		if variant&32 != 0 && index%16 == 0 {
-			batch, blocks := content.changes[index:min(index+16, len(content.changes))], make([]uint64, 0, 16)
-			for index := range batch {
-				blocks = append(blocks, batch[index].Index)
-			}
-			c.state.cache.PrepareLookups(c.state.namespace.Load(), blocks)
-			if variant&64 != 0 {
-				for index := range batch {
-					c.state.cache.Inspect(c.state.getKey(batch[index].Index), batch[index].LoadRanges)
-				}
-			}
-		}
-		if variant&4 != 0 && index+4 < len(content.changes) {
-			next := &content.changes[index+4]
-			c.state.cache.Inspect(c.state.getKey(next.Index), next.LoadRanges)
-		}
-		c.cacheChange(&content.changes[index])
+	for changes := range slices.Chunk(content.changes, lookupBatchSize) {
+		c.cacheChanges(changes)
 	}
 	if c.finalRanges = c.finalRanges[:0]; cap(c.finalRanges) > maxRetainedBufferSize {
 		c.finalRanges = nil
+	}
+}
+
+// lookupBatchSize is the number of lookups whose misses in the processor's cache overlap.
+const lookupBatchSize = 16
+
+func (c *committer) cacheChanges(changes []change) {
+	blocks := make([]uint64, 0, lookupBatchSize)
+	for index := range changes {
+		blocks = append(blocks, changes[index].Index)
+	}
+	c.state.cache.PrepareLookups(c.state.namespace.Load(), blocks)
+	for index := range changes {
+		c.cacheChange(&changes[index])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -124,6 +125,9 @@ func (e *inlineEncoder) appendDelta(dst []byte, index uint64, content []byte) []
 	// The cache can hold stale blocks past the committed size.
 	if index < e.state.countBlocks() {
 		isCached = e.state.cache.Inspect(e.state.getKey(index), func(previous []byte) {
+			// Both blocks are often in another core's cache; see journal/commit-prefetch.md.
+			prefetch.LoadBytes(previous)
+			prefetch.LoadBytes(content)
 			if !bytes.Equal(previous, content) {
 				dst = delta.AppendDifferenceWithCopies(dst, index, 0, previous, content)
 			}

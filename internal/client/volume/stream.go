@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -14,6 +13,11 @@ type blockStream struct {
 	// nextBlock follows the last block that was written.
 	nextBlock  uint64
 	blockCount int
+}
+
+// PrepareWrites prepares the processor's cache for comparing blocks with their committed content.
+func (v *Volume) PrepareWrites(blocks []uint64) {
+	v.state.cache.PrepareLookups(v.state.namespace.Load(), blocks)
 }
 
 // StreamBlock is WriteAt for one whole block that can continue the stream, and so needs
@@ -74,17 +78,4 @@ func (c *committer) bufferDeltas(payload []byte) error {
 		}
 	}
 	return nil
-}
-
-// Variant selects prefetches.
-var Variant int
-
-// LoadCachedBlock prepares the processor's cache for a write at offset.
-func (v *Volume) LoadCachedBlock(offset int64) {
-	v.state.cache.Inspect(v.state.getKey(uint64(offset/blockSize)), prefetch.LoadBytes)
-}
-
-// PrepareWrites prepares the processor's cache for writes to blocks.
-func (v *Volume) PrepareWrites(blocks []uint64) {
-	v.state.cache.PrepareLookups(v.state.namespace.Load(), blocks)
 }

@@ -19,7 +19,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -167,12 +166,5 @@ func (d *rangeDecoder) applyRange(content []byte) {
 		clear(content[d.start:d.end])
 	} else {
 		copy(content[d.start:d.end], d.data)
-	}
-}
-
-// LoadRanges prepares the processor's cache for Apply.
-func (b Block) LoadRanges(content []byte) {
-	for decoder := b.newDecoder(); decoder.decodeRange(); {
-		prefetch.LoadBytes(content[decoder.start:decoder.end])
 	}
 }
