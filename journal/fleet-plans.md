@@ -90,6 +90,4 @@ In the other, the extension had 12%, the kernel 11% on the process's behalf, and
 `TestTrafficPerNodeIsIndependentOfTheClusterSize` runs a load, a restart, a lost node, a takeover of everything and an idle minute, and counts requests and bytes by type. Going from 250 nodes with 1,000 databases to
 1,000 with 4,000 would raise a cost of nodes times databases fourfold per node. No request count rose by more than 1.4x. The only larger rise in bytes is the map that a new process reads, from 22 to 92 KB.
 
-Those figures compare each stage. On 8 nodes that comparison failed once: the probes of one stage were a sixth of those on 32 nodes, and those of the next stage twice as many. The test now compares the sums of all stages.
-
-The large run has two groups per node instead of 32, and does not count CPU time or memory. An attempt with eight groups and eight databases per node passed 14 GB, and I ended it.
+The test has two groups per node instead of 32, and does not count CPU time or memory. An attempt with eight groups and eight databases per node passed 14 GB, and I ended it.

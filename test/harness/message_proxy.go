@@ -25,6 +25,7 @@ type MessageProxy struct {
 	shouldHold     func(wire.Message) bool
 	held           []heldRequest
 	rewriteRequest func(wire.Message)
+	getRefusal     func(wire.Message) error
 }
 
 type heldRequest struct {
@@ -70,6 +71,22 @@ func (p *MessageProxy) RewriteRequests(rewriteRequest func(wire.Message)) {
 	p.rewriteRequest = rewriteRequest
 }
 
+// RefuseRequests answers each later request with the result of getRefusal, unless that is nil.
+func (p *MessageProxy) RefuseRequests(getRefusal func(wire.Message) error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.getRefusal = getRefusal
+}
+
+func (p *MessageProxy) checkRefusal(request wire.Message) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.getRefusal == nil {
+		return nil
+	}
+	return p.getRefusal(request)
+}
+
 // ListHeld returns the held requests. The caller may modify them before Release.
 func (p *MessageProxy) ListHeld() []wire.Message {
 	p.mutex.Lock()
@@ -112,6 +129,10 @@ func (p *MessageProxy) Release(ctx context.Context) []Outcome {
 
 // HandleRequest implements transport.Handler.
 func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, responder transport.Responder) {
+	if err := p.checkRefusal(request); err != nil {
+		transport.SendReply(responder, new(wire.NewReply(nil, err)))
+		return
+	}
 	if p.tryHold(request, responder) {
 		return
 	}

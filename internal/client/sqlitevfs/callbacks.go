@@ -57,7 +57,7 @@ func GetOpenResultCode(err error) int {
 // transaction that the VFS has discarded.
 func getResultCode(err error, defaultCode C.int) C.int {
 	switch {
-	case errors.Is(err, quorum.ErrFailed):
+	case errors.Is(err, quorum.ErrFailed), errors.Is(err, quorum.ErrUnknownOutcome): // SQLITE_FULL would mean that nothing was committed.
 		return defaultCode
 	case wire.IsDiskFullError(err), errors.Is(err, volume.ErrTooLarge):
 		return C.ABI_FULL
@@ -143,7 +143,8 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.database.awaitHandover()
 		return f.startTransaction()
 	}),
-	C.OP_END_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
+	C.OP_CONTINUE_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.continueTransaction() }),
+	C.OP_END_TRANSACTION:      handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.reportReads()
 		return nil
@@ -168,16 +169,16 @@ var handlers = [C.OPERATION_COUNT]handler{
 	}),
 
 	C.OP_OPEN_WAL: handleFile(C.ABI_IOERR, func(f *file, r *request) error {
-		if err := f.applyQueue(); err != nil {
+		if err := f.openWAL(); err != nil {
 			return err
 		}
-		f.wal = f.database.wal.openHandle()
 		setOutput(r, uintptr(unsafe.Pointer(&f.wal.state)))
 		return nil
 	}),
 	C.OP_CLOSE_WAL: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		wal := f.wal
-		f.wal = nil
+		// SQLite leaves WAL mode without validating its page cache, and the commits of that mode have not raised the change counter.
+		f.wal, f.isCacheStale = nil, true
 		f.dropQueue()
 		wal.close()
 		return nil

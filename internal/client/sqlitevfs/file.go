@@ -46,6 +46,8 @@ type file struct {
 	queueError  error               // See applyQueue.
 	prefetcher  btree.Prefetcher
 	readState
+	// isCacheStale lasts until SQLite has read the change counter.
+	isCacheStale bool
 	// ownCommit is the connection's commit with an unknown outcome, until its next transaction starts.
 	ownCommit *unknownCommit
 
@@ -85,6 +87,18 @@ func (f *file) close() error {
 	return f.database.Release()
 }
 
+// openWAL may start a transaction, because SQLite discards its page cache next. In exclusive mode no lock precedes or follows it.
+func (f *file) openWAL() error {
+	err := f.applyQueue()
+	if err == nil && f.isInterrupted() {
+		err = f.startTransaction()
+	}
+	if err == nil {
+		f.wal = f.database.wal.openHandle()
+	}
+	return err
+}
+
 func (f *file) read(data []byte, offset int64) (err error) {
 	if f.database.isReader {
 		if isFilled, err := f.interceptRead(data, offset); isFilled || err != nil {
@@ -99,7 +113,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	default:
 		err = f.checkLease()
 	}
-	if err != nil {
+	if err != nil || offset == changeCounterOffset && f.reportStaleCache(data) {
 		return err
 	}
 	if f.wal == nil {
@@ -152,7 +166,7 @@ func (f *file) readWAL(data []byte, offset int64) error {
 
 // finishRead returns the result of a read that has ended with err. The count of failures reveals those that sqlite3_serialize ignores.
 func (f *file) finishRead(err error) error {
-	if (err == nil || isShortRead(err)) && f.isInterrupted() {
+	if (err == nil || isShortRead(err)) && f.isInterrupted() && !f.isExclusiveCheckpoint() {
 		err = errInterrupted // The data may be from a commit that was settled during the read.
 	}
 	if err != nil && !isShortRead(err) {
@@ -176,7 +190,7 @@ func (f *file) getSize() int64 {
 }
 
 func (f *file) write(data []byte, offset int64) error {
-	if f.wal != nil && f.isInterrupted() {
+	if f.wal != nil && f.isInterrupted() && !f.isExclusiveCheckpoint() {
 		return errInterrupted
 	}
 	if f.wal != nil {

@@ -42,13 +42,24 @@ static int change_level(picket_file_state *state, int requested) {
     return level == requested ? ABI_OK : ABI_BUSY;
 }
 
+// After an exclusive lock, a connection in WAL mode may never take another. A transaction that a
+// commit with an unknown outcome has interrupted must not get one, or no later one could start.
+static int raise_level(picket_file *file, int level) {
+    int previous_level = file->state->level, code = change_level(file->state, level);
+    if (code == ABI_OK && file->wal != NULL && file->wal->state->held_slots != 0 &&
+        (code = CALL_FILE(file, OP_CONTINUE_TRANSACTION)) != ABI_OK) {
+        change_level(file->state, previous_level);
+    }
+    return code;
+}
+
 int picket_lock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     int code = picket_is_forked(file->vfs) ? ABI_IOERR : ABI_OK;
     if (code == ABI_OK && level == ABI_LOCK_SHARED && !picket_has_lease(file)) {
         code = CALL_FILE(file, OP_CHECK_LEASE);
     }
-    return code == ABI_OK && level > file->state->level ? change_level(file->state, level) : code;
+    return code == ABI_OK && level > file->state->level ? raise_level(file, level) : code;
 }
 
 int picket_unlock_database(abi_file *base, int level) {

@@ -22,8 +22,6 @@ const (
 // readState is the state of a read-only connection.
 type readState struct {
 	isReading bool
-	// isCacheStale lasts until SQLite has read the change counter.
-	isCacheStale bool
 	// isRelocking lasts while SQLite, having seen a new WAL index header, releases its read lock and takes it again.
 	isRelocking bool
 	// hasNewState lasts from a change of the volume until SQLite has been told.
@@ -108,12 +106,15 @@ func (f *file) interceptRead(data []byte, offset int64) (isFilled bool, err erro
 	case f.state.level == lockNone:
 		err = f.beginRead()
 	}
-	if err != nil || !f.isCacheStale {
-		return false, err
+	return err == nil && f.reportStaleCache(data), err
+}
+
+// reportStaleCache answers a read of the change counter, if SQLite must discard its page cache.
+func (f *file) reportStaleCache(data []byte) (isFilled bool) {
+	if isFilled, f.isCacheStale = f.isCacheStale, false; isFilled {
+		copy(data, bytes.Repeat([]byte{changedVersionByte}, len(data)))
 	}
-	f.isCacheStale = false
-	copy(data, bytes.Repeat([]byte{changedVersionByte}, len(data)))
-	return true, nil
+	return isFilled
 }
 
 // announceChange makes the connection to an empty WAL discard its page cache, unless it has no WAL index.

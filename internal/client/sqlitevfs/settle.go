@@ -88,6 +88,11 @@ func (d *Database) runSettlement() (err error) {
 // isInterrupted reports whether f has started no transaction since the last commit with an unknown outcome.
 func (f *file) isInterrupted() bool { return f.state.generation != f.database.getGeneration() }
 
+// isExclusiveCheckpoint reports a checkpoint that no commit can overlap, such as the one that ends WAL mode. It belongs to no transaction.
+func (f *file) isExclusiveCheckpoint() bool {
+	return f.wal != nil && bool(f.wal.state.is_backfilling) && f.state.level == lockExclusive
+}
+
 // hasKeptExclusiveLock requires that f.ownCommit is set.
 func (f *file) hasKeptExclusiveLock() bool {
 	return f.ownCommit.isExclusiveWAL || f.wal == nil && f.state.level == lockExclusive
