@@ -27,6 +27,7 @@ func startNetwork(t *testing.T, cluster *harness.Cluster) *network {
 	for index, node := range cluster.ListNodes() {
 		node.Kill()
 		nodeConfig := node.LoadNodeConfig()
+		nodeConfig.WriteBufferMiB = *writeBufferMiB
 		var proxies []*harness.Proxy
 		for monitorIndex, address := range nodeConfig.Monitors {
 			proxies = append(proxies, harness.StartProxy(t, address))

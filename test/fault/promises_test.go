@@ -25,6 +25,8 @@ var (
 	databaseCount   = flag.Int("databases", 4, "number of databases, each with two writers")
 	nodeCount       = flag.Int("nodes", 5, "number of storage nodes: 3, or 5 or more")
 	stripeSize      = flag.String("stripe-size", smallStripeSize, "the cluster's stripe size; only above 64KiB do reads of blocks take the bulk class")
+	rowCount        = flag.Int64("rows", 0, "rows of 2.5 KB in a database; 0 means 1,024. Run files need about 16,000")
+	writeBufferMiB  = flag.Float64("write-buffer-mib", 0, "the nodes' write_buffer_mib")
 	outputDirectory = flag.String("output-directory", "", "keep the history and the logs in this directory")
 )
 
@@ -56,7 +58,7 @@ func startFaultCluster(t *testing.T, nodeCount int) (*harness.Cluster, *network)
 
 func TestPromisesUnderFaults(t *testing.T) {
 	cluster, network := startFaultCluster(t, *nodeCount)
-	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
+	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{PicketPath: harness.BuildPicket(t), DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
 	checkHistory(t, events, history.Options{
 		Lease:                *lease,
 		TimeScale:            getTimeScale(),
@@ -71,7 +73,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 // recordHistory completes options, and runs two writers per database during rounds of injectedFaults.
 func recordHistory(t *testing.T, cluster *harness.Cluster, network *network, injectedFaults []fault, options recorder.Options) (events []*history.Event, roundCount int) {
 	historyFile := createFile(t, cluster, "history.jsonl")
-	options.PythonPath, options.ExtensionPath, options.PicketPath = harness.RequirePython(t), harness.BuildExtension(t), harness.BuildPicket(t)
+	options.PythonPath, options.ExtensionPath, options.RowCount = harness.RequirePython(t), harness.BuildExtension(t), *rowCount
 	options.ConfigPaths, options.ErrorOutput = []string{cluster.ClientConfigPath, network.proxiedConfigPath}, createFile(t, cluster, "writers.log")
 	options.DatabasePrefix, options.WritersPerDatabase, options.Lease = "fault", 2, *lease
 	historyRecorder := recorder.New(historyFile, options)

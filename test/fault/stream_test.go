@@ -30,13 +30,16 @@ const (
 	minSharedFrameCount = 20
 )
 
-var frameCounterNames = []string{"appended_records", "appended_frames", "shared_frames", "partially_refused_frames"}
+var sampledCounterNames = []string{
+	"appended_records", "appended_frames", "shared_frames", "partially_refused_frames",
+	"hint_parts", "repair_replayed_hints", "shard_folds", "shard_run_written_bytes", "shard_file_written_bytes",
+}
 
 func TestStreamsUnderFaults(t *testing.T) {
 	cluster, network := startFaultCluster(t, *streamNodeCount)
 	stopSampling := startCounterSampling(t, cluster)
 	// A process needs about a second to choose a group, so its sessions are longer.
-	options := recorder.Options{UsesStreams: true, DatabaseCount: *streamDatabaseCount, TimeScale: max(getTimeScale(), 2*time.Second)}
+	options := recorder.Options{PicketPath: harness.BuildPicket(t), UsesStreams: true, DatabaseCount: *streamDatabaseCount, TimeScale: max(getTimeScale(), 2*time.Second)}
 	events, roundCount := recordHistory(t, cluster, network, append([]fault{longOutage}, nodeFaults...), options)
 	counters, scale := stopSampling(), *streamDatabaseCount*roundCount
 	checkHistory(t, events, history.Options{
@@ -49,7 +52,7 @@ func TestStreamsUnderFaults(t *testing.T) {
 	require.GreaterOrEqual(t, counters["shared_frames"], uint64(minSharedFrameCount*scale), "shared_frames")
 }
 
-// startCounterSampling sums frameCounterNames over all nodes and their restarts. The sums lack the time between a sample and a kill.
+// startCounterSampling sums sampledCounterNames over all nodes and their restarts. The sums lack the time between a sample and a kill.
 func startCounterSampling(t *testing.T, cluster *harness.Cluster) (stopSampling func() map[string]uint64) {
 	ctx, cancel := context.WithCancel(t.Context())
 	sums, previousSamples := map[string]uint64{}, map[placement.NodeID]status.Node{}
@@ -76,13 +79,13 @@ func startCounterSampling(t *testing.T, cluster *harness.Cluster) (stopSampling 
 
 func addCounterIncrements(sums map[string]uint64, previous, current status.Node) {
 	hasRestarted := current.Uptime < previous.Uptime
-	for _, name := range frameCounterNames {
+	for _, name := range sampledCounterNames {
 		hasRestarted = hasRestarted || current.Counters[name] < previous.Counters[name]
 	}
 	if hasRestarted {
 		previous.Counters = nil
 	}
-	for _, name := range frameCounterNames {
+	for _, name := range sampledCounterNames {
 		sums[name] += current.Counters[name] - previous.Counters[name]
 	}
 }

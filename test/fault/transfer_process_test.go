@@ -51,7 +51,7 @@ var failurePatterns = []struct {
 	{regexp.MustCompile(transientErrors), outcomeFailed},
 }
 
-const transientErrors = `(locked by another owner|cluster is unavailable|must be reopened|pinned version is no longer available|interrupt|context canceled)`
+const transientErrors = `(locked by another owner|cluster is unavailable|must be reopened|outcome of the commit is unknown|pinned version is no longer available|interrupt|context canceled)`
 
 // createSource writes a SQLite file of random rows. A quarter of the files are below the 1 MiB from which an import is a load.
 func createSource(path string) (content, error) {

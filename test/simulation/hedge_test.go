@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -54,6 +56,31 @@ func TestJitterCausesFewHedgesAndHidesNoSlowNode(t *testing.T) {
 		s.findReceiver(sessions[0]).disk.SetLatency(20 * time.Millisecond)
 		slowP99, _ := s.measureCommits(sessions, 1500)
 		s.requireAtMost("percent of the healthy p99", int64(100*slowP99/healthyP99), 125)
+	})
+}
+
+// One of the first three receivers answers just before the timeout, so the standbys must have their copies by then.
+func TestFrameWithoutAcknowledgementReachesEveryMember(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		var receivers []string
+		holdCopies := func(first, end int) (release func()) {
+			return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+				if countRecords(message) == 0 {
+					return simnet.Deliver
+				}
+				if !slices.Contains(receivers, message.Server) {
+					receivers = append(receivers, message.Server)
+				}
+				if rank := slices.Index(receivers, message.Server); first <= rank && rank < end {
+					return simnet.Hold
+				}
+				return simnet.Deliver
+			})
+		}
+		time.AfterFunc(timing.OperationTimeout-time.Second, holdCopies(0, 1))
+		defer holdCopies(1, placement.ReplicaCount)()
+		owner.requireCommit(1, "value")
 	})
 }
 

@@ -20,8 +20,8 @@ type batchKey struct {
 
 type batchCopies struct {
 	nodes map[string]bool
-	// hadNoStandby says that the group had only three members, or that the batch is a fork, whose source no standby has.
-	hadNoStandby bool
+	// requiredCount is 2 if the group had only three members, or if the batch is a fork, whose source no standby has.
+	requiredCount int
 }
 
 func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
@@ -30,18 +30,20 @@ func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
 	}
 	key := batchKey{request.Name, request.Shard, request.Part.Target}
 	if o.batchCopies[key] == nil {
-		o.batchCopies[key] = &batchCopies{nodes: map[string]bool{}}
+		o.batchCopies[key] = &batchCopies{nodes: map[string]bool{}, requiredCount: placement.ReplicaCount}
 	}
 	group := o.cluster.monitors.getGroupAt(o.cluster.Layout.GetShardGroup(request.Name, request.Shard), request.Generation)
 	copies := o.batchCopies[key]
-	copies.nodes[node], copies.hadNoStandby = true, copies.hadNoStandby || len(group.Members) == placement.ReplicaCount || request.Part.Source.Name != ""
+	if copies.nodes[node] = true; len(group.Members) == placement.ReplicaCount || request.Part.Source.Name != "" {
+		copies.requiredCount = placement.ReplicaCount - 1
+	}
 }
 
 // checkBatchCopies requires that no log is trimmed before three nodes have each batch that replaces it.
 func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 	for shard := range placement.ShardIndex(o.cluster.Layout.CountShards(request.Checkpoint.Size)) {
 		key := batchKey{request.Checkpoint.GetShardName(request.Name), shard, request.Checkpoint.GetShardVersion(shard)}
-		if copies := o.batchCopies[key]; key.version > 0 && (copies == nil || len(copies.nodes) < placement.ReplicaCount && !copies.hadNoStandby) {
+		if copies := o.batchCopies[key]; key.version > 0 && (copies == nil || len(copies.nodes) < copies.requiredCount) {
 			o.cluster.reportFailure("a checkpoint needs batch %+v, which is on %+v, expected three copies (P6)", key, copies)
 		}
 	}

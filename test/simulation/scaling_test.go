@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -25,8 +26,7 @@ var (
 // traffic counts requests, and the bytes of those and of their replies.
 type traffic struct{ requestCount, size float64 }
 
-// measureTraffic returns the traffic per node, by request type, in the life of a cluster with one process per node.
-// It adds up the stages, because periodic work falls on either side of their boundaries.
+// measureTraffic returns the traffic per node, by stage and request type, in the life of a cluster with one process per node.
 func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 	var mutex sync.Mutex
 	perNode := map[string]traffic{}
@@ -41,7 +41,10 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 			defer s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 				mutex.Lock()
 				defer mutex.Unlock()
-				key := fmt.Sprintf("%T", message.Request)
+				key := fmt.Sprintf("%s, %T", name, message.Request)
+				if _, isProbe := message.Request.(*wire.Probe); isProbe && strings.HasPrefix(message.Client, "node-") {
+					key = "probes of anti-entropy" // Its period is longer than a stage, and its phase is random.
+				}
 				sum := perNode[key]
 				var content codec.Value = message.Reply
 				if message.Reply == nil {

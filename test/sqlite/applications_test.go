@@ -81,7 +81,7 @@ func TestRoutingExample(t *testing.T) {
 func TestRollingDeployOfPreloadedDjango(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	newCommand := prepareDjango(t, cluster)
+	newCommand := prepareDjango(t, cluster, "django, gunicorn")
 	runCommand(t, newCommand("django", "migrate"))
 	startGunicorn := func() string {
 		command := newCommand(append(strings.Fields(listCodeBlocks(t, "Workers and fork")[0][0]), "--bind")...)

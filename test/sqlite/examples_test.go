@@ -58,10 +58,10 @@ func TestLanguageExamples(t *testing.T) {
 }
 
 // prepareDjango returns a function that builds the command of a Python module in the environment of examples/django.
-func prepareDjango(t *testing.T, cluster *harness.Cluster) func(arguments ...string) *exec.Cmd {
+func prepareDjango(t *testing.T, cluster *harness.Cluster, requiredModules string) func(arguments ...string) *exec.Cmd {
 	pythonPath := harness.RequirePython(t)
-	if err := harness.NewCommand(t, pythonPath, "-c", "import django, gunicorn").Run(); err != nil {
-		harness.SkipUnlessCI(t, "the test needs python3-django and gunicorn: %v", err)
+	if err := harness.NewCommand(t, pythonPath, "-c", "import "+requiredModules).Run(); err != nil {
+		harness.SkipUnlessCI(t, "the test needs the Python modules %s: %v", requiredModules, err)
 	}
 	return func(arguments ...string) *exec.Cmd {
 		command := cluster.NewCommand(pythonPath, append([]string{"-B", "-m"}, arguments...)...)
@@ -74,7 +74,7 @@ func prepareDjango(t *testing.T, cluster *harness.Cluster) func(arguments ...str
 func TestDjango(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	newCommand := prepareDjango(t, cluster)
+	newCommand := prepareDjango(t, cluster, "django")
 	runDjango := func(arguments ...string) string {
 		return runCommand(t, newCommand(append([]string{"django"}, arguments...)...))
 	}

@@ -54,6 +54,7 @@ func newRecordCommand(lease, timeScale *time.Duration) *cobra.Command {
 	flags.StringVar(&options.PythonPath, "python", "/usr/bin/python3", "Python 3.11 or later, with loadable SQLite extensions")
 	flags.StringVar(&options.DatabasePrefix, "prefix", "fault", "the prefix of the database names: new for each run, equal on all recorders")
 	flags.IntVar(&options.DatabaseCount, "databases", 8, "number of databases")
+	flags.Int64Var(&options.RowCount, "rows", 0, "rows of 2.5 KB in a database; 0 means 1,024")
 	flags.IntVar(&options.WritersPerDatabase, "writers", 2, "number of writer processes per database")
 	flags.BoolVar(&options.UsesStreams, "streams", false, "give each process all databases and half as many of its own, so that logs move and share frames")
 	flags.DurationVar(&duration, "duration", time.Minute, "time until the final reads; SIGTERM ends it early")

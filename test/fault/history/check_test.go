@@ -91,6 +91,7 @@ func TestCheckRejectsInvalidHistories(t *testing.T) {
 			h["commit 21"].Start = 103 * time.Second
 			h.setResult("audit", 21, 29)
 		}},
+		"deleted snapshot is readable":                  {P1, func(h testHistory) { h["snapshot"].Kind = DeletedView }},
 		"stale view":                                    {P3, func(h testHistory) { h.setResult("view", 0, 0) }},
 		"view of a discarded commit":                    {P3, func(h testHistory) { h.setResult("view", 11, 3) }},
 		"snapshot precedes an earlier view":             {P3, func(h testHistory) { h.setResult("view", 12, 5); h.setResult("snapshot", 10, 1) }},
@@ -154,6 +155,15 @@ func TestOnlyLongFaultsExtendTheTakeoverLimit(t *testing.T) {
 		if _, violations := h.checkEventsAtScale(test.timeScale); (len(violations) == 0) != test.isValid {
 			t.Errorf("%s: violations are %v, expected isValid to be %t", name, violations, test.isValid)
 		}
+	}
+}
+
+func TestViewDoesNotExtendTheTakeoverLimit(t *testing.T) {
+	h := createValidHistory()
+	h["kill 1"].End = 40 * time.Second
+	h.addEvent("view", 70, Event{Kind: View, Source: ReadOnly, Transaction: 12, Digest: 5})
+	if _, violations := h.checkEventsAtScale(10 * time.Second); len(violations) != 1 || violations[0].Rule != P5 {
+		t.Errorf("violations are %v, expected one of P5", violations)
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	Audit Kind = "audit"
 	// View is a Read without the lease. It has no Session.
 	View Kind = "view"
+	// DeletedView is an attempt to read a snapshot or a clone after the acknowledgement of its deletion.
+	DeletedView Kind = "deleted_view"
 )
 
 // Source is what a View has read. For a snapshot or a clone, the event has the times of its creation.

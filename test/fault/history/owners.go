@@ -112,7 +112,7 @@ func (c *checker) measureOpenableTime(events []*Event, owners ownerList, start, 
 	exemptions := slices.DeleteFunc(slices.Concat(c.disruptions, events), func(event *Event) bool {
 		isOverlapping := event.End > start && event.Start < end
 		_, isOwner := owners.indexes[event.Session]
-		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Diagnose ||
+		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Diagnose || event.Kind == View ||
 			event.Kind == Close && !isOwner
 	})
 	slices.SortFunc(exemptions, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })

@@ -12,6 +12,12 @@ func (c *checker) checkResult(event *Event) {
 	if event.Kind == Kill || event.Kind == Pause {
 		return
 	}
+	if event.Kind == DeletedView {
+		if event.Code != sqlclient.CodeCantOpen {
+			c.addViolation(P1, "the open of a deleted snapshot or clone did not return SQLITE_CANTOPEN", event)
+		}
+		return
+	}
 	if !slices.Contains([]int{CodeOK, CodeKilled, sqlclient.CodeBusy, sqlclient.CodeIOError}, event.Code) {
 		c.addViolation(P4, "an operation failed with neither SQLITE_BUSY nor SQLITE_IOERR", event)
 	}

@@ -1,6 +1,9 @@
 package recorder
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // With Options.UsesStreams, one of largeDatabaseInterval databases is large enough for commits in chunks.
 const largeDatabaseInterval = 8
@@ -38,7 +41,7 @@ func (o *Options) listProcessGroups() (groups []processGroup) {
 func (o *Options) listDatabases(prefix string, count int) []database {
 	databases := make([]database, count)
 	for index := range databases {
-		databases[index] = database{fmt.Sprintf("%s-%d", prefix, index), largeRowCount}
+		databases[index] = database{fmt.Sprintf("%s-%d", prefix, index), cmp.Or(o.RowCount, largeRowCount)}
 		if o.UsesStreams && (index+1)%largeDatabaseInterval != 0 {
 			databases[index].rowCount = smallRowCount
 		}

@@ -14,6 +14,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ type Options struct {
 	// Recorders with the same DatabasePrefix compete for the same databases, which must be new.
 	DatabasePrefix                    string
 	DatabaseCount, WritersPerDatabase int
+	// RowCount, unless it is 0, replaces largeRowCount.
+	RowCount int64
 	// UsesStreams puts all databases in each process, and makes most of them small, so that logs move and share frames.
 	UsesStreams bool
 	// Lease is the cluster's. TimeScale is the unit of the random durations of sessions and pauses.
@@ -52,6 +55,9 @@ type Recorder struct {
 
 	// readDatabases has the name of each database that a writer has read, and that therefore has its tables.
 	readDatabases sync.Map
+
+	// commitCount counts the acknowledged commits.
+	commitCount atomic.Int64
 
 	// processFaultMutex is held while no writer is to be killed.
 	processFaultMutex sync.RWMutex
@@ -70,6 +76,9 @@ func New(output io.Writer, options Options) *Recorder {
 func (r *Recorder) GetTime() time.Duration {
 	return time.Duration(r.startTime.UnixNano()) + time.Since(r.startTime)
 }
+
+// GetCommitCount returns the number of acknowledged commits so far.
+func (r *Recorder) GetCommitCount() int64 { return r.commitCount.Load() }
 
 // AddEvent appends event, which ends now, to the history.
 func (r *Recorder) AddEvent(event *history.Event) {
@@ -118,7 +127,7 @@ func (r *Recorder) runProcessGroup(ctx context.Context, group processGroup) erro
 		v := viewer{r, viewed}
 		processes.Go(func() error { return v.repeatOperation(ctx, r.options.TimeScale/4, v.runReader) })
 		if r.options.PicketPath != "" {
-			processes.Go(func() error { return v.repeatOperation(ctx, 4*r.options.TimeScale, v.checkCopy) })
+			processes.Go(func() error { return v.checkCopies(ctx) })
 		}
 	}
 	if err := processes.Wait(); err != nil {

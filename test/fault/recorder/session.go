@@ -180,6 +180,7 @@ func (s *session) executeRandomOperation(connection int) bool {
 	isSuccess := s.writer.executeOperation(event, nil, s.writer.database.generateTransaction(event)...)
 	if isSuccess && event.Kind == history.Commit {
 		s.head = event.Transaction
+		s.writer.recorder.commitCount.Add(1)
 		if s.writer.recorder.options.UsesStreams && rand.IntN(commitsPerStatus) == 0 {
 			return s.recordStatus(connection)
 		}

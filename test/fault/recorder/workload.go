@@ -16,7 +16,7 @@ const (
 	smallRowCount = maxStride
 	// payloadExpression is the payload of a row with the value %[1]s. Its size varies, so pages split, overflow and are freed.
 	payloadExpression = "printf('%%d%%.*c', %[1]s, 100 + (%[1]s) * 7919 %% 4200, char(65 + (%[1]s) %% 26))"
-	// A multi-stripe transaction changes every row whose ID is a multiple of a stride of at most maxStride.
+	// A multi-stripe transaction changes every row whose ID is a multiple of a stride of at most maxStride per largeRowCount rows.
 	maxStride = 64
 )
 
@@ -89,7 +89,7 @@ func (d database) generateTransaction(event *history.Event) []string {
 	increment, firstID := 1+rand.Int64N(1000), 1+rand.Int64N(d.rowCount)
 	lastID, stride := min(d.rowCount, firstID+rand.Int64N(3)), int64(1)
 	if event.IsMultiStripe {
-		stride = 1 + rand.Int64N(1+rand.Int64N(maxStride))
+		stride = (1 + rand.Int64N(1+rand.Int64N(maxStride))) * max(d.rowCount/largeRowCount, 1)
 		firstID, lastID = stride, d.rowCount
 		event.IsLarge = d.rowCount/stride >= largeRowCount/2
 	}
