@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,8 +138,16 @@ func TestPinnedChunksYieldToFullDisk(t *testing.T) {
 		owner := s.openOn(memberLetters)
 		s.changeAllDisks(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 1) })
 		s.blockCheckpoints()
+		// Three full members fail a commit, but each of the others may keep the pin until it refuses chunks too.
+		var isChunkStored atomic.Bool
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if _, isWrite := message.Request.(*wire.WriteChunk); isWrite && message.Reply != nil && message.Reply.Status == wire.StatusOK {
+				isChunkStored.Store(true)
+			}
+			return simnet.Deliver
+		})
 		var err error
-		for value := byte(0); err == nil; value++ {
+		for value := byte(0); isChunkStored.Swap(false) || err == nil; value++ {
 			err = owner.fillBlocks(0, chunkedBlockCount, value)
 		}
 		s.requireError("commit", err, wire.StatusDiskFull)
