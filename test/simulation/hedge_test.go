@@ -59,28 +59,35 @@ func TestJitterCausesFewHedgesAndHidesNoSlowNode(t *testing.T) {
 	})
 }
 
-// One of the first three receivers answers just before the timeout, so the standbys must have their copies by then.
-func TestFrameWithoutAcknowledgementReachesEveryMember(t *testing.T) {
-	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
-		owner := s.openOn(memberLetters)
-		var receivers []string
-		holdCopies := func(first, end int) (release func()) {
-			return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-				if countRecords(message) == 0 {
-					return simnet.Deliver
-				}
-				if !slices.Contains(receivers, message.Server) {
-					receivers = append(receivers, message.Server)
-				}
-				if rank := slices.Index(receivers, message.Server); first <= rank && rank < end {
-					return simnet.Hold
-				}
+// measureStalledCommit holds a commit's first three copies, and delivers one of them after delay.
+func (s *scenario) measureStalledCommit(owner *session, delay time.Duration) time.Duration {
+	var receivers []string
+	holdCopies := func(first, end int) (release func()) {
+		return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if countRecords(message) == 0 {
 				return simnet.Deliver
-			})
-		}
-		time.AfterFunc(timing.OperationTimeout-time.Second, holdCopies(0, 1))
-		defer holdCopies(1, placement.ReplicaCount)()
-		owner.requireCommit(1, "value")
+			}
+			if !slices.Contains(receivers, message.Server) {
+				receivers = append(receivers, message.Server)
+			}
+			if rank := slices.Index(receivers, message.Server); first <= rank && rank < end {
+				return simnet.Hold
+			}
+			return simnet.Deliver
+		})
+	}
+	start := time.Now()
+	time.AfterFunc(delay, holdCopies(0, 1))
+	defer holdCopies(1, placement.ReplicaCount)()
+	s.requireSuccess("commit", owner.fillBlocks(1, 1, 'v'))
+	return time.Since(start)
+}
+
+func TestStandbysGetFrameWhoseFirstAcknowledgementIsLate(t *testing.T) {
+	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+		const delay = timing.OperationTimeout - time.Second
+		owner := s.openOn(memberLetters)
+		s.requireAtMost("milliseconds after the first acknowledgement", (s.measureStalledCommit(owner, delay) - delay).Milliseconds(), 10)
 	})
 }
 

@@ -69,7 +69,8 @@ func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
 	if !hasCredit {
 		delay *= unbudgetedFactor
 	}
-	delay = min(delay, r.latestLatency+timing.MaxHedgeWait)
+	// A standby gets at least half of the time between the latest acknowledgement and the timeout.
+	delay = min(delay, r.latestLatency+timing.MaxHedgeWait, (r.latestLatency+timing.OperationTimeout)/2)
 	if r.acknowledgementCount == 0 {
 		// The standbys are too few for a quorum, so their copies mostly add to an overload.
 		delay = timing.TransferResendTimeout
