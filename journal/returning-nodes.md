@@ -50,3 +50,15 @@ Patched builds changed the mode every 2 s, with `GOMAXPROCS=4`, 1,600 commits/s 
 
 All nodes shared one disk and 32 cores at a load average near 90, which raises the baseline. A run with the same code in both modes had 7.8 and 10.6 ms, so these differences in p99 are within the noise.
 The shares are still fixed. The throttle does not search for the highest rate that commits allow.
+
+## Review
+
+A second reading found no way to lose or corrupt data. A reversal keeps the four shard holders, a node still drops a shard only when three replicas have its version, and a replayed hint passes the checks of a transfer.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Each of the two throttles allowed the whole `repair_mib_per_second` | 600 pages instead of 400 in 100 s of simulated time | The bytes of later passes also delay first passes |
+| The planner's model allowed any change of the leaving node that kept the holders. That included ending a move during its copy, if the leaving node was a replica again | A planner with that fault passed all tests of the package. It now fails three | The model exempts only a reversal |
+| Removing a standby from a host with too many members left its demotion for one more map version | A new invariant of the model | The removal ends the demotion |
+
+One demotion stops the rebalancing of every group. A cluster in which some node is always down, but not yet lost, therefore does not even out its load. I left that as it is.

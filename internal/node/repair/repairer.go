@@ -109,7 +109,7 @@ func New(options Options) *Repairer {
 	if options.GetFlushLatency == nil {
 		options.GetFlushLatency = func() time.Duration { return 0 }
 	}
-	return &Repairer{
+	r := &Repairer{
 		options:           options,
 		store:             options.Store,
 		throttle:          newThrottle(&options, min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle)),
@@ -121,6 +121,8 @@ func New(options Options) *Repairer {
 		formerHolders:     make(map[placement.GroupIndex][]placement.NodeID),
 		unpatchable:       make(map[shardstore.Key]bool),
 	}
+	r.laterPassThrottle.firstPass = r.throttle
+	return r
 }
 
 // Run repairs until ctx ends.

@@ -38,6 +38,8 @@ type throttle struct {
 	dutyCycle        float64
 	isServingCommits func() bool
 	getFlushLatency  func() time.Duration
+	// firstPass, unless it is nil, shares bytesPerSecond with this throttle, and gets what this one leaves.
+	firstPass *throttle
 	// startLock is held by the worker that starts the next page.
 	startLock *semaphore.Weighted
 
@@ -80,6 +82,9 @@ func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err
 // and fetchTime to read from a source that serves commits.
 func (t *throttle) finishPage(reserved time.Duration, size int, fetchTime, storeTime time.Duration) {
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
+	if t.firstPass != nil && interval > 0 {
+		t.firstPass.delayNextPage(interval)
+	}
 	cycleTime := float64(fetchTime) / meanFetchCount
 	if t.isServingCommits() {
 		processingTime := storeTime - storeFlushCount*t.getFlushLatency()
@@ -89,4 +94,11 @@ func (t *throttle) finishPage(reserved time.Duration, size int, fetchTime, store
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.readyTime, t.lastInterval = t.readyTime.Add(interval-reserved), interval
+}
+
+func (t *throttle) delayNextPage(delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.readyTime = now.Add(max(t.readyTime.Sub(now), 0) + delay)
 }

@@ -259,7 +259,9 @@ func (p *planner) tryRemoval(group Group, index int) bool {
 	if index < ReplicaCount || p.countVoters(&group, index) < len(group.Members)-1 {
 		return false
 	}
-	p.memberLoad.addLoad(group.Members[index].Node, -1)
+	removed := group.Members[index].Node
+	p.memberLoad.addLoad(removed, -1)
+	group.Demotions = slices.DeleteFunc(slices.Clone(group.Demotions), func(demotion Demotion) bool { return demotion.Node == removed })
 	p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func TestReturningRackRegainsItsReplicaRoles(t *testing.T) {
@@ -35,4 +36,19 @@ func TestPromotionsAvoidANodeWithManyUnfinishedCopies(t *testing.T) {
 	counts := newPlanner(NewEditor(cluster.current), cluster).incomingCounts
 	const promotionCount = 640 * ReplicaCount / 4
 	require.Less(t, slices.Max(counts), promotionCount/2, "copies for each node: %v", counts)
+}
+
+// The random histories of all actions rarely have several unfinished copies in one group.
+func TestRandomRestartsDuringCopiesAreSafeAndConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cluster := newModel(t, rapid.IntRange(4, 7).Draw(t, "nodeCount"), rapid.IntRange(0, 4).Draw(t, "rackCount"), 24)
+		for _, node := range cluster.current.Nodes {
+			cluster.stalled[node.ID] = true
+		}
+		cluster.runRandomHistory(t, map[string]func(*rapid.T){"stop or start": func(t *rapid.T) {
+			node := cluster.drawNode(t)
+			cluster.setNode(node, NodeActive, !cluster.current.GetNode(node).IsUp)
+			cluster.runUntilConverged()
+		}})
+	})
 }

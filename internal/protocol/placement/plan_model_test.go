@@ -139,7 +139,12 @@ func (m *model) findViolation(previous, next *Group) string {
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
 	kept := subtractMembers(previous.Members, removed)
-	keepsHolders := slices.Equal(slices.Sorted(slices.Values(previous.ListShardHolders())), slices.Sorted(slices.Values(next.ListShardHolders())))
+	// A reversal keeps all four shard holders, and the move continues.
+	isReversal := len(demoted) == 1 && next.Leaving == demoted[0].Node &&
+		slices.Equal(slices.Sorted(slices.Values(previous.ListShardHolders())), slices.Sorted(slices.Values(next.ListShardHolders())))
+	isInvalidDemotion := func(demotion Demotion) bool {
+		return findMemberIndex(next.Members, demotion.Node) < ReplicaCount || findMemberIndex(next.Members[:ReplicaCount], demotion.Successor) < 0
+	}
 	switch {
 	case len(added) > 1 || len(removed) > 1 || len(demoted) > 1:
 		return "more than one member changed"
@@ -159,8 +164,10 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:
 		return "a replica moved without tracking the copy"
-	case previous.Leaving != 0 && next.Leaving != previous.Leaving && !keepsHolders && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
+	case previous.Leaving != 0 && next.Leaving != previous.Leaving && !isReversal && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
 		return "the leaving replica was released before its successor was complete"
+	case slices.ContainsFunc(next.Demotions, isInvalidDemotion):
+		return "a demotion does not name a standby and a replica"
 	case m.survivesHostLoss(previous) && !m.survivesHostLoss(next) && m.countHosts(NodeActive, NodeLost) >= ReplicaCount:
 		return "a host received too many copies"
 	}
@@ -186,7 +193,7 @@ func (m *model) checkConverged() {
 		expectedSize = min(activeCount, MaxMemberCount-1)
 	}
 	for _, group := range m.current.Groups {
-		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Members) != expectedSize ||
+		if group.ChangeGeneration != 0 || group.Leaving != 0 || len(group.Demotions) > 0 || len(group.Members) != expectedSize ||
 			group.SourceCount != CountCatchUpSources(len(group.Members)) {
 			m.t.Fatalf("group %+v has not converged with %d active nodes: %+v", group, activeCount, m.current.Nodes)
 		}
