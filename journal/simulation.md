@@ -159,6 +159,27 @@ By a model that had not written the simulation.
 Each failure of the first two runs but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
 
+## After purges, readers, clones and hints
+
+At `095bd8e`, 30,000 seeds from 1,300,000 and their 6,000 purge seeds took about two minutes on 30 machines of 8 cores. Four failed, by the first two causes below. None lost data.
+
+| Found by | Cause | Fix | Test |
+|---|---|---|---|
+| Purge seeds 1,001,301,057, 1,001,303,135 and 1,001,314,008 | The status was healthy while a deletion had two copies. The audit skipped every name that had only tombstones, but the third member's tombstone was that of an earlier database | It skips a name only if every voter has the latest tombstone, or has none and a purged floor that covers it | `TestRegressionDeletionOnTwoMembersIsDegraded` |
+| Seed 1,325,544 | A registered node stopped on a full disk. A start no longer waits for the shard log, so the disk could fill up before that log's files existed | The node keeps running, and repeats the recovery until there is space | `TestRegressionFullDiskDuringShardRecoveryStopsNoVoter` |
+| Seed 393 at `3debd7f` | A commit failed after the recovery. The workload had not settled the unknown outcome of a bulk load's intent | `398d4bb` had already corrected the workload | |
+| Seed 24,502, before `a59676a` | A new replica judged a shard obsolete by its applied version, and the holders kept it for its written version; see [versions.md](versions.md) | `a59676a` | `TestNodesAgreeWhetherPartlyWrittenShardIsObsolete`, in `node/repair` |
+
+Comparing only the tombstones' LSNs would have covered the three seeds, but not a member without any tombstone. The inventory therefore has the purged floor, and the test has both cases.
+
+For the full disk, two other options were not built. Widening the exemption for `ENOSPC` would accept that a voter stops. Creating the files before the registration
+would miss the entries that a recovery logs for damaged shards.
+
+The error of seed 393 said that a node had not caught up, which suggested a stalled catch-up. That text was the stored cause of a failure 26 s earlier.
+
+`TestPinnedChunksYieldToFullDisk` failed in at least 15 of 100 runs, and the test was wrong. It stopped writing at the first failed commit, when one member could still have space, and so rightly kept the pin.
+It now writes until every member refuses. It passed 200 runs, and fails if a full member renews the pin.
+
 ## Not covered
 
 - SQLite, TLS and etcd. The monitors share an in-memory store with compare-and-swap, delays, lost replies and two leaders at a time.
