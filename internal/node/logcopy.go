@@ -26,6 +26,7 @@ import (
 type logCopier struct {
 	node       *Node
 	groupIndex placement.GroupIndex
+	row        *placement.Group
 	sources    []transport.Endpoint
 	// lists has the lock objects of each source.
 	lists []*wire.LockList
@@ -34,6 +35,8 @@ type logCopier struct {
 	copies         catchup.Copies
 	// listTime is the node's clock after the sources reported their remaining leases.
 	listTime time.Duration
+	// isCatchUp is false in anti-entropy.
+	isCatchUp bool
 }
 
 // newLogCopier fetches the remaining pages of the members whose responses to request are firstPages.
@@ -43,7 +46,7 @@ func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, f
 		return nil, err
 	}
 	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
-	c := &logCopier{node: n, groupIndex: request.Group, lists: lists, copies: copies, listTime: n.options.Clock()}
+	c := &logCopier{node: n, groupIndex: request.Group, row: clusterMap.Groups[request.Group], lists: lists, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
 		c.sources = append(c.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
 	}
@@ -60,6 +63,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	if err != nil {
 		return err
 	}
+	c.isCatchUp = true
 	states, floors := commitlog.MergeLockLists(c.lists)
 	if err := c.copyDatabases(states); err != nil {
 		return err
@@ -87,11 +91,16 @@ func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
 
 func (c *logCopier) isHome(name string) bool { return c.getRoute(name).Group == placement.HomeGroup }
 
+// isUrgent reports whether the group is unavailable, and the node's vote is among those that it lacks.
+func (c *logCopier) isUrgent() bool {
+	voters := slices.DeleteFunc(slices.Clone(c.lists), func(list *wire.LockList) bool { return !list.IsVoter })
+	return len(voters) < c.node.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !c.node.isVoter(c.groupIndex)
+}
+
 // acquireSlot returns the channel in which it has taken a slot. All other copies wait for those that an unavailable group needs.
 func (c *logCopier) acquireSlot(ctx context.Context, state *wire.LockState) chan struct{} {
 	n := c.node
-	voters := slices.DeleteFunc(slices.Clone(c.lists), func(list *wire.LockList) bool { return !list.IsVoter })
-	if len(voters) < n.clusterMap.Load().Groups[c.groupIndex].CountMajority() && !n.isVoter(c.groupIndex) {
+	if c.isUrgent() {
 		n.urgentCopySlots <- struct{}{}
 		return n.urgentCopySlots
 	}
@@ -152,13 +161,12 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		if slices.Contains(c.remnantSources[state.Name], endpoint) {
 			continue
 		}
-		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-			request.Route = c.getRoute(state.Name)
-			return fetchFromSource[*wire.LogPage](ctx, c.node, endpoint, &request)
-		})
+		sources = append(sources, c.createSource(endpoint, state.Name))
 	}
+	readTime := time.Now()
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
+		c.omitReplicated(ctx, database, union, time.Since(readTime))
 		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
 	}
 	if err == nil {
@@ -178,11 +186,23 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	return nil
 }
 
+func (c *logCopier) createSource(endpoint transport.Endpoint, name string) commitlog.Source {
+	return func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+		request.Route = c.getRoute(name)
+		return fetchFromSource[*wire.LogPage](ctx, c.node, endpoint, &request)
+	}
+}
+
 func (c *logCopier) mergeLockLocked(g *group, database *logstore.Database, remote *wire.LockState) (wal.Sequence, error) {
 	local := database.GetLock()
 	merged := commitlog.MergeLocks(local, remote.Lock)
 	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
-		g.ensureLease(database).InheritUntil(c.listTime + min(remote.RemainingLease, c.node.clusterMap.Load().LeaseDuration))
+		l, expiry := g.ensureLease(database), c.listTime+min(remote.RemainingLease, c.node.clusterMap.Load().LeaseDuration)
+		if c.isCatchUp || merged.Owner.Token != local.Owner.Token {
+			l.InheritUntil(expiry)
+		} else {
+			l.ExtendUntil(expiry)
+		}
 	}
 	if merged == local {
 		return 0, nil

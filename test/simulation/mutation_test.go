@@ -95,7 +95,7 @@ func listMutations() []mutation {
 
 func TestMutations(t *testing.T) {
 	t.Parallel()
-	for _, removed := range slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listWatermarkMutations()) {
+	for _, removed := range slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listWatermarkMutations(), listOmissionMutations()) {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := buildWorker(t, false, removed.patch).runTests(t.Context(), "^"+removed.test+"$")

@@ -157,10 +157,7 @@ func TestGoodputReturnsAfterOutage(t *testing.T) {
 				s.visitNodes(limitServiceRate)
 				load := s.offerLoad(24, rate)
 				defer load.stopLoad()
-				// After a restart the two standbys also copy each record, so a third of the backlog is as much work.
-				if time.Sleep(3 * time.Second); name != "restart" {
-					time.Sleep(14 * time.Second)
-				}
+				time.Sleep(17 * time.Second)
 				s.requireGoodput(load, rate, 4*time.Second)
 				runOutage(s)
 				time.Sleep(recoveryDuration)

@@ -139,7 +139,13 @@ func TestRuleConfirmationChecksMemberEpoch(t *testing.T) {
 		s.abandonTakeover("ABCE", owner.volume.GetStatus().LSN+1)
 		unblockAntiEntropy()
 		time.Sleep(s.Lease + time.Second)
-		s.requireEqual("anti-entropy has given C the record", len(s.readLog('C').Entries) == len(s.readLog('A').Entries), true)
+		readLastPosition := func(letter rune) (last wire.Position) {
+			for _, entry := range s.readLog(letter).Entries {
+				last = entry.Record.Position
+			}
+			return last
+		}
+		s.requireEqual("anti-entropy has given C the record", readLastPosition('C'), readLastPosition('A'))
 		release()
 		s.requireSuccess("begin a read", waitForBegin())
 		s.requireEqual("state of a read", reader.requireState(), s.openWithoutAB().state)

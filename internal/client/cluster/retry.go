@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // The factor between two pauses grows by one for each retriesPerGrowthStep operations of the process that pause.
@@ -53,16 +55,16 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 		if delay > timing.FirstRetryDelay {
 			c.RequestMapFromAnyNode()
 		}
-		if !c.waitForRetry(ctx, view, delay) {
+		if !c.waitForRetry(ctx, view, delay, err) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
 }
 
-// PauseBeforeRetry is the pause of RetryOperation for a caller with its own loop. It increases delay, which starts at 0.
-func (c *Client) PauseBeforeRetry(ctx context.Context, delay *time.Duration) error {
+// PauseBeforeRetry is the pause of RetryOperation after the error cause, for a caller with its own loop. It increases delay, which starts at 0.
+func (c *Client) PauseBeforeRetry(ctx context.Context, delay *time.Duration, cause error) error {
 	*delay = max(c.increaseRetryDelay(*delay), timing.FirstRetryDelay)
-	c.waitForRetry(ctx, c.view.Load(), *delay)
+	c.waitForRetry(ctx, c.view.Load(), *delay, cause)
 	return cmp.Or(ctx.Err(), c.ctx.Err())
 }
 
@@ -72,15 +74,26 @@ func (c *Client) increaseRetryDelay(delay time.Duration) time.Duration {
 	return min((2+count/retriesPerGrowthStep)*delay, max(count*timing.RetrySpacing, timing.MaxRetryDelay), timing.MaxSpacedRetryDelay)
 }
 
+// isCatchingUp reports whether every member that has refused the attempt with the error err does not vote yet.
+func isCatchingUp(err error) bool {
+	shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err)
+	return isShortfall && len(shortfall.Failures) > 0 &&
+		!slices.ContainsFunc(shortfall.Failures, func(failure fanout.Response) bool { return !errors.Is(failure.Err, wire.StatusNotReady) })
+}
+
 // waitForRetry waits for about delay or for a view newer than view. It returns false if ctx or the client ends.
-func (c *Client) waitForRetry(ctx context.Context, view *View, delay time.Duration) bool {
-	c.retryCount.Add(1)
+func (c *Client) waitForRetry(ctx context.Context, view *View, delay time.Duration, cause error) bool {
+	count, superseded := c.retryCount.Add(1), view.superseded
 	defer c.retryCount.Add(-1)
+	if count >= retriesPerGrowthStep && isCatchingUp(cause) {
+		// Early retries of that many operations take more of the nodes' time than the catch-up does, and no map ends it.
+		delay, superseded = max(delay, min(time.Duration(count)*timing.RetrySpacing, timing.MaxSpacedRetryDelay)), nil
+	}
 	timer := time.NewTimer(c.AddJitter(delay))
 	defer timer.Stop()
 	select {
 	case <-timer.C:
-	case <-view.superseded:
+	case <-superseded:
 	case <-ctx.Done():
 	case <-c.ctx.Done():
 	}

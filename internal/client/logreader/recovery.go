@@ -84,7 +84,7 @@ func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, pr
 		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > timing.OperationTimeout:
 			return nil, err
 		case errors.Is(err, wire.StatusNotReady):
-			if err := ownerLease.Client.PauseBeforeRetry(ctx, &delay); err != nil {
+			if err := ownerLease.Client.PauseBeforeRetry(ctx, &delay, err); err != nil {
 				return nil, err
 			}
 		}

@@ -49,7 +49,7 @@ func PrefetchLog(ctx context.Context, ownerLease *lease.Lease, responses []fanou
 		if progress.prefetched, err = reader.readLog(ctx, math.MaxUint64); errors.Is(err, wire.StatusStaleReading) {
 			continue
 		}
-		if err == nil || !time.Now().Before(endTime) || ownerLease.Client.PauseBeforeRetry(ctx, &delay) != nil {
+		if err == nil || !time.Now().Before(endTime) || ownerLease.Client.PauseBeforeRetry(ctx, &delay, err) != nil {
 			return
 		}
 	}

@@ -60,6 +60,10 @@ func (l *Lease) InheritUntil(expiry time.Duration) {
 	l.expiry, l.holderToken = max(l.expiry, expiry), 0
 }
 
+// ExtendUntil is InheritUntil for a voter whose lock keeps its owner. No other owner's lease
+// rests on the added time, so the holder may still take a higher epoch.
+func (l *Lease) ExtendUntil(expiry time.Duration) { l.expiry = max(l.expiry, expiry) }
+
 // CheckAcquire returns nil if request may replace lock.
 func (l *Lease) CheckAcquire(lock wire.Lock, request *wire.Acquire, now time.Duration) error {
 	isSameOwner := request.Owner.Token == lock.Owner.Token

@@ -1,6 +1,10 @@
 package catchup
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
 
 // LocalIndex is the index of the node's own log among the copies that it reads. The sources' logs follow it.
 const LocalIndex = 0
@@ -23,3 +27,10 @@ func (c Copies) IsSufficientWithout(corruptIndexes []int) bool {
 	}
 	return remainingCount >= c.IntactCount
 }
+
+// CanOmitReplicated reports whether IsReplicated applies in row. During a member change, a source can be a former member.
+func CanOmitReplicated(row *placement.Group) bool { return row.ChangeGeneration == 0 }
+
+// IsReplicated reports whether a node need not copy a record that otherCount other members hold, even if it
+// has once acknowledged it. Any three members intersect every majority.
+func IsReplicated(otherCount int) bool { return otherCount >= placement.ReplicaCount }

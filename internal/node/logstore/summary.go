@@ -52,3 +52,10 @@ func listIntactRanges(records []indexedRecord) (ranges []wire.RecordRange) {
 	}
 	return ranges
 }
+
+// HasCorruptRecord reports whether the replay or a read has found a record's payload to be corrupt.
+func (d *Database) HasCorruptRecord() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.ContainsFunc(d.records, func(record indexedRecord) bool { return record.isLost })
+}

@@ -6,15 +6,17 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// chooseEntries returns one entry for each LSN of copies, which are in order of LSN and then of descending epoch.
+// chooseEntries returns one entry for each LSN of logs, from those with the highest epoch.
 //
 // Records under one epoch differ only if the owner's process was cloned. At most one of them had a
 // quorum: the one that has a successor, or at the end of the log the one with the most copies.
-func chooseEntries(copies []wire.LogEntry) (chosen []wire.LogEntry, rivalCopyCount int) {
-	for len(copies) > 0 {
-		firstIndex, _ := findEntry(copies, copies[len(copies)-1].Record.LSN)
-		highestEpoch := copies[firstIndex].Epoch
-		candidates := slices.DeleteFunc(copies[firstIndex:], func(entry wire.LogEntry) bool { return entry.Epoch < highestEpoch })
+func chooseEntries(logs []wire.LogPage) (chosen []wire.LogEntry, rivalCopyCount int) {
+	remaining, maxCount := make([][]wire.LogEntry, len(logs)), 0
+	for index := range logs {
+		remaining[index], maxCount = logs[index].Entries, max(maxCount, len(logs[index].Entries))
+	}
+	chosen = make([]wire.LogEntry, 0, maxCount)
+	for candidates := takeCandidates(remaining, nil); len(candidates) > 0; candidates = takeCandidates(remaining, candidates) {
 		getScore := func(entry wire.LogEntry) int {
 			if len(chosen) > 0 && chosen[len(chosen)-1].Record.PreviousChecksum == entry.Record.Checksum {
 				return len(candidates)
@@ -25,10 +27,33 @@ func chooseEntries(copies []wire.LogEntry) (chosen []wire.LogEntry, rivalCopyCou
 		if len(chosen) == 0 {
 			rivalCopyCount = len(candidates) - countCopies(candidates, best)
 		}
-		chosen, copies = append(chosen, best), copies[:firstIndex]
+		chosen = append(chosen, best)
 	}
 	slices.Reverse(chosen)
 	return chosen, rivalCopyCount
+}
+
+// takeCandidates removes the entries with the highest LSN from logs, and returns those with the highest epoch in the memory of buffer.
+func takeCandidates(logs [][]wire.LogEntry, buffer []wire.LogEntry) []wire.LogEntry {
+	var lsn uint64
+	for _, entries := range logs {
+		if len(entries) > 0 {
+			lsn = max(lsn, entries[len(entries)-1].Record.LSN)
+		}
+	}
+	candidates := buffer[:0]
+	for index, entries := range logs {
+		if len(entries) == 0 || entries[len(entries)-1].Record.LSN != lsn {
+			continue
+		}
+		last := &entries[len(entries)-1]
+		if logs[index] = entries[:len(entries)-1]; len(candidates) == 0 || last.Epoch > candidates[0].Epoch {
+			candidates = append(candidates[:0], *last)
+		} else if last.Epoch == candidates[0].Epoch {
+			candidates = append(candidates, *last)
+		}
+	}
+	return candidates
 }
 
 func countCopies(entries []wire.LogEntry, target wire.LogEntry) (count int) {

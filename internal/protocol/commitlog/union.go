@@ -48,12 +48,8 @@ func ReadUnion(ctx context.Context, sources []Source, firstLSN uint64) (*Union, 
 	for index, source := range sources {
 		readers.Go(func() (err error) {
 			defer panics.Capture(&err)
-			header := &union.headers[index]
-			request := wire.ReadLog{FirstLSN: firstLSN, LastLSN: math.MaxUint64, OmitsPayloads: true}
-			return readPages(ctx, source, request, func(page *wire.LogPage) {
-				header.Checkpoint, header.Chunks = page.Checkpoint, page.Chunks
-				header.Entries = append(header.Entries, page.Entries...)
-			})
+			union.headers[index], err = ReadHeaders(ctx, source, firstLSN)
+			return err
 		})
 	}
 	if err := readers.Wait(); err != nil {
@@ -63,19 +59,22 @@ func ReadUnion(ctx context.Context, sources []Source, firstLSN uint64) (*Union, 
 	return union, nil
 }
 
-func (u *Union) selectEntries() {
-	entryCount := 0
-	for _, header := range u.headers {
-		entryCount += len(header.Entries)
-	}
-	u.Checkpoint, u.Entries = wire.Checkpoint{}, make([]wire.LogEntry, 0, entryCount)
-	for _, header := range u.headers {
-		u.Entries = append(u.Entries, header.Entries...)
-	}
-	slices.SortStableFunc(u.Entries, func(left, right wire.LogEntry) int {
-		return cmp.Or(cmp.Compare(left.Record.LSN, right.Record.LSN), cmp.Compare(right.Epoch, left.Epoch))
+// ReadHeaders returns all pages of source from firstLSN on as one, without payloads.
+func ReadHeaders(ctx context.Context, source Source, firstLSN uint64) (headers wire.LogPage, err error) {
+	request := wire.ReadLog{FirstLSN: firstLSN, LastLSN: math.MaxUint64, OmitsPayloads: true}
+	err = readPages(ctx, source, request, func(page *wire.LogPage) {
+		if headers.Checkpoint, headers.Chunks = page.Checkpoint, page.Chunks; headers.Entries == nil {
+			headers.Entries = slices.Clip(page.Entries)
+		} else {
+			headers.Entries = append(headers.Entries, page.Entries...)
+		}
 	})
-	u.Entries, u.RivalCopyCount = chooseEntries(u.Entries)
+	return headers, err
+}
+
+func (u *Union) selectEntries() {
+	u.Checkpoint = wire.Checkpoint{}
+	u.Entries, u.RivalCopyCount = chooseEntries(u.headers)
 	for _, header := range u.headers {
 		u.advanceCheckpoint(header.Checkpoint)
 	}

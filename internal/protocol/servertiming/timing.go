@@ -80,6 +80,11 @@ const (
 	MaxMaintenanceDelay   = 500 * time.Millisecond
 	// UrgentCopyPollInterval is the period at which a copy checks whether those of unavailable groups have ended.
 	UrgentCopyPollInterval = 20 * time.Millisecond
+	// MinHeaderTimeout is the shortest wait for the headers of a log that can only save copying.
+	MinHeaderTimeout = 20 * time.Millisecond
+	// Until MemberStartupTimeout after its start, a node in an unavailable group polls for such headers from a member that may be starting too.
+	MemberStartupTimeout      = 3 * time.Second
+	MemberStartupPollInterval = 100 * time.Millisecond
 	// MissingVoterTimeout bounds the wait for a voter that a catch-up needs only for its leases. It allows several retries.
 	MissingVoterTimeout    = 200 * time.Millisecond
 	MissingVoterRetryDelay = 20 * time.Millisecond
