@@ -17,14 +17,12 @@ func getPriority(request wire.Message) admission.Priority {
 	case *wire.WriteChunk:
 		return admission.Commit
 	case *wire.ReadLog:
-		// Only a node that catches up names no generation. The headers that it reads are in memory.
-		if request.Generation != 0 {
-			return admission.Recovery
-		} else if !request.OmitsPayloads {
-			return admission.CatchUp
+		// Nodes ask each other for an empty range to learn a checkpoint, and for headers. Both are in memory.
+		if priority := getLogReadPriority(&request.Route); request.LastLSN > 0 && (priority == admission.Recovery || !request.OmitsPayloads) {
+			return priority
 		}
 	case *wire.ReadChunk:
-		return admission.Recovery
+		return getLogReadPriority(&request.Route)
 	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks:
 		return admission.Read
 	case *wire.WriteShard, *wire.WriteHint:
@@ -33,6 +31,14 @@ func getPriority(request wire.Message) admission.Priority {
 		return admission.Repair
 	}
 	return admission.Unlimited
+}
+
+// getLogReadPriority relies on the rule that only a node that copies a log names no generation.
+func getLogReadPriority(route *wire.Route) admission.Priority {
+	if route.Generation == 0 {
+		return admission.CatchUp
+	}
+	return admission.Recovery
 }
 
 // IsAbandoned reports whether the caller has gone, and the request is of no use without it. A late

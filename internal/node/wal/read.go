@@ -63,9 +63,18 @@ func (l *Log) Read(location Location) ([]byte, error) {
 // ReadEntries yields the result of Read for each location. Entries that are
 // ascending and close to each other share one disk read and one buffer. The caller must not modify them.
 func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
+	return l.readEntries(locations, l.readCachedEntry)
+}
+
+// ReadUncachedEntries is ReadEntries for a caller that passes through the log once. Its reads would keep the cache filled.
+func (l *Log) ReadUncachedEntries(locations []Location) iter.Seq2[[]byte, error] {
+	return l.readEntries(locations, func(Location) ([]byte, bool) { return nil, false })
+}
+
+func (l *Log) readEntries(locations []Location, readCached func(Location) (entry []byte, isCached bool)) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for remaining := locations; len(remaining) > 0; {
-			if entry, isCached := l.readCachedEntry(remaining[0]); isCached {
+			if entry, isCached := readCached(remaining[0]); isCached {
 				if remaining = remaining[1:]; !yield(entry, nil) {
 					return
 				}

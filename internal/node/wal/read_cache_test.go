@@ -23,6 +23,10 @@ func TestReadersOfInterleavedEntriesShareDiskReads(t *testing.T) {
 				require.NoError(t, log.WaitDurable(sequence))
 			}
 		}
+		for _, err := range log.ReadUncachedEntries(locations[0]) {
+			require.NoError(t, err)
+		}
+		require.Nil(t, log.readCache.blocks)
 		getCount := countOperations(fileSystem)
 		for key := range uint32(readerCount) {
 			version := uint32(0)
