@@ -38,8 +38,7 @@ static int64_t read_boot_time(void) {
     return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
 }
 
-// Reports whether a chain of calls would need no wake-ups. That is always true of direct calls.
-bool picket_are_calls_cheap(void) { return LOAD(picket_current_queue->busy_count) == 0; }
+bool picket_are_calls_direct(void) { return picket_requests.descriptor < 0; }
 
 static void submit_request(picket_request *request) {
     picket_request_queue *queue = picket_current_queue;
@@ -70,7 +69,7 @@ static void hand_off_request(picket_request *request) {
     bool is_gap_short = start_time - history.completion_time < MAX_GAP_NANOSECONDS;
     bool *was_slow = &history.was_slow[request->call.operation];
     request->is_chained = request->call.has_successor || (is_gap_short && history.was_gap_short);
-    bool spins = request->is_chained && !*was_slow && picket_are_calls_cheap();
+    bool spins = request->is_chained && !*was_slow && LOAD(picket_current_queue->busy_count) == 0;
     submit_request(request);
     wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
     history.completion_time = read_boot_time();
@@ -86,7 +85,7 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     request.call = *call;
     request.state = REQUEST_PENDING;
     request.log_size = 0;
-    if (picket_requests.descriptor < 0) {
+    if (picket_are_calls_direct()) {
         picketServeRequest(&request);
     } else {
         hand_off_request(&request);
@@ -101,7 +100,7 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
 // Starts a call that runs beside its thread until picket_finish_call. request is zero except for
 // call.
 void picket_start_call(picket_request *request) {
-    if (picket_requests.descriptor < 0) {
+    if (picket_are_calls_direct()) {
         picketServeRequest(request);
         request->state = REQUEST_COMPLETE;
     } else {

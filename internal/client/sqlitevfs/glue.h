@@ -117,7 +117,7 @@ extern picket_request_queue *picket_current_queue;
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
 void picket_start_call(picket_request *request);
 void picket_finish_call(picket_request *request);
-bool picket_are_calls_cheap(void);
+bool picket_are_calls_direct(void);
 bool picket_may_bypass_go(const picket_file *file);
 bool picket_has_lease(const picket_file *file);
 

@@ -11,9 +11,9 @@ static bool reserve_capacity(picket_file *file, int size) {
     if (size <= file->queue_capacity) {
         return true;
     }
-    // A small queue stays in the processor's cache, and a large one saves wake-ups.
+    // A small queue stays in the processor's cache, and a large one saves hand-offs.
     int capacity =
-        size <= RETAINED_CAPACITY || picket_are_calls_cheap() ? RETAINED_CAPACITY : MAX_CAPACITY;
+        size <= RETAINED_CAPACITY || picket_are_calls_direct() ? RETAINED_CAPACITY : MAX_CAPACITY;
     void *queue = size <= capacity ? realloc(file->state->queue, capacity) : NULL;
     if (queue != NULL) {
         file->state->queue = queue;
