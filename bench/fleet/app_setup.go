@@ -72,7 +72,7 @@ func (a *appMachine) fillDatabases(ctx context.Context, host *bench.Host) error 
 	return err
 }
 
-// waitForCluster gives up halfway to the start. The cluster may work by then, and otherwise the opens report the cause.
+// waitForCluster times out halfway to the start. The cluster may work by then, and otherwise the opens report the cause.
 func (a *appMachine) waitForCluster(ctx context.Context) {
 	// Each status connects to every node, so all machines together ask at most this often.
 	const statusInterval = 10 * time.Millisecond

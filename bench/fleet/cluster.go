@@ -70,17 +70,6 @@ func runInDirectory(dataDirectory string, action func(*cluster) error) error {
 	return errors.Join(action(&cluster{deployment.Directory(path), time.Now()}), os.RemoveAll(path))
 }
 
-// runWithLocalCluster calls action while a new cluster runs on this machine. upFlags go to `picket cluster up`.
-func (b *build) runWithLocalCluster(ctx context.Context, upFlags []string, action func(*cluster) error) error {
-	return runInDirectory("", func(c *cluster) error {
-		err := runQuietly(ctx, b.getPath("picket"), append([]string{"cluster", "up", "--detach", "--dir", string(c.directory)}, upFlags...)...)
-		if err == nil {
-			err = action(c)
-		}
-		return cmp.Or(err, runQuietly(context.WithoutCancel(ctx), b.getPath("picket"), "cluster", "down", "--dir", string(c.directory)))
-	})
-}
-
 func (c *cluster) getClientConfigPath() string {
 	return c.directory.GetConfigPath(deployment.ClientName)
 }

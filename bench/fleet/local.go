@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -18,7 +15,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-var faultSignals = map[string]syscall.Signal{"pause": syscall.SIGSTOP, "kill": syscall.SIGKILL}
+var faultSignals = map[string]syscall.Signal{faultPause: syscall.SIGSTOP, faultKill: syscall.SIGKILL}
 
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -62,12 +59,8 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 	if err := errors.Join(runnerErr, err); err != nil {
 		return nil, err
 	}
-	if nodeCgroup != "" {
-		for _, index := range nodeIndexes {
-			if err := c.injectFault(index, nodeCgroup); err != nil {
-				return nil, err
-			}
-		}
+	if err := c.moveNodesToCgroup(nodeCgroup, nodeIndexes...); err != nil {
+		return nil, err
 	}
 	if runner.SampleNodes, err = c.newNodeSampler(nodeIndexes); err != nil {
 		return nil, err
@@ -80,34 +73,10 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 			return fmt.Errorf("--fault needs a node whose counter %s has increased", bench.RecordCounter)
 		}
 		runner.ReportProgress(fmt.Sprintf("fault of node-%d: %s", busiest.Index, fault))
-		return c.injectFault(busiest.Index, fault)
+		if signal, isSignal := faultSignals[fault]; isSignal {
+			return c.signalNodes(signal, busiest.Index)
+		}
+		return c.moveNodesToCgroup(fault, busiest.Index)
 	}
 	return runner.Run(ctx)
-}
-
-func getProcessListPath(cgroupDirectory string) string {
-	return filepath.Join(cgroupDirectory, "cgroup.procs")
-}
-
-// injectFault sends a node the signal of fault, or else moves it to the cgroup with that directory.
-func (c *cluster) injectFault(nodeIndex int, fault string) error {
-	text, err := os.ReadFile(c.getNodePath(nodeIndex, ".pid"))
-	if err != nil {
-		return err
-	}
-	signal, isSignal := faultSignals[fault]
-	if !isSignal {
-		// Without O_CREATE, a directory that is no cgroup gives an error.
-		file, err := os.OpenFile(getProcessListPath(fault), os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		_, err = file.Write(text)
-		return errors.Join(err, file.Close())
-	}
-	processID, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	if err != nil {
-		return err
-	}
-	return syscall.Kill(processID, signal)
 }

@@ -59,7 +59,7 @@ func (m *nodeMemory) runWithLimits(ctx context.Context, b *build, c *cluster, ac
 }
 
 func (m *nodeMemory) restartWithWriteBuffer(ctx context.Context, b *build, c *cluster, indexes []int) error {
-	if err := runQuietly(ctx, b.getPath("picket"), "cluster", "down", "--dir", string(c.directory)); err != nil {
+	if err := b.runClusterCommand(ctx, c, "down"); err != nil {
 		return err
 	}
 	for _, index := range indexes {
@@ -67,7 +67,7 @@ func (m *nodeMemory) restartWithWriteBuffer(ctx context.Context, b *build, c *cl
 			return err
 		}
 	}
-	return runQuietly(ctx, b.getPath("picket"), "cluster", "up", "--detach", "--dir", string(c.directory))
+	return b.runClusterCommand(ctx, c, "up", "--detach")
 }
 
 // limitPageCache evicts a node's shard files in turn until ctx ends. Unlike a cgroup, it needs

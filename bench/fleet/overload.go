@@ -6,11 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -141,8 +140,8 @@ func (r *overloadRun) runProcess(ctx context.Context, index int, record *overloa
 		return err
 	}
 	arguments := pinCommand(r.appCPUs, r.build.getPath("fleet"), "overload", "app")
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
+	command := newChildCommand(ctx, arguments[0], arguments[1:]...)
+	command.Stdin, command.Stdout = bytes.NewReader(input), nil
 	output, err := command.Output()
 	if err != nil {
 		return fmt.Errorf("application process %d: %w", index, err)
@@ -161,36 +160,25 @@ func pinCommand(cpuList string, arguments ...string) []string {
 func (r *overloadRun) setFault(ctx context.Context, step int) error {
 	switch {
 	case r.fault == "stall":
-		return r.runForNodes(ctx, []string{"kill -STOP", "kill -CONT"}[step])
+		return r.cluster.signalNodes([]syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT}[step], r.nodeIndexes...)
 	case r.fault == "command":
 		return runQuietly(ctx, "sh", "-c", r.faultCommands[step])
 	case r.fault == "restart" && step == 0:
-		return r.runForNodes(ctx, "kill -KILL")
+		return r.cluster.signalNodes(syscall.SIGKILL, r.nodeIndexes...)
 	case r.fault == "restart":
-		arguments := pinCommand(r.nodeCPUs, r.build.getPath("picket"), "cluster", "up", "--detach", "--timeout", "100ms", "--dir", string(r.cluster.directory))
+		arguments := pinCommand(r.nodeCPUs, r.build.formatClusterCommand(r.cluster, "up", "--detach", "--timeout", "100ms")...)
 		// The command fails with a timeout, after which the nodes run. Its health checks would add to their load.
 		_ = runQuietly(ctx, arguments[0], arguments[1:]...)
-		return errors.Join(r.runForNodes(ctx, "kill -0"), r.limitNodes(ctx))
+		return errors.Join(r.cluster.signalNodes(0, r.nodeIndexes...), r.limitNodes(ctx))
 	}
 	return nil
 }
 
 func (r *overloadRun) limitNodes(ctx context.Context) (err error) {
 	if r.nodeCPUs != "" {
-		err = r.runForNodes(ctx, "taskset --all-tasks --pid --cpu-list "+strconv.Quote(r.nodeCPUs))
+		err = r.cluster.visitNodeProcesses(r.nodeIndexes, func(processID int) error {
+			return runQuietly(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", r.nodeCPUs, strconv.Itoa(processID))
+		})
 	}
-	if r.nodeCgroup != "" {
-		for _, index := range r.nodeIndexes {
-			err = errors.Join(err, r.cluster.injectFault(index, r.nodeCgroup))
-		}
-	}
-	return err
-}
-
-// runForNodes runs a shell command with the process ID of each node. It ignores the end of ctx, so that no node stays stopped.
-func (r *overloadRun) runForNodes(ctx context.Context, command string) (err error) {
-	for _, index := range r.nodeIndexes {
-		err = errors.Join(err, runQuietly(context.WithoutCancel(ctx), "sh", "-c", command+` "$(cat "$0")"`, r.cluster.getNodePath(index, ".pid")))
-	}
-	return err
+	return errors.Join(err, r.cluster.moveNodesToCgroup(r.nodeCgroup, r.nodeIndexes...))
 }

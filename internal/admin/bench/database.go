@@ -50,12 +50,6 @@ func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
 // GetName returns the database's name in the cluster.
 func (d *Database) GetName() string { return d.name }
 
-// GetExpectedDigests returns the content that the transactions so far must leave, without and with a last one
-// whose commit failed. After a failure of SetUp, only AccountCount is set.
-func (d *Database) GetExpectedDigests() (acknowledged, attempted Digest) {
-	return d.acknowledged, d.attempted
-}
-
 // ReadStatus returns the result of PRAGMA picket_status.
 func (d *Database) ReadStatus() (status volume.Status, err error) {
 	var text []byte
@@ -106,6 +100,12 @@ func (d *Database) Close() error {
 	errs = append(errs, d.connection.Close(), d.pool.Close())
 	d.connection, d.statements = nil, [statementCount]*sql.Stmt{}
 	return errors.Join(errs...)
+}
+
+// RollBack ends the transaction that an error may have left open, so that RunTransaction can follow.
+// The expected digests are unreliable from then on.
+func (d *Database) RollBack() {
+	_, _ = d.connection.ExecContext(context.Background(), "ROLLBACK") // It fails if SQLite has already rolled back.
 }
 
 // reopenConnection finishes the checkpoints and drops the caches.

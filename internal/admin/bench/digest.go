@@ -20,12 +20,3 @@ func (d *Digest) addIncrements(accountID int64, count uint64) {
 	d.CounterSum += count
 	d.CounterHashSum += count * hashRow(accountID, "")
 }
-
-// SumDigests returns the digest of content that has received the changes of both arguments.
-func SumDigests(left, right Digest) Digest {
-	return Digest{
-		AccountCount: left.AccountCount + right.AccountCount, AccountHashSum: left.AccountHashSum + right.AccountHashSum,
-		CounterSum: left.CounterSum + right.CounterSum, CounterHashSum: left.CounterHashSum + right.CounterHashSum,
-		EventCount: left.EventCount + right.EventCount, EventHashSum: left.EventHashSum + right.EventHashSum,
-	}
-}
