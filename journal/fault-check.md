@@ -46,7 +46,7 @@ Such a gap needs an entry of a higher epoch, so the open now retries when it see
 
 ## The check after the changes for speed and scale
 
-By a model that wrote none of the product before this check. It compared the promises of the brief and of the documents with the tests.
+By a model that wrote none of the product before this check. It compared the documented promises with the tests.
 
 | Promise | Recorded histories | Otherwise |
 |---|---|---|
@@ -175,7 +175,7 @@ give a wrong answer or admit a second writer. What it checked about the kernel a
 
 | Fault | Test, seen to fail first | Fix |
 |---|---|---|
-| A node at `408b33b` refuses the renewal and read lanes, so a newer client got `disk I/O error` after 10 s | The two builds by hand | Nodes are upgraded first, as the changelog says. `66f5569` made the client fall back to the control lane; it was removed, as it served only old programs |
+| A node at `408b33b` refuses the renewal and read lanes, so a newer client got `disk I/O error` after 10 s | A run of the two builds | Nodes are upgraded first, as the changelog says. `66f5569` made the client fall back to the control lane; it was removed, as it served only old programs |
 | Every open failed if the cache's maximum of 1 GiB could not be mapped | `TestUnmappableMaxSizeLeavesCacheAtSize` | The cache keeps its initial size |
 | After a commit of more than 512 blocks, a volume kept its payload in memory | `TestDecodedChangesRetainNoPayload` | The retained slice is cleared |
 
@@ -188,7 +188,7 @@ While the fallback existed, five nodes and three monitors were upgraded from `40
 | `6bf11bd`: the log's initial size is read after its spare segment exists | As strict. Only the set-up changes |
 | `TestCachedReadLeavesInvalidBlocksToTheBlockingRead` first makes a point read | As strict. A cached read now needs the open file, and the added call is checked too |
 | `TestFileOperations` opens with `OpenUncached` | As strict. Its short read falls back to the plain one |
-| The others | Types, shared helpers and added assertions |
+| The others | Types, shared functions and added assertions |
 
 **Differential seed 20064: the comparison was wrong.** Both connections that had the WAL open closed, while a blocked exclusive connection kept its shared lock. SQLite then leaves a local
 WAL file with its frames. Picket's frames are already in the store, so its counts restart, as `docs/sqlite.md` says. In exactly that state the test now checkpoints and
@@ -252,7 +252,7 @@ A node's helpers start at 16 connections in one batch, which few histories can h
 | `74f4ec3`: the pacer's test measures the first fold only | As strict. The bounds and the minimum of 10 flushes are the same, and the content is still verified after a complete fold |
 | `44ed868`: the takeover test makes one wide commit before the proxies hold the next | As strict. Only the set-up changes. A proxy must still hold the whole commit, which must still fail, and the ledger checks the added one. The scenario no longer kills a writer in a handshake, which it never meant to |
 | The update window's test waits 650 ms before a confirmation | As strict. A faster one now grows the window, which a new test covers |
-| The others | Renamed constants, shared helpers, more connections and added assertions |
+| The others | Renamed constants, shared functions, more connections and added assertions |
 
 Left as they are, by reading only:
 

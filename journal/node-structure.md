@@ -25,7 +25,7 @@ The conflict rule left the store: `GetSlot` returns what is stored for an LSN, u
 to wait for another. A case such as "swapped twice, three members blank" is now one row of a table.
 
 **The disk types have their own encoders, but the wire structs' memory layout.** Separate structs would repeat every field in two conversions and
-isolate the format no better. The golden bytes were written by hand from the layout, and passed on the old encoder before it was replaced.
+isolate the format no better. The golden bytes were derived from the layout, and passed on the old encoder before it was replaced.
 A field that a message gains is not stored until someone lists it in `layout.go`.
 
 **The write-ahead log has its own errors.** The stores add the reply's status where an error leaves them. Translating once in the request handler was

@@ -1,13 +1,10 @@
 package node
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
@@ -17,13 +14,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// An orderly stop writes the file at watermarkPath, after the last acknowledgement. Little-endian:
-//
-//	XXH3 of the rest of the file (8 bytes) | watermarkFormatVersion (1) | catchup.Watermark
+// An orderly stop writes the file at watermarkPath, after the last acknowledgement. It holds a catchup.Watermark in the layout of codec.EncodeFile.
 const (
 	watermarkPath          = "watermark"
 	watermarkFormatVersion = 1
-	watermarkHeaderSize    = 9
 )
 
 // WatermarkMemory is the catchup.Watermark of a running process. It belongs in memory that outlives the
@@ -85,10 +79,8 @@ func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark,
 		return watermark, nil
 	case err != nil:
 		return watermark, err
-	case len(content) < watermarkHeaderSize || binary.LittleEndian.Uint64(content) != xxh3.Hash(content[8:]) || content[8] != watermarkFormatVersion:
-		return watermark, fmt.Errorf("%s has a wrong checksum, or a version other than %d", watermarkPath, watermarkFormatVersion)
 	}
-	if err := codec.DecodeValue(content[watermarkHeaderSize:], &watermark); err != nil {
+	if err := codec.DecodeFile(content, watermarkFormatVersion, &watermark); err != nil {
 		return catchup.Watermark{}, fmt.Errorf("decode %s: %w", watermarkPath, err)
 	}
 	return watermark, nil
@@ -99,8 +91,8 @@ func (n *Node) saveWatermark() {
 	if !n.isRegistered.Load() {
 		return
 	}
-	body := codec.AppendValue([]byte{watermarkFormatVersion}, new(n.options.WatermarkMemory.getWatermark()))
-	if err := replaceFile(n.options.FileSystem, watermarkPath, append(binary.LittleEndian.AppendUint64(nil, xxh3.Hash(body)), body...)); err != nil {
+	content := codec.EncodeFile(watermarkFormatVersion, new(n.options.WatermarkMemory.getWatermark()))
+	if err := replaceFile(n.options.FileSystem, watermarkPath, content); err != nil {
 		n.options.Logger.Warn("cannot store the watermark", "error", err)
 	}
 }

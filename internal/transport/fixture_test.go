@@ -113,12 +113,7 @@ func (f fixture) startServer(handler transport.Handler) (*transport.Server, tran
 }
 
 func getCounter(server *transport.Server, name string) uint64 {
-	for _, counter := range server.GetCounters() {
-		if counter.Name == name {
-			return counter.Value
-		}
-	}
-	panic("no counter named " + name)
+	return wire.GetCounterValue(server.GetCounters(), name)
 }
 
 // handlerFunc is a Handler with nothing to do at the end of a batch.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +52,7 @@ func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 func (s *scenario) sumCounter(name string) (total uint64) {
 	for _, letter := range memberLetters {
 		if report := s.getMember(letter).getReport(); report != nil {
-			total += report.Counters[slices.IndexFunc(report.Counters, func(counter wire.Counter) bool { return counter.Name == name })].Value
+			total += wire.GetCounterValue(report.Counters, name)
 		}
 	}
 	return total

@@ -69,14 +69,12 @@ func (s *moveScenario) blockAntiEntropy() (unblock func()) {
 
 // countRecords counts the copies of the matching records that are sent from now on.
 func (s *scenario) countRecords(matches func(*wire.GuardedRecord) bool) *atomic.Int64 {
-	count := new(atomic.Int64)
-	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+	return s.sumMessages(func(message *simnet.Message) int {
 		if frame, isAppend := message.Request.(*wire.Append); isAppend && message.Reply == nil && matches(&frame.Records[0]) {
-			count.Add(1)
+			return 1
 		}
-		return simnet.Deliver
+		return 0
 	})
-	return count
 }
 
 // captureRequest keeps the latest request of type T.

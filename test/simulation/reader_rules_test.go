@@ -49,17 +49,6 @@ func (s *scenario) abandonTakeover(blockedMembers string, minLSN uint64) {
 	s.requireEqual("the contender's open has failed", waitForOpen() != nil, true)
 }
 
-func (s *scenario) sumNodeCounters(name string) (sum uint64) {
-	for _, host := range s.nodes[:s.NodeCount] {
-		for _, counter := range host.getReport().Counters {
-			if counter.Name == name {
-				sum += counter.Value
-			}
-		}
-	}
-	return sum
-}
-
 func TestRuleReaderOmitsRecordThatMajorityLacks(t *testing.T) {
 	for _, members := range []string{"ABC", "ABCD", memberLetters} {
 		runScenarioWith(t, func(changed *settings) { changed.NodeCount = len(members) }, func(s *scenario) {
@@ -196,7 +185,7 @@ func TestRulePinsOfDeadOrIdleReaderEnd(t *testing.T) {
 		runScenario(t, func(s *scenario) {
 			requireCounters := func(arePositive bool) {
 				for _, name := range []string{"shard_pins", "shard_pinned_bytes", "chunk_log_live_bytes"} {
-					s.requireEqual(name+" > 0", s.sumNodeCounters(name) > 0, arePositive)
+					s.requireEqual(name+" > 0", s.sumCounter(name) > 0, arePositive)
 				}
 			}
 			reader, _ := s.beginReadBeforeOverwrite()

@@ -64,10 +64,8 @@ func (w *Watcher) probeOwner(ctx context.Context, l *Lease, view *cluster.View) 
 
 // explainRefusal returns ErrLocked if a majority answered the probes, and otherwise cause.
 func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, majority int, leaseDuration time.Duration, cause error) error {
-	for len(ListStates(probes.Successes, probes.Failures)) < majority {
-		if probes.CountPending() == 0 || probes.ReceiveResponse(ctx) != nil {
-			return cause
-		}
+	if !probes.AwaitCondition(ctx, func() bool { return len(ListStates(probes.Successes, probes.Failures)) >= majority }) {
+		return cause
 	}
 	var holder wire.Lock
 	var holders []fanout.Response

@@ -67,10 +67,10 @@ func (r *Reader) sendConfirmation(view *cluster.View, address cluster.LogAddress
 
 // awaitVotes returns once a majority holds the record, a majority lacks it, or the members that would decide are late.
 func awaitVotes(ctx context.Context, votes *fanout.Collector, majority int) {
-	awaitCondition(ctx, votes, func() bool { return len(votes.Successes)+len(votes.Failures) >= majority })
+	votes.AwaitCondition(ctx, func() bool { return len(votes.Successes)+len(votes.Failures) >= majority })
 	ctx, cancel := cluster.WithLazyTimeout(ctx, timing.PollInterval)
 	defer cancel()
-	awaitCondition(ctx, votes, func() bool { return max(len(votes.Successes), countAbsences(votes)) >= majority })
+	votes.AwaitCondition(ctx, func() bool { return max(len(votes.Successes), countAbsences(votes)) >= majority })
 }
 
 func countAbsences(votes *fanout.Collector) (count int) {
@@ -86,17 +86,7 @@ func countAbsences(votes *fanout.Collector) (count int) {
 func isEpochCurrent(ctx context.Context, homeProbes *fanout.Collector, majority int, epoch uint64) bool {
 	ctx, cancel := cluster.WithLazyTimeout(ctx, timing.LateProbeTimeout)
 	defer cancel()
-	return awaitCondition(ctx, homeProbes, func() bool {
+	return homeProbes.AwaitCondition(ctx, func() bool {
 		return len(slices.DeleteFunc(lease.ListStates(homeProbes.Successes), func(state *wire.LockState) bool { return state.Lock.Epoch > epoch })) >= majority
 	})
-}
-
-// awaitCondition receives responses until condition holds, none is pending or ctx ends.
-func awaitCondition(ctx context.Context, collector *fanout.Collector, condition func() bool) bool {
-	for !condition() {
-		if collector.CountPending() == 0 || collector.ReceiveResponse(ctx) != nil {
-			return false
-		}
-	}
-	return true
 }

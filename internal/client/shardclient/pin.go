@@ -59,11 +59,7 @@ func PinShard(ctx context.Context, client *cluster.Client, shardName string, sha
 
 // AwaitVersion waits for further replicas while none has pinned minVersion or a later one. Only the caller of PinShard may use it.
 func (p *Pin) AwaitVersion(ctx context.Context, minVersion uint64) {
-	for p.CountReplicas(minVersion, math.MaxUint64) == 0 && p.creations.CountPending() > 0 {
-		if p.creations.ReceiveResponse(ctx) != nil {
-			return
-		}
-	}
+	p.creations.AwaitCondition(ctx, func() bool { return p.CountReplicas(minVersion, math.MaxUint64) > 0 })
 }
 
 func (p *Pin) sendAction(view *cluster.View, nodes []placement.NodeID, action wire.PinAction) *fanout.Collector {

@@ -1,4 +1,4 @@
-// Package admission orders the requests that a node serves in the background, and drops those whose callers have given up.
+// Package admission orders the requests that a node serves in the background, and drops those whose callers no longer wait.
 //
 // Renewals and frames of records never pass through it. They are handled as they arrive, and compete
 // only with the bounded number of requests that it has admitted.

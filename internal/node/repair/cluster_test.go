@@ -149,8 +149,7 @@ func (c *testCluster) corruptBlock(id placement.NodeID, block int64) {
 }
 
 func (c *testCluster) getCounter(id placement.NodeID, name string) uint64 {
-	counters := c.nodes[id].GetCounters()
-	return counters[slices.IndexFunc(counters, func(c wire.Counter) bool { return c.Name == name })].Value
+	return wire.GetCounterValue(c.nodes[id].GetCounters(), name)
 }
 
 // requireProgress checks a node's progress after ten simulated seconds.

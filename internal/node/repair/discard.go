@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -38,13 +39,8 @@ func (r *Repairer) readCheckpoints(ctx context.Context, name string) (checkpoint
 	clusterMap := r.options.GetMap()
 	group := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 	queryMembers := func(members []placement.Member, check func(*fanout.Response) error, buildRequest func(wire.Route) wire.Message) ([]fanout.Response, error) {
-		collector := fanout.NewCollector(len(members))
+		collector := commitlog.SendToHomeMembers(r.options.Network, transport.ClassBulk, clusterMap, name, members, buildRequest)
 		collector.Check = check
-		for _, member := range members {
-			request := buildRequest(wire.Route{Name: name, Generation: group.Generation, Joined: member.Joined})
-			endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(member.Node))
-			r.options.Network.Send(endpoint, transport.ClassBulk, request, collector.AddRequest(member.Node))
-		}
 		ctx, cancel := context.WithTimeout(ctx, servertiming.ShardListTimeout)
 		defer cancel()
 		collector.AwaitAll(ctx)

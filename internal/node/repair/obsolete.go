@@ -18,28 +18,28 @@ import (
 )
 
 const (
-	// roundsPerObsoleteCheck is the time between two checks of the suspects, in units of Options.Interval.
+	// roundsPerObsoleteCheck is the time between two checks of the candidates, in units of Options.Interval.
 	roundsPerObsoleteCheck = 5
-	// verdictLifetime lets the peers drop their copies of an obsolete shard before the node forgets that it must not copy them.
-	verdictLifetime          = 3 * time.Minute
+	// confirmationLifetime lets the peers drop their copies of an obsolete shard before the node forgets that it must not copy them.
+	confirmationLifetime     = 3 * time.Minute
 	obsoleteCheckConcurrency = 16
 )
 
 // obsoleteShards tracks the shards that may belong to a purged database. Only its home group can confirm that.
 type obsoleteShards struct {
-	mutex    sync.Mutex
-	suspects map[shardstore.Key]wire.ShardState
-	verdicts map[shardstore.Key]verdict
+	mutex         sync.Mutex
+	candidates    map[shardstore.Key]wire.ShardState
+	confirmations map[shardstore.Key]confirmation
 }
 
-// verdict says that the states of a shard are obsolete up to epoch and version. A live database's versions can be below its earlier epochs.
-type verdict struct {
+// confirmation says that the states of a shard are obsolete up to epoch and version. A live database's versions can be below its earlier epochs.
+type confirmation struct {
 	epoch, version uint64
 	expiry         time.Time
 }
 
-func (v verdict) coversState(state *wire.ShardState) bool {
-	return !v.expiry.IsZero() && state.Epoch <= v.epoch && state.MaxWrittenLSN <= v.version
+func (c confirmation) coversState(state *wire.ShardState) bool {
+	return !c.expiry.IsZero() && state.Epoch <= c.epoch && state.MaxWrittenLSN <= c.version
 }
 
 func getShardRank(state *wire.ShardState) uint64 { return max(state.Epoch, state.MaxWrittenLSN) }
@@ -55,58 +55,58 @@ func isObsoleteAt(home *wire.LockState, shard *wire.ShardState) bool {
 	return home.DeniesRank(getShardRank(shard)) || isUnused && isOlder
 }
 
-func (o *obsoleteShards) addSuspect(state wire.ShardState) {
+func (o *obsoleteShards) addCandidate(state wire.ShardState) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.suspects == nil {
-		o.suspects = make(map[shardstore.Key]wire.ShardState)
+	if o.candidates == nil {
+		o.candidates = make(map[shardstore.Key]wire.ShardState)
 	}
 	key := shardstore.GetKey(&state)
-	state.Epoch, state.MaxWrittenLSN = max(state.Epoch, o.suspects[key].Epoch), max(state.MaxWrittenLSN, o.suspects[key].MaxWrittenLSN)
-	o.suspects[key] = state
+	state.Epoch, state.MaxWrittenLSN = max(state.Epoch, o.candidates[key].Epoch), max(state.MaxWrittenLSN, o.candidates[key].MaxWrittenLSN)
+	o.candidates[key] = state
 }
 
-// takeSuspects also forgets the expired verdicts.
-func (o *obsoleteShards) takeSuspects() (suspects map[shardstore.Key]wire.ShardState) {
+// takeCandidates also forgets the expired confirmations.
+func (o *obsoleteShards) takeCandidates() (candidates map[shardstore.Key]wire.ShardState) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	now := time.Now()
-	if maps.DeleteFunc(o.verdicts, func(_ shardstore.Key, v verdict) bool { return now.After(v.expiry) }); len(o.verdicts) == 0 {
-		o.verdicts = nil
+	if maps.DeleteFunc(o.confirmations, func(_ shardstore.Key, c confirmation) bool { return now.After(c.expiry) }); len(o.confirmations) == 0 {
+		o.confirmations = nil
 	}
-	suspects, o.suspects = o.suspects, nil
-	return suspects
+	candidates, o.candidates = o.candidates, nil
+	return candidates
 }
 
-func (o *obsoleteShards) addVerdict(state *wire.ShardState) {
+func (o *obsoleteShards) addConfirmation(state *wire.ShardState) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.verdicts == nil {
-		o.verdicts = make(map[shardstore.Key]verdict)
+	if o.confirmations == nil {
+		o.confirmations = make(map[shardstore.Key]confirmation)
 	}
 	key := shardstore.GetKey(state)
-	o.verdicts[key] = verdict{max(o.verdicts[key].epoch, state.Epoch), max(o.verdicts[key].version, state.MaxWrittenLSN), time.Now().Add(verdictLifetime)}
+	o.confirmations[key] = confirmation{max(o.confirmations[key].epoch, state.Epoch), max(o.confirmations[key].version, state.MaxWrittenLSN), time.Now().Add(confirmationLifetime)}
 }
 
-// getVerdict returns the zero value unless the shard is known to be obsolete.
-func (o *obsoleteShards) getVerdict(key shardstore.Key) verdict {
+// getConfirmation returns the zero value unless the shard is known to be obsolete.
+func (o *obsoleteShards) getConfirmation(key shardstore.Key) confirmation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.verdicts[key]
+	return o.confirmations[key]
 }
 
 func (o *obsoleteShards) getObsoleteVersion(key shardstore.Key) uint64 {
-	return o.getVerdict(key).version
+	return o.getConfirmation(key).version
 }
 
-// noteSuspects selects the empty shards of own, and the shards and hints that a replica lacks.
+// noteObsoleteCandidates selects the empty shards of own, and the shards and hints that a replica lacks.
 // It also removes the shards that are known to be obsolete from inventory.
-func (r *Repairer) noteSuspects(inventory *groupInventory, own []wire.ShardState) {
+func (r *Repairer) noteObsoleteCandidates(inventory *groupInventory, own []wire.ShardState) {
 	holderCount, copyCounts := 0, make(map[shardstore.Key]int, len(own))
 	for index := range inventory.listings {
 		answer := &inventory.listings[index]
 		answer.shards = slices.DeleteFunc(answer.shards, func(state wire.ShardState) bool {
-			return r.obsolete.getVerdict(shardstore.GetKey(&state)).coversState(&state)
+			return r.obsolete.getConfirmation(shardstore.GetKey(&state)).coversState(&state)
 		})
 		answer.hints = slices.DeleteFunc(answer.hints, func(hint wire.HintRange) bool {
 			return r.obsolete.getObsoleteVersion(shardstore.Key{Name: hint.Name, Shard: hint.Shard}) >= hint.Target
@@ -121,29 +121,29 @@ func (r *Repairer) noteSuspects(inventory *groupInventory, own []wire.ShardState
 	}
 	for _, hint := range r.options.Hints.ListRanges(inventory.group.Index) {
 		if state := (wire.ShardState{Name: hint.Name, Shard: hint.Shard, MaxWrittenLSN: hint.Target}); copyCounts[shardstore.GetKey(&state)] < holderCount {
-			r.obsolete.addSuspect(state)
+			r.obsolete.addCandidate(state)
 		}
 	}
 	for _, state := range own {
 		if state.BlockCount == 0 || copyCounts[shardstore.GetKey(&state)] < holderCount {
-			r.obsolete.addSuspect(state)
+			r.obsolete.addCandidate(state)
 		}
 	}
 }
 
-// runObsoleteChecks drops the suspects that are obsolete, until ctx ends.
+// runObsoleteChecks drops the candidates that are obsolete, until ctx ends.
 func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 	for clock.Sleep(ctx, roundsPerObsoleteCheck*r.options.Interval) == nil {
-		suspects := r.obsolete.takeSuspects()
+		candidates := r.obsolete.takeCandidates()
 		var checks errgroup.Group
 		checks.SetLimit(obsoleteCheckConcurrency)
-		for _, key := range slices.SortedFunc(maps.Keys(suspects), shardstore.Key.Compare) {
+		for _, key := range slices.SortedFunc(maps.Keys(candidates), shardstore.Key.Compare) {
 			checks.Go(func() error {
-				if !r.confirmObsolete(ctx, suspects[key]) {
+				if !r.confirmObsolete(ctx, candidates[key]) {
 					return nil
 				}
 				r.options.Hints.DropHints(r.options.GetMap().Layout.GetShardGroup(key.Name, key.Shard), r.obsolete.getObsoleteVersion)
-				return r.store.DropObsoleteShard(suspects[key])
+				return r.store.DropObsoleteShard(candidates[key])
 			})
 		}
 		if err := checks.Wait(); err != nil && ctx.Err() == nil {
@@ -152,7 +152,7 @@ func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 	}
 }
 
-// confirmObsolete asks the home group about state. Without an answer, the shard stays a suspect.
+// confirmObsolete asks the home group about state. Without an answer, the shard stays a candidate.
 func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState) bool {
 	ctx, cancel := context.WithTimeout(ctx, servertiming.ShardListTimeout)
 	defer cancel()
@@ -163,9 +163,9 @@ func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState) b
 	isObsolete, err := commitlog.ConfirmAtHome(ctx, r.options.Network, clusterMap, placement.GetLockName(state.Name),
 		func(home *wire.LockState) bool { return isObsoleteAt(home, &state) })
 	if isObsolete {
-		r.obsolete.addVerdict(&state)
+		r.obsolete.addConfirmation(&state)
 	} else if err != nil {
-		r.obsolete.addSuspect(state)
+		r.obsolete.addCandidate(state)
 	}
 	return isObsolete
 }

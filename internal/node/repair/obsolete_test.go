@@ -12,18 +12,18 @@ import (
 )
 
 // Failed takeovers raise a database's epochs above its LSNs. It then begins to use a shard whose earlier state was obsolete.
-func TestVerdictCoversNoLaterVersion(t *testing.T) {
+func TestConfirmationCoversNoLaterVersion(t *testing.T) {
 	layout := placement.Layout{GroupCount: 1, StripeBlockCount: 4, ShardCount: 1}
 	r := &Repairer{options: Options{Hints: hintstore.New(memdisk.New(memdisk.Options{}), layout)}}
 	obsolete, current := wire.ShardState{Name: "db", Epoch: 50, MaxWrittenLSN: 3}, wire.ShardState{Name: "db", Epoch: 50, MaxWrittenLSN: 9}
 	hints := []wire.HintRange{{Name: "db", Target: 3}, {Name: "db", Target: 9}}
 	expectedHint := hints[1]
-	r.obsolete.addVerdict(&obsolete)
+	r.obsolete.addConfirmation(&obsolete)
 	inventory := &groupInventory{
 		group:    &placement.Group{Members: make([]placement.Member, placement.ReplicaCount)},
 		listings: []listing{{node: &placement.Node{ID: 1}, shards: []wire.ShardState{obsolete, current}, hints: hints}},
 	}
-	r.noteSuspects(inventory, nil)
+	r.noteObsoleteCandidates(inventory, nil)
 	require.Equal(t, []wire.HintRange{expectedHint}, inventory.listings[0].hints)
 	require.Equal(t, []wire.ShardState{current}, inventory.listings[0].shards)
 }

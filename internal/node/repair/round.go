@@ -31,7 +31,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		own := r.store.ListShards([]placement.GroupIndex{inventory.group.Index})
 		interval += time.Duration(len(own)) * servertiming.RepairIntervalPerShard
 		r.dropObsoleteHints(clusterMap, inventory)
-		r.noteSuspects(inventory, own)
+		r.noteObsoleteCandidates(inventory, own)
 		if isHolder(inventory.group, r.options.NodeID) {
 			hints := r.collectHints(clusterMap.GetNode(r.options.NodeID), inventory)
 			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own, hints))

@@ -60,7 +60,7 @@ func (s *scrubber) finishPass(ctx context.Context) {
 			order := start.compareShards(s.position)
 			if order > 0 {
 				s.position = start
-				s.obsolete.addSuspect(state)
+				s.obsolete.addCandidate(state)
 			}
 			if order >= 0 && state.BlockCount > 0 && s.scrubShard(ctx) != nil {
 				return

@@ -2,20 +2,14 @@ package repair
 
 import (
 	"cmp"
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-// A stored position is the fields of scrubPosition, then their checksum, whose seed is scrubFormatVersion.
-const (
-	scrubFormatVersion = 1
-	scrubChecksumSize  = 8
-)
+// scrubFormatVersion is that of a stored position, which has the layout of codec.EncodeFile.
+const scrubFormatVersion = 1
 
 // scrubPosition is the next block of a pass. The zero value is its start.
 type scrubPosition struct {
@@ -37,15 +31,12 @@ func (p *scrubPosition) compareShards(other scrubPosition) int {
 }
 
 func encodeScrubPosition(position scrubPosition) []byte {
-	fields := codec.AppendValue(nil, &position)
-	return binary.LittleEndian.AppendUint64(fields, xxh3.HashSeed(fields, scrubFormatVersion))
+	return codec.EncodeFile(scrubFormatVersion, &position)
 }
 
 // decodeScrubPosition returns the start of a pass if content is invalid.
 func decodeScrubPosition(content []byte) (position scrubPosition) {
-	size := len(content) - scrubChecksumSize
-	if size < 0 || binary.LittleEndian.Uint64(content[size:]) != xxh3.HashSeed(content[:size], scrubFormatVersion) ||
-		codec.DecodeValue(content[:size], &position) != nil {
+	if codec.DecodeFile(content, scrubFormatVersion, &position) != nil {
 		return scrubPosition{}
 	}
 	return position

@@ -73,8 +73,7 @@ func (r *replica) getState() wire.ShardState {
 }
 
 func (r *replica) getCounter(name string) uint64 {
-	counters := r.GetCounters()
-	return counters[slices.IndexFunc(counters, func(c wire.Counter) bool { return c.Name == name })].Value
+	return wire.GetCounterValue(r.GetCounters(), name)
 }
 
 func (r *replica) requireLostBlocks(history *shardtest.History, expected ...uint64) {

@@ -15,12 +15,19 @@ var errNotConfirmed = errors.New("the member's state does not satisfy the predic
 // SendToHome sends a request to each member of the home group of name.
 func SendToHome(network transport.Network, clusterMap *placement.Map, name string, buildRequest func(wire.Route) wire.Message) (collector *fanout.Collector, majority int) {
 	home := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
-	collector = fanout.NewCollector(len(home.Members))
-	for _, member := range home.Members {
+	return SendToHomeMembers(network, transport.ClassControl, clusterMap, name, home.Members, buildRequest), home.CountMajority()
+}
+
+// SendToHomeMembers is SendToHome for some of the members, in class.
+func SendToHomeMembers(
+	network transport.Network, class transport.TrafficClass, clusterMap *placement.Map, name string, members []placement.Member, buildRequest func(wire.Route) wire.Message,
+) *fanout.Collector {
+	home, collector := clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)], fanout.NewCollector(len(members))
+	for _, member := range members {
 		request := buildRequest(wire.Route{Name: name, Generation: home.Generation, Joined: member.Joined})
-		network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), transport.ClassControl, request, collector.AddRequest(member.Node))
+		network.Send(transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)), class, request, collector.AddRequest(member.Node))
 	}
-	return collector, home.CountMajority()
+	return collector
 }
 
 // ConfirmAtHome reports whether predicate holds for the states of name on a majority of its home group.

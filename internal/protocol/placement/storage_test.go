@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
 func TestFormat1MapDecodesAndIsRaisedToLatestClusterVersion(t *testing.T) {
@@ -12,7 +14,7 @@ func TestFormat1MapDecodesAndIsRaisedToLatestClusterVersion(t *testing.T) {
 		"\x02\x01\x03b:1\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" +
 		"\x03\x01\x03c:1\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" +
 		"\x01" + "\x00\x06\x03\x03\x01\x02\x01\x01\x06\x02\x06\x00\x02"
-	m, err := (*Map)(nil).ApplyEncodedUpdate(appendChecksum([]byte(format1Map)))
+	m, err := (*Map)(nil).ApplyEncodedUpdate(codec.AppendChecksum([]byte(format1Map)))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, m.Settings.ClusterVersion)
 	require.Equal(t, Node{ID: 1, Version: 5, Address: "a:1", Rack: "r", State: NodeDraining, IsUp: true, IsInitialized: true, BootID: 9}, m.Nodes[0])
@@ -39,9 +41,9 @@ func TestOnlyServersRefuseUnknownClusterVersion(t *testing.T) {
 func FuzzApplyEncodedUpdate(f *testing.F) {
 	base := newModel(f, 3, 0, 2).current
 	seed := base.Reissue(base.Version + 1).EncodeUpdate(base.Version)
-	f.Add(seed[:len(seed)-checksumSize])
+	f.Add(seed[:len(seed)-codec.ChecksumSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		data := appendChecksum(content)
+		data := codec.AppendChecksum(content)
 		if next, err := base.ApplyEncodedUpdate(data); err == nil && len(next.Groups) != int(next.Layout.GroupCount) {
 			t.Fatalf("accepted a map with %d groups and layout %+v", len(next.Groups), next.Layout)
 		}

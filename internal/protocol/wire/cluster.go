@@ -89,6 +89,16 @@ func (v *Counter) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &v.Value)
 }
 
+// GetCounterValue returns the value of the counter called name. It panics if counters lacks it.
+func GetCounterValue(counters []Counter, name string) uint64 {
+	for _, counter := range counters {
+		if counter.Name == name {
+			return counter.Value
+		}
+	}
+	panic("no counter named " + name)
+}
+
 // NodeReport is a node's description of itself.
 type NodeReport struct {
 	Node       placement.NodeID

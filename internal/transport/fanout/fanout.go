@@ -92,11 +92,17 @@ func (c *Collector) AwaitSuccesses(ctx context.Context, requiredCount int) error
 
 // AwaitAll waits until every request has a response or ctx ends.
 func (c *Collector) AwaitAll(ctx context.Context) {
-	for c.pendingCount > 0 {
-		if c.ReceiveResponse(ctx) != nil {
-			return
+	c.AwaitCondition(ctx, func() bool { return c.pendingCount == 0 })
+}
+
+// AwaitCondition receives responses until condition holds. It returns false if none is pending before that, or ctx ends.
+func (c *Collector) AwaitCondition(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		if c.pendingCount == 0 || c.ReceiveResponse(ctx) != nil {
+			return false
 		}
 	}
+	return true
 }
 
 // HasFailure reports whether the error of any failure matches target.
