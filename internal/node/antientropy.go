@@ -73,7 +73,7 @@ func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.Grou
 		return nil, err
 	}
 	// A voter lists the database too if it is not purged.
-	c.excludeRemnants(func(state *wire.LockState) bool {
+	c.excludePurgedStates(func(state *wire.LockState) bool {
 		return n.getStoredState(index, state.Name).DeniesRank(state.GetRank())
 	})
 	states, _ := commitlog.MergeLockLists(c.lists)

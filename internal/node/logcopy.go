@@ -30,9 +30,9 @@ type logCopier struct {
 	sources    []transport.Endpoint
 	// lists has the lock objects of each source.
 	lists []*wire.LockList
-	// remnantSources has, by name, the sources whose log is that of a purged database.
-	remnantSources map[string][]transport.Endpoint
-	copies         catchup.Copies
+	// purgedSources has, by name, the sources whose log is that of a purged database.
+	purgedSources map[string][]transport.Endpoint
+	copies        catchup.Copies
 	// listTime is the node's clock after the sources reported their remaining leases.
 	listTime time.Duration
 	// isCatchUp is false in anti-entropy.
@@ -71,18 +71,18 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	return n.raiseFloors(row.Index, catchup.SkipLostRanks(row, floors))
 }
 
-// excludeRemnants ignores the home states for which isRemnant is true. Only a member that does not vote can have any.
-func (c *logCopier) excludeRemnants(isRemnant func(*wire.LockState) bool) {
-	c.lists, c.remnantSources = slices.Clone(c.lists), map[string][]transport.Endpoint{}
+// excludePurgedStates ignores the home states for which isPurged is true. Only a member that does not vote can have any.
+func (c *logCopier) excludePurgedStates(isPurged func(*wire.LockState) bool) {
+	c.lists, c.purgedSources = slices.Clone(c.lists), map[string][]transport.Endpoint{}
 	for index, list := range c.lists {
 		if list.IsVoter {
 			continue
 		}
 		c.lists[index] = new(*list)
 		c.lists[index].Locks = slices.DeleteFunc(slices.Clone(list.Locks), func(state wire.LockState) bool {
-			isExcluded := c.isHome(state.Name) && isRemnant(&state)
+			isExcluded := c.isHome(state.Name) && isPurged(&state)
 			if isExcluded {
-				c.remnantSources[state.Name] = append(c.remnantSources[state.Name], c.sources[index])
+				c.purgedSources[state.Name] = append(c.purgedSources[state.Name], c.sources[index])
 			}
 			return isExcluded
 		})
@@ -158,7 +158,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	// Each database starts with another source, so that they share the reads.
 	firstIndex := state.Last.Checksum % uint64(max(len(c.sources), 1))
 	for _, endpoint := range slices.Concat(c.sources[firstIndex:], c.sources[:firstIndex]) {
-		if slices.Contains(c.remnantSources[state.Name], endpoint) {
+		if slices.Contains(c.purgedSources[state.Name], endpoint) {
 			continue
 		}
 		sources = append(sources, c.createSource(endpoint, state.Name))
@@ -277,31 +277,4 @@ func fetchFromSource[T wire.Message](ctx context.Context, n *Node, endpoint tran
 
 func (c *logCopier) runMutator(payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
 	return c.node.runMutator(c.groupIndex, payloadSize, mutator)
-}
-
-// runMutator calls mutator under the group's mutex, waiting for log space if necessary.
-func (n *Node) runMutator(index placement.GroupIndex, payloadSize int, mutator func(*group) (wal.Sequence, error)) error {
-	g := &n.groups[index]
-	_, err := n.retryMutator(payloadSize, func() (wal.Sequence, error) {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		return mutator(g)
-	})
-	return err
-}
-
-func (n *Node) setCatchUpGeneration(index placement.GroupIndex, generation uint64) (wal.Sequence, error) {
-	return n.retryMutator(0, func() (wal.Sequence, error) { return n.locks.SetCatchUpGeneration(index, generation) })
-}
-
-func (n *Node) retryMutator(payloadSize int, mutator func() (wal.Sequence, error)) (wal.Sequence, error) {
-	for {
-		sequence, err := mutator()
-		if !errors.Is(err, wire.StatusOverloaded) {
-			return sequence, err
-		}
-		if err := n.locks.WaitForSpace(payloadSize); err != nil {
-			return 0, err
-		}
-	}
 }

@@ -127,14 +127,14 @@ func (n *Node) dropLockObject(index placement.GroupIndex, name string, isDue fun
 	})
 }
 
-// excludePurged keeps an old disk from reviving a purged database in a catch-up. It drops the node's own remnants, and ignores those of the sources.
+// excludePurged keeps an old disk from reviving a purged database in a catch-up. It drops the node's own states of such databases, and ignores those of the sources.
 func (c *logCopier) excludePurged(layout placement.Layout, row *placement.Group) error {
 	own, evidence := c.node.listHomeLocks(layout, row.Index), slices.Clone(c.lists)
 	if !c.copies.IsLocalBlank {
 		evidence = append(evidence, own)
 	}
 	isPurged := func(state *wire.LockState) bool { return catchup.IsPurged(row, evidence, state) }
-	c.excludeRemnants(isPurged)
+	c.excludePurgedStates(isPurged)
 	for _, state := range own.Locks {
 		if !isPurged(&state) {
 			continue

@@ -31,8 +31,8 @@ func listPurgeMutations() []mutation {
 		{"denial in a catch-up", harness.Patch{
 			Path: "internal/node/catchup/purged.go", Function: "IsPurged", Statement: "return false",
 		}, "TestRuleOldDiskRevivesNoPurgedDatabase", "open on ABC"},
-		{"denial of a source's remnants", harness.Patch{
-			Path: "internal/node/logcopy.go", Function: "excludeRemnants", Statement: "return",
+		{"denial of a source's purged states", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "excludePurgedStates", Statement: "return",
 		}, "TestRuleOldSourceRevivesNoPurgedDatabase", "open on BCD"},
 		{"quorum of denials", harness.Patch{
 			Path: "internal/node/catchup/purged.go", Function: "IsPurged", Statement: "lists = append(append(lists[:len(lists):len(lists)], lists...), lists...)",

@@ -5,7 +5,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// IsPurged reports whether state is the remnant of a database that row has purged. That takes
+// IsPurged reports whether state belongs to a database that row has purged. That takes
 // so many denials in lists that every majority that has stored the database includes one of them.
 func IsPurged(row *placement.Group, lists []*wire.LockList, state *wire.LockState) bool {
 	denialCount := 0

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
-	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -92,11 +91,8 @@ func (s *Store) appendHint(hint *wire.Hint) (wal.Location, error) {
 	if log == nil {
 		return wal.Location{}, errNotLoaded
 	}
-	capacity, available, err := s.fileSystem.GetSpace()
-	if err != nil {
+	if err := walwire.CheckUnreservedSpace(s.fileSystem, 0); err != nil {
 		return wal.Location{}, err
-	} else if reserved := disk.GetReservedSpace(capacity); available < reserved {
-		return wal.Location{}, fmt.Errorf("%w: %d bytes are available, and hints need more than %d", wire.StatusDiskFull, available, reserved)
 	}
 	location, sequence, err := log.AppendBlocking(codec.AppendValue([]byte{formatVersion}, (*storedHint)(hint)))
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
@@ -145,7 +146,7 @@ func (w *window) prepareCopy(pace *pacer) error {
 // checkSpace returns an error if a fold must not take size more bytes. A shard with
 // frozen windows has no way to fold without space, so it may use half of the logs' reserve.
 func (p *pacer) checkSpace(size uint64) error {
-	err := p.store.checkSpaceForWrite(size)
+	err := walwire.CheckUnreservedSpace(p.store.fileSystem, size)
 	if err != nil && p.shard.getHeader().Image != nil {
 		if capacity, available, _ := p.store.fileSystem.GetSpace(); available >= disk.GetReservedSpace(capacity)/2+size {
 			return nil

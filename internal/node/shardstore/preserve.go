@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ import (
 func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
 	slots, err := s.listUnsavedSlots(shard, next, added)
 	if err == nil && len(slots) > 0 {
-		err = s.checkSpaceForWrite(uint64(len(slots)) * blockSize)
+		err = walwire.CheckUnreservedSpace(s.fileSystem, uint64(len(slots))*blockSize)
 	}
 	if err == nil {
 		err = s.visitStoredBlocks(shard, slots, func(index slot, block windowBlock, content []byte) error {

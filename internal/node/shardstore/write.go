@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -196,13 +196,4 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 }
 
 // checkSpace returns an error if the disk is too full for a shard to grow.
-func (s *Store) checkSpace() error { return s.checkSpaceForWrite(0) }
-
-// checkSpaceForWrite returns an error if size more bytes would use the space that is reserved for logs.
-func (s *Store) checkSpaceForWrite(size uint64) error {
-	capacity, available, err := s.fileSystem.GetSpace()
-	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved+size {
-		return fmt.Errorf("%w: %d bytes are available and %d are reserved for logs", wire.StatusDiskFull, available, reserved)
-	}
-	return err
-}
+func (s *Store) checkSpace() error { return walwire.CheckUnreservedSpace(s.fileSystem, 0) }

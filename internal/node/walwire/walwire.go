@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -40,4 +41,13 @@ func GetCounters(log *wal.Log, prefix string) []wire.Counter {
 		{Name: prefix + "_flushes", Value: statistics.FlushCount},
 		{Name: prefix + "_refused_appends", Value: statistics.RefusalCount},
 	}
+}
+
+// CheckUnreservedSpace wraps wire.StatusDiskFull if size more bytes would use the space that is reserved for logs.
+func CheckUnreservedSpace(fileSystem disk.FileSystem, size uint64) error {
+	capacity, available, err := fileSystem.GetSpace()
+	if reserved := disk.GetReservedSpace(capacity); err == nil && available < reserved+size {
+		return fmt.Errorf("%w: %d bytes are available and %d are reserved for logs", wire.StatusDiskFull, available, reserved)
+	}
+	return err
 }
