@@ -78,12 +78,47 @@ no failed operation, and verified every database. Ratios are those of the p99, w
 In steady load the storage machines were 49% busy and the application machines 46%. Their profiles were flat. In one, the node process had 19% of the samples and the network tunnel 10%.
 In the other, the extension had 12%, the kernel 11% on the process's behalf, and SQLite 5%. Picket's top function there was `accessBlock` of the block cache, at 1.1%.
 
+## Why the second run missed its targets
+
+*Steal time* is the share of a VM's cores that its hypervisor withheld. The report now repeats each ratio without the application machines that had 10% or more.
+Targets still apply to all machines. The second figure can also be the worse one: it is 1.81x for the other databases during the takeover of large backlogs, where the first is 1.02x.
+
+| Miss | Cause | Evidence |
+|---|---|---|
+| Slow disk, slow network | One application VM had 36% and 39% steal time | Without such machines the ratios are 1.17x and 0.88x. In the processes whose group had the node, the longest service time was 93 ms, so no commit waited for its 200 ms |
+| Rolling restart | The 15 large databases each prefetched their whole gigabyte | The peak was at second 144, and the first restart at 152. Nodes sent 18 GB, of which repair took 0.2. The median service time rose from 7 to between 25 and 43 ms in exactly those 15 processes |
+| Import | It sent 180 MB/s from a machine that also committed | The median service time there rose from 5 to between 14 and 29 ms |
+| Storage rack | Mostly one VM with 56% steal time, from 20 s before the fault | Without such machines the ratio is 1.53x |
+| The period of 5 s | The network between the VMs | It is 5.2 s, and the nodes are less busy in those seconds. A bare SYN and its reset took 32 and 52 ms, 5.3 s apart, from a machine whose cores were then idle. Three other machines saw no such delay in those 16 s |
+
+Wrong guesses:
+
+- Streams might return too soon to a slow node. It received only probes until the fault ended.
+- The peak of the rolling restart might come from the audits, or from all processes regaining a move 120 s after their start. Neither explains the bytes.
+- Shard writes doubled after the rack loss, so degraded groups might force checkpoints. The likelier cause is that the small databases pass one stripe of 4 MiB at that age, and then write two shards. I did not confirm that.
+
+### Pacing the prefetch and the import
+
+The prefetch saved 30 misses per second, at the expense of 6,650 commits per second. A lower fixed rate would also slow a cold process, for which the prefetch matters. The rule therefore compares commits with misses,
+and the pause is a multiple of the request's latency, which follows the network. On 10 nodes and 25 application machines, the five processes with a large database then had a median service time of 6.2 ms before the prefetch
+and 7.4 ms during it, and the others 7.4 and 8.0 ms. I measured only the factor of 7.
+
+An import is a separate process, and knows of commits only through the rate in the nodes' replies. Each row below is 16 s of one import in the same run. Another VM's steal time raised all latencies after the first row.
+
+| Transfers | MB/s | p99 on the importing machine before and during, ms |
+|---|---|---|
+| Eight at a time, as before | 64 | 25, 75 |
+| One at a time | 31 | 48, 82 |
+| **One, for half of the time** | 15 | 79, 67 |
+| One, for a quarter of the time | 8 | 72, 47 |
+
+A whole import then took 86 s, with a ratio of 1.02x. In that run two restarts had 1.14x, and the first 45 s after the loss of one node 1.91x. That loss came while a restarted node was still catching up, and some checkpoints failed and were repeated.
+A scan or a `VACUUM` in an application is not paced, because a caller waits for it.
+
 ## Not resolved
 
-- The rolling restart asked for a status twice a second, and each status starts an audit. Latency had also begun to rise 3 s before it. The tool now asks every 4 s, which has not run on separate machines.
-- The window before the rack loss included the end of the vacuum, so its ratios are too low.
-- On 10 nodes, one that was down for 18 s lost its replica roles and copied its shards again. When another was lost 77 s after its return, it had 434 of the 854 remaining copies.
-- Goodput dips in the first 2 s after all processes start, and every 5 s the service time's p99 can double. The reference shows that period too.
+- Goodput dips in the first 2 s after all processes start.
+- An application machine with a third of its CPU time stolen has a service time of 20 ms, and so cannot keep 50 commits/s per database.
 
 ## 1,000 nodes
 
