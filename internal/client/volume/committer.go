@@ -134,7 +134,7 @@ func (c *committer) cacheChange(changed *change) {
 		var content [blockSize]byte
 		changed.Apply(content[:])
 		c.state.cache.Put(key, content[:], blockcache.Written)
-	} else if !c.state.cache.Update(key, func(content []byte) { c.applyToCachedBlock(changed, content) }) {
+	} else if !c.state.cache.Update(key, changed.Apply) {
 		c.replaceCachedBlock(changed.Index, blockcache.Written)
 	}
 }
