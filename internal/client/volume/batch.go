@@ -180,7 +180,17 @@ func (w *batchWriter) writeBatch(ctx context.Context, plan *batchPlan) (err erro
 			part, unresolved = part[:0], nil
 		}
 		part = growForBlock(part)
-		part = changes.appendUnion(part, &union)
+		switch hasCopies := changes.hasCopies(); {
+		case hasCopies && !changes.isComplete():
+			unresolved = append(unresolved, unresolvedBlock{len(part), slices.Clone(changes)})
+		case hasCopies:
+			// It needs no read, and may alias a chunk that the cursor replaces.
+			if part, err = w.appendResolvedBlock(ctx, plan, part, changes); err != nil {
+				return err
+			}
+		default:
+			part = changes.appendUnion(part, &union)
+		}
 	}
 }
 

@@ -134,7 +134,7 @@ func (c *committer) cacheChange(changed *change) {
 		var content [blockSize]byte
 		changed.Apply(content[:])
 		c.state.cache.Put(key, content[:], blockcache.Written)
-	} else if !c.state.cache.Update(key, changed.Apply) {
+	} else if !c.state.cache.Update(key, func(content []byte) { c.applyToCachedBlock(changed, content) }) {
 		c.replaceCachedBlock(changed.Index, blockcache.Written)
 	}
 }

@@ -19,12 +19,6 @@ var errNotRetained = errors.New("cannot retain deltas")
 func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
-	defer func() {
-		if shard.isWritingBack {
-			shard.isWritingBack = false
-			shard.writeBackMutex.Unlock()
-		}
-	}()
 	mode, fullDiskMode := s.options.FoldMode, FoldInPlace
 	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
 		// One small delta would otherwise copy a whole frozen window.
@@ -238,10 +232,6 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 			continue
 		}
 		isModified = true
-		if pace != nil && !w.shard.isWritingBack {
-			w.shard.writeBackMutex.Lock()
-			w.shard.isWritingBack = true
-		}
 		if err := s.writeWindow(w, pace); err != nil {
 			return err
 		}

@@ -45,12 +45,6 @@ var errNotReadable = errors.New("shard file is not open, or busy")
 // replica's BlockCount. The replica's state does not change during the call.
 func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func(*window, span) error) error {
 	if mode.isByPath() {
-		shard.writeBackMutex.RLock()
-	} else if !shard.writeBackMutex.TryRLock() {
-		return errNotReadable
-	}
-	defer shard.writeBackMutex.RUnlock()
-	if mode.isByPath() {
 		shard.mutex.RLock()
 	} else if !shard.mutex.TryRLock() {
 		return errNotReadable

@@ -47,6 +47,9 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: deltas for %v: %w", wire.StatusInvalid, h.key, err)
 		}
+		if block.HasCopies() {
+			return nil, fmt.Errorf("%w: delta for block %d of %v has copies, expected final values", wire.StatusInvalid, block.Index, h.key)
+		}
 		if block.Index < minIndex || block.Index >= maxBlockCount || h.layout.GetShard(block.Index) != h.key.Shard {
 			return nil, fmt.Errorf("%w: delta for block %d, expected a block of %v in [%d, %d)",
 				wire.StatusInvalid, block.Index, h.key, minIndex, uint64(maxBlockCount))

@@ -77,9 +77,6 @@ type shard struct {
 	// runIndexes caches the index of each file of header.RunFiles from its first use on.
 	runIndexes [levelCount]atomic.Pointer[runIndex]
 
-	// writeBackMutex keeps readers out from the first write-back of a fold until its deltas are dropped.
-	writeBackMutex sync.RWMutex
-	isWritingBack  bool
 	// isScheduled is set from the selection of the shard for a background fold until the end of that.
 	isScheduled atomic.Bool
 	// replacedSerial, unless it is 0, is a run up to which parts have replaced every block. The older

@@ -1,9 +1,6 @@
 package delta
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // Union combines successive deltas of one block into a single delta that sets
 // every byte that any of them set to its final value. Unlike a difference
@@ -14,19 +11,13 @@ type Union struct {
 	// isSet has one bit for each byte of content.
 	isSet           [blockSize / 64]uint64
 	index, checksum uint64
-	// sources has, for each byte, 1 plus the offset in the initial content that it is a copy of, or 0.
-	sources   [blockSize]uint16
-	hasCopies bool
 }
 
-// AddBlock adds a delta that follows those added before.
+// AddBlock adds a delta without copies that follows those added before.
 func (u *Union) AddBlock(block Block) {
 	u.index, u.checksum = block.Index, block.Checksum
-	if u.hasCopies = u.hasCopies || block.HasCopies(); u.hasCopies {
-		u.composeSources(block)
-	}
-	block.Apply(u.content[:])
-	for decoder := block.newDecoder(); decoder.decodeRange(); {
+	for decoder := (rangeDecoder{remaining: block.Ranges}); decoder.decodeRange(); {
+		decoder.applyRange(u.content[:])
 		for offset := decoder.start; offset < decoder.end; {
 			bitCount := min(decoder.end-offset, 64-offset%64)
 			u.isSet[offset/64] |= ^uint64(0) >> (64 - bitCount) << (offset % 64)
@@ -40,14 +31,10 @@ func (u *Union) Flush(dst []byte) []byte {
 	encoder := startBlock(dst, u.index, u.checksum)
 	for start := u.findBit(0, 0); start < blockSize; {
 		end := u.findBit(start, ^uint64(0))
-		u.appendRange(&encoder, start, end)
+		encoder.appendRange(u.content[:], start, end)
 		start = u.findBit(end, 0)
 	}
 	clear(u.isSet[:])
-	if u.hasCopies {
-		clear(u.sources[:])
-		u.hasCopies = false
-	}
 	return encoder.finishBlock()
 }
 
@@ -60,42 +47,4 @@ func (u *Union) findBit(start int, skippedWord uint64) int {
 		}
 	}
 	return blockSize
-}
-
-func (u *Union) composeSources(block Block) {
-	sources := make([]uint16, 0, blockSize/4)
-	for decoder := block.newDecoder(); decoder.decodeRange(); {
-		for offset := decoder.source; decoder.isCopy() && offset < decoder.source+decoder.end-decoder.start; offset++ {
-			if u.isSet[offset/64]>>(offset%64)&1 == 0 {
-				sources = append(sources, uint16(offset+1))
-			} else {
-				sources = append(sources, u.sources[offset])
-			}
-		}
-	}
-	for decoder := block.newDecoder(); decoder.decodeRange(); {
-		if decoder.isCopy() {
-			sources = sources[copy(u.sources[decoder.start:decoder.end], sources):]
-		} else {
-			clear(u.sources[decoder.start:decoder.end])
-		}
-	}
-}
-
-func (u *Union) appendRange(e *blockEncoder, start, end int) {
-	for next := start + 1; u.hasCopies && start < end; start, next = next, next+1 {
-		step := min(u.sources[start], 1)
-		for next < end && u.sources[next] == u.sources[next-1]+step {
-			next++
-		}
-		if step == 0 {
-			e.appendRange(u.content[:], start, next)
-			continue
-		}
-		if !(Block{Ranges: e.buffer[e.rangesOffset:]}).HasCopies() {
-			e.buffer = slices.Insert(e.buffer, e.rangesOffset, []byte(copyMarker)...)
-		}
-		e.appendCopy(start, next, int(u.sources[start])-1)
-	}
-	e.appendRange(u.content[:], start, end)
 }
