@@ -92,11 +92,7 @@ With the extension of `7c060b8`, which has that fix, the same server build and f
 As a control, a build that omits the last flush of a run file logged 315 replicas with lost data after one power loss of all servers.
 On these VMs any flush also saves all new file names, so only the unit tests cover the flush of the directory.
 
-## Not built
+## Later work
 
-- **A larger default buffer.** It is still 256 MiB, which is 0.13% of 200 GB, and a restart still replays all of it first. On a node of 25 TB with every shard busy, folds are so small
-  that `planFold` expects little or no gain. Its cost constants are estimates, the crossover was not measured, and a shard that has run files keeps using them.
-- **Erasing a deleted database from the logs.** Its shard files and run files go at once, but its deltas stay in log segments until those are overwritten.
-  Bytes that an update replaced now also stay in the shard file until the write-back, even with `secure_delete`.
-- Files and flushes shared by small shards, merging per block in memory, and a copy operation in deltas.
-- A bound on the indexes in memory. By calculation they take 48 MB per TB for each level, and 150 MB per TB for run files of a tenth of the data.
+[write-buffer.md](write-buffer.md) has the measurements with real SQLite, the larger buffer, and the pages that have replaced the chunks. [copy-operation.md](copy-operation.md) has the copies,
+and [erasure.md](erasure.md) the deleted databases. The cost constants of `planFold` are still estimates.
