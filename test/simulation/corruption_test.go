@@ -115,7 +115,7 @@ func TestRegressionNewcomerLearnsOfCorruptChunk(t *testing.T) {
 		time.Sleep(time.Second)
 		s.corruptChunks('A')
 		unblock := s.blockMessages(selectTypes("C", &wire.ListLocks{}))
-		s.replaceMember('C', 'D')
+		s.replaceCWithD()
 		time.Sleep(time.Second)
 		unblock()
 		// A and B cannot repair their logs, so the cluster stays degraded, and only D can supply the chunk.

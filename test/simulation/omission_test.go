@@ -79,7 +79,7 @@ func TestRuleNewMemberOmitsNoRecord(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.allowOnlyCatchUps()
 		s.commitAndCrash("ABC")
-		s.replaceMember('C', 'D')
+		s.replaceCWithD()
 		s.waitForVote('D')
 		s.requireEqual("records on D", s.countStoredRecords('D'), s.countStoredRecords('A'))
 	})

@@ -27,7 +27,7 @@ func TestRegressionNewMemberReadsReplacedMember(t *testing.T) {
 				owner.requireCommit(1, "on BC")
 				owner.client.killProcess()
 				unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
-				s.replaceMember('C', 'D')
+				s.replaceCWithD()
 				s.restartOnDisk('B', snapshot)
 				time.Sleep(time.Second)
 				unblock()
@@ -46,7 +46,7 @@ func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 		owner.requireCommit(1, "on BC")
 		owner.client.killProcess()
 		unblock := s.blockMessages(selectTypes("", &wire.ListLocks{}))
-		s.replaceMember('C', 'D')
+		s.replaceCWithD()
 		s.sendDrain(s.getMember('C').id, true)
 		s.drainMember('D')
 		s.restartOnDisk('B', nil)
@@ -57,9 +57,10 @@ func TestRegressionReturningMemberCountsOwnDisk(t *testing.T) {
 	})
 }
 
-// replaceMember swaps two nodes of a three-member group. The drain must come when
+// replaceCWithD swaps two nodes of a three-member group. The drain must come when
 // the new member is in the map but not yet up, or else the group would grow first.
-func (s *scenario) replaceMember(drained, newMember rune) {
+func (s *scenario) replaceCWithD() {
+	const drained, newMember = 'C', 'D'
 	removeFilter := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 		if heartbeat, isHeartbeat := message.Request.(*wire.Heartbeat); isHeartbeat &&
 			message.Client == s.getMember(newMember).name && heartbeat.Report.IsInitialized {
