@@ -167,6 +167,7 @@ At `095bd8e`, 30,000 seeds from 1,300,000 and their 6,000 purge seeds took about
 |---|---|---|---|
 | Purge seeds 1,001,301,057, 1,001,303,135 and 1,001,314,008 | The status was healthy while a deletion had two copies. The audit skipped every name that had only tombstones, but the third member's tombstone was that of an earlier database | It skips a name only if every voter has the latest tombstone, or has none and a purged floor that covers it | `TestRegressionDeletionOnTwoMembersIsDegraded` |
 | Seed 1,325,544 | A registered node stopped on a full disk. A start no longer waits for the shard log, so the disk could fill up before that log's files existed | The node keeps running, and repeats the recovery until there is space | `TestRegressionFullDiskDuringShardRecoveryStopsNoVoter` |
+| Seed 162, before `a59676a` | A drain never ended. No new replica had copied the emptied shard of a clone's name from the draining node | The seed passes with only the product changes of `a59676a` | `TestRegressionShardsOfFormerOriginAreDropped` |
 | Seed 393 at `3debd7f` | A commit failed after the recovery. The workload had not settled the unknown outcome of a bulk load's intent | `398d4bb` had already corrected the workload | |
 | Seed 24,502, before `a59676a` | A new replica judged a shard obsolete by its applied version, and the holders kept it for its written version; see [versions.md](versions.md) | `a59676a` | `TestNodesAgreeWhetherPartlyWrittenShardIsObsolete`, in `node/repair` |
 
