@@ -36,9 +36,9 @@ No group qualified for the stream, and the logs stayed at home. A process withou
 A goroutine dump found the last cause, after profiles had not: 119 anti-entropy passes shared the copy slots with six catch-ups.
 
 The target of 15 s is missed on one core. Not built: letting a member with a [proven disk](watermark.md) vote before it copies the logs. It would remove most of the
-remaining work, but changes a safety rule and does not cover a power loss.
+remaining work, but changes a safety rule and does not cover a power loss. [A later change](full-restart.md) omits the copies without that proof.
 
-The simulation's restart scenario has a third of the backlog of its stall. With the same backlog, and half the cost for each read, it missed 15 s in 2 of 60 runs. With the smaller one the old code passes too, so separate
+The simulation's restart scenario had a third of the backlog of its stall until that change. With the same backlog, and half the cost for each read, it missed 15 s in 2 of 60 runs. With the smaller one the old code passed too, so separate
 scenarios cover the release, the seal and the number of copies. The priority over anti-entropy has only the benchmark.
 
 ## Hedges
