@@ -214,7 +214,8 @@ func (w *transferWorkload) runStatements(o *operation, configPath, database stri
 	var commitErr error
 	err = w.superviseProcess(o, command.Process, func() {
 		_, commitErr = client.Execute(statements...)
-		if rand.IntN(4) > 0 {
+		// Only a close frees the chunks of an earlier owner, and the audit of the space relies on that of its open.
+		if o.Kind == kindOpen || rand.IntN(4) > 0 {
 			_ = client.Close() // A close that fails loses no commit.
 		}
 	})
