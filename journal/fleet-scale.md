@@ -1,6 +1,6 @@
 # Bottlenecks at fleet scale
 
-The current results are in `docs/scale.md`, where runs A to C are called light load, and D to F paired. Comparisons here are one run against one run, on noisy hosts. Runs A to C are the first
+The results are in `docs/scale.md` of release 0.1.0, where runs A to C are called light load, and D to F paired. Comparisons here are one run against one run, on noisy hosts. Runs A to C are the first
 stand-in: 120 two-core storage machines at 28,700 commits/s.
 
 ## A cold process fetched the map once per database (fixed)
