@@ -86,10 +86,10 @@ Targets still apply to all machines. The second figure can also be the worse one
 | Miss | Cause | Evidence |
 |---|---|---|
 | Slow disk, slow network | One application VM had 36% and 39% steal time | Without such machines the ratios are 1.17x and 0.88x. In the processes whose group had the node, the longest service time was 93 ms, so no commit waited for its 200 ms |
-| Rolling restart | The 15 large databases each prefetched their whole gigabyte | The peak was at second 144, and the first restart at 152. Nodes sent 18 GB, of which repair took 0.2. The median service time rose from 7 to between 25 and 43 ms in exactly those 15 processes |
+| Rolling restart | The 15 large databases each prefetched their whole gigabyte | The peak was at second 144, and the first restart at 152. Nodes sent 18 GB, of which repair took 0.2. The median service time rose from 7 to between 25 and 43 ms in each of those 15 processes |
 | Import | It sent 180 MB/s from a machine that also committed | The median service time there rose from 5 to between 14 and 29 ms |
-| Storage rack | Mostly one VM with 56% steal time, from 20 s before the fault | Without such machines the ratio is 1.53x |
-| The period of 5 s | The network between the VMs | It is 5.2 s, and the nodes are less busy in those seconds. A bare SYN and its reset took 32 and 52 ms, 5.3 s apart, from a machine whose cores were then idle. Three other machines saw no such delay in those 16 s |
+| Storage rack | One VM with 56% steal time, from 20 s before the fault, and [repair](#the-third-run) | Without such machines the ratio is 1.53x |
+| The period of 5 s | Probably the network between the VMs | It is 5.2 s, and the nodes are less busy in those seconds. A bare SYN and its reset took 32 and 52 ms, 5.3 s apart, from a machine whose cores were then idle. Three other machines saw no such delay in those 16 s |
 
 Wrong guesses:
 
@@ -115,8 +115,26 @@ An import is a separate process, and knows of commits only through the rate in t
 A whole import then took 86 s, with a ratio of 1.02x. In that run two restarts had 1.14x, and the first 45 s after the loss of one node 1.91x. That loss came while a restarted node was still catching up, and some checkpoints failed and were repeated.
 A scan or a `VACUUM` in an application is not paced, because a caller waits for it.
 
+## The third run
+
+The quarter at `03be79f` ran only a closed loop, a rolling restart and a rack loss, in 176 s. No operation failed, and all 10,000 databases were verified.
+`operations.plan` in its present form has not run, so the paced import is measured only on 10 nodes.
+
+| Measure | Result | Without the machines with steal time | Target |
+|---|---|---|---|
+| Closed loop, 8 s after the start | 957,728 commits/s, or 31,924 per node | | |
+| Rolling restart: three nodes, 15 s apart | 1.33x (1.16x) | 1.16x | 1.5x |
+| Storage rack lost; three copies after 69 s | **19.8x**, from 78 to 1,542 ms (1.29x) | **5.99x** | 2x |
+
+The closed loop ran on new databases, so it is a high baseline for one that follows minutes of load.
+
+Wrong guess: that steal time explained the miss after a rack loss. Repair contributes. For 15 s after the loss the median latency stayed near 10 ms. It rose to 15 ms in the second of the promotions,
+stayed between 15 and 25 ms while most shards were copied, and fell as those copies ended, 20 s later. Repair pulled 10.3 GB in all. It had become [about 1.8 times as fast](returning-nodes.md) on four cores after the run on 10 nodes.
+The paced prefetch is due at about the same time, and I did not separate the two.
+
 ## Not resolved
 
+- Repair's throttle charges the time of storing a page to the processor, but permits two fetches in flight on any machine. Here the network is the costly part. A share that also covers the fetch time is neither built nor measured.
 - Goodput dips in the first 2 s after all processes start.
 - An application machine with a third of its CPU time stolen has a service time of 20 ms, and so cannot keep 50 commits/s per database.
 
