@@ -102,7 +102,7 @@ type Patch struct {
 	Function string
 	// Statement is Go source, such as "return true".
 	Statement string
-	// Declarations is Go source that is appended to the file.
+	// Declarations is Go source that is appended to the file. Without a Function, it is the whole of a new file.
 	Declarations string
 }
 
@@ -137,9 +137,7 @@ func WriteOverlay(t testing.TB, patches ...Patch) string {
 		if !isPatched {
 			inputPath = originalPath
 		}
-		source, err := os.ReadFile(inputPath)
-		require.NoError(t, err)
-		source, err = patch.insertStatement(source)
+		source, err := patch.applyToFile(inputPath)
 		require.NoError(t, err)
 		replacements[originalPath] = filepath.Join(directory, fmt.Sprintf("patch-%d.go", index))
 		require.NoError(t, os.WriteFile(replacements[originalPath], source, 0o644))
@@ -149,6 +147,17 @@ func WriteOverlay(t testing.TB, patches ...Patch) string {
 	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
 	return overlayPath
+}
+
+func (p Patch) applyToFile(path string) ([]byte, error) {
+	if p.Function == "" {
+		return []byte(p.Declarations), nil
+	}
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return p.insertStatement(source)
 }
 
 func (p Patch) insertStatement(source []byte) ([]byte, error) {

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -93,12 +95,37 @@ func listMutations() []mutation {
 	}
 }
 
+// mutationVariable names the one mutation that is active in the result of buildMutatedWorker.
+const mutationVariable = "PICKET_TEST_MUTATION"
+
+// buildMutatedWorker builds one program with all mutations, because a build for each would take most of this package's time.
+func buildMutatedWorker(t *testing.T, mutations []mutation) workerProgram {
+	var patches []harness.Patch
+	for _, removed := range mutations {
+		patch, directory := removed.patch, filepath.Dir(removed.patch.Path)
+		patch.Statement = fmt.Sprintf("if activeMutation == %q {\n%s\n}", removed.name, patch.Statement)
+		patches = append(patches, patch, harness.Patch{
+			Path:         filepath.Join(directory, "active_mutation.go"),
+			Declarations: fmt.Sprintf(`package %s; import "os"; var activeMutation = os.Getenv(%q)`, filepath.Base(directory), mutationVariable),
+		})
+	}
+	return buildWorker(t, false, patches...)
+}
+
+// TestMutations checks that each safety rule has a test that fails without it.
 func TestMutations(t *testing.T) {
 	t.Parallel()
-	for _, removed := range slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listWatermarkMutations(), listOmissionMutations()) {
+	mutations := slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listWatermarkMutations(), listOmissionMutations())
+	worker := buildMutatedWorker(t, mutations)
+	for index, removed := range mutations {
+		if slices.ContainsFunc(mutations[:index], func(earlier mutation) bool { return earlier.name == removed.name }) {
+			t.Fatalf("two mutations have the name %q, and would be active together", removed.name)
+		}
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := buildWorker(t, false, removed.patch).runTests(t.Context(), "^"+removed.test+"$")
+			mutated := worker
+			mutated.environment = []string{mutationVariable + "=" + removed.name}
+			output, err := mutated.runTests(t.Context(), "^"+removed.test+"$")
 			if err == nil || !bytes.Contains(output, []byte(removed.expected)) {
 				t.Errorf("%s without the %s: %v, expected a failure with %q\n%s", removed.test, removed.name, err, removed.expected, output)
 			}

@@ -53,11 +53,12 @@ const (
 type workerProgram struct {
 	path string
 	// raceFlag is the flag of go test with which it was built.
-	raceFlag string
+	raceFlag    string
+	environment []string
 }
 
 func buildWorker(t *testing.T, detectsRaces bool, mutations ...harness.Patch) workerProgram {
-	worker := workerProgram{cmp.Or(*outputPathFlag, filepath.Join(t.TempDir(), "simulation.test")), fmt.Sprintf("-race=%t", detectsRaces)}
+	worker := workerProgram{path: cmp.Or(*outputPathFlag, filepath.Join(t.TempDir(), "simulation.test")), raceFlag: fmt.Sprintf("-race=%t", detectsRaces)}
 	overlayPath := harness.WriteOverlay(t, append(seeded.ListPatches(), mutations...)...)
 	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlayPath, "-o", worker.path, worker.raceFlag)
 	if output, err := command.CombinedOutput(); err != nil {
@@ -71,7 +72,7 @@ func (w workerProgram) runTests(ctx context.Context, pattern string, arguments .
 	defer cancel()
 	command := exec.CommandContext(ctx, w.path, append([]string{"-test.run=" + pattern, "-worker"}, arguments...)...)
 	// Each os.Getenv is a point of preemption, and a spill makes one call fewer if TMPDIR is unset.
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "TMPDIR="+os.TempDir())
+	command.Env = append(slices.Concat(os.Environ(), w.environment), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "TMPDIR="+os.TempDir())
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	return command.CombinedOutput()
 }
