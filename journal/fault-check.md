@@ -570,3 +570,72 @@ No limit or timing was loosened up to `7120f40`, and the default number of seeds
 | The quorum audit skips a moved record below a checkpoint that a home majority has reported | Necessary, because members forget such logs |
 | Some seeds have six databases and two clients, other fault types, or run files | More kinds of run, and fewer seeds of each |
 | Three message filters look only at a frame's first record | As strict while those tests have one database |
+
+## The check of settlements, handovers and snapshots
+
+By a model that had written none of the product. It then wrote the fixes and the changes to tests below, which nobody else has reviewed.
+
+| Promise since `2281947` | Recorded histories | Otherwise |
+|---|---|---|
+| A connection works after an outage, and a settled outcome is final | Random faults and two scripts | Random statements on three connections |
+| A handover needs a request and loses no commit | Random faults | `test/sqlite` |
+| A reader, a snapshot and a clone have one current, committed state | Random faults. Some copies now outlive the whole run | The simulation |
+| A deleted database stays deleted, and its rows leave the files | Opens of deleted copies | A search of the nodes' files after the power losses |
+| Hints restore a shard; `healthy` means three copies | A script each, which wipes two nodes | The simulation |
+| The watermark lets only an intact disk vote beside two stopped nodes | Two scripts, and power losses with and without `/dev/shm` | The simulation |
+| Copies in deltas, run files and the background replay change no content | Every read's digest. Run files needed `-rows`: the earlier runs wrote none | Crash tests of the store |
+
+### What reading found
+
+I read the settlement and the handover against SQLite's pager and WAL code. Each fault has a test that fails without its fix. I found no way to two owners.
+
+| Fault | Cause |
+|---|---|
+| A commit returned `SQLITE_FULL`, which promises that nothing was committed, and was then stored. An application would repeat it | An unknown outcome used to wrap `ErrFailed`, which outranked a full disk in the choice of the result code |
+| A connection that left WAL mode read stale rows | SQLite then trusts the change counter, which commits in WAL mode need not raise. SQLite 3.40 does the same on a local file. The VFS now reports another counter once |
+| A connection with `locking_mode=EXCLUSIVE` failed forever, while `picket_check_connection` said `ok` | It got its exclusive lock during an interrupted transaction, and never took another lock |
+| The same after `SQLITE_BUSY` at the open of its WAL, on 3.40. The random statements found this one | No lock precedes or follows that open, which now starts a transaction |
+| `PRAGMA journal_mode` failed once after another connection's unknown outcome | Its checkpoint counted as a part of an interrupted transaction |
+
+After the fixes, 240 random sequences with 200,047 steps passed. My first model took the outcome of each injected fault for certain, which a slow machine disproved in both directions.
+
+By reading only: an unqualified `PRAGMA locking_mode=EXCLUSIVE` reaches only the main database's file. An attached database in a rollback mode is then never handed over, and one in WAL mode without the wait for its transaction.
+
+### The timeout of `TestPausedWriterIsFenced`
+
+The test holds all writes, and waits for the record at one node. I put that node last in the client's order. Without a hedge before the first acknowledgement, the record arrived after 9.5 s in four cases, and never in the fifth.
+With the hedge after 5 s, which `2e5a694` had already restored, it arrived after 5.1 s in all five. Two earlier attempts reproduced nothing: one left the node among the first three, and the other kept the probes of avoided nodes.
+
+One gap remained. Without a budget for hedges, a first acknowledgement after 8 s put the hedge beyond the commit's timeout. A hedge now leaves half of the remaining time.
+
+### Runs
+
+`docs/guarantees.md` has the final runs, and explains their three violations of P5's limit. I left that rule as it is. On separate machines the nodes wrote at least 2.4 GB of run files and 813 parts of hints, and twice served commits during a replay.
+With two of five nodes down, 11,028 commits followed a power loss of a third that kept `/dev/shm`, and none followed one that lost it. All 155 deleted names were then created again, and were empty.
+
+| Earlier run | Commit | Commits | Result |
+|---|---|---|---|
+| The two random tests | `ad805c0` | 52,618; 115,675 | Passed |
+| The scripts | Before `479f98d` | 5,710 | Passed |
+| The same with `-rows 16384 -databases 2` | | | **Failed**: the script had blocked every writer |
+| The same with 3 databases | | 11,766 | **Failed** only for its traffic: a shared process needs 4 databases |
+| Two rehearsals for separate machines, on loopback | Up to `479f98d` | 111,008 | **Failed** only for their traffic: they had 2 large databases |
+| The scripts with 6 databases | `479f98d` | 13,132 | Passed |
+| `TestTransfersUnderFaults -databases 6` | `479f98d` | | **Failed**: a node kept 425 KB of chunks for two minutes |
+| `TestStreamsUnderFaults`, `TestTransfersUnderFaults` | `03be79f` | 154,997 | Passed |
+
+The chunks were very probably the test's fault. Its exports used to take the lease, and their close trimmed each log. The open that replaced them was killed without a close in a quarter of the cases.
+With no close at all, 2 of 3 runs failed in the same way. The open now always closes, and both runs since have passed.
+
+### Changes to existing tests since `2281947`
+
+| Change | Verdict |
+|---|---|
+| A successful read with `mode=ro` extended P5's limit at long time scales | Restored: it says nothing about an owner |
+| The test of the traffic per node compared whole runs | Restored. In 20 runs only the probes of one stage exceeded the limit, 4 times. The nodes' probes are summed over the run, and 15 of 15 runs pass |
+| A fork, or a group of three, passed the check of a batch's copies with one | It needs two. A fork beside a late replica still has no third, which is documented and reported as `degraded` |
+| `TestDjango` was skipped without gunicorn | Restored |
+| Tests expect `ErrUnknownOutcome` instead of `ErrFailed`, or also remove a hint or a watermark | As strict |
+| An export no longer decides a failed commit in the transfer model | Necessary without a lease. The audit adds an open |
+| Tests of the run filter, the dial budget, the prefetch credit and the old fleet commands are gone | So is their code. `TestLedgersOfATakeover` covers the fleet's verification |
+| Four new tests were shortened or given more time: one seed instead of two, one read instead of three, 32 nodes instead of 48, 12 s of set-up instead of 7 | Left. No assertion changed |
