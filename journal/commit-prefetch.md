@@ -76,3 +76,8 @@ I did not take that risk for 3% of the transaction. The last four rows were chan
 
 Four Python processes, one for each build, took turns of 25 commits. In six windows the prefetches alone left the 300-page commit 1.01 to 1.29 times as slow as in 0.1.0.
 A lone small commit was 1.1 to 1.5 times as slow, and at `2281947` 1.2 to 1.6 times. A hand-off needs a second core, and 0.1.0 needed none.
+
+## Result
+
+On a quiet machine the regression [remains](../docs/performance.md#other-shapes), and three runs do not show the gains above: one build varies by 0.7 ms between runs.
+The slice's client CPU time did not fall either. The gains are established only by alternation, within one process or in turns.

@@ -61,7 +61,7 @@ for up to 200 µs. That costs a second core in a closed loop, and nothing at a f
 | The same, taking the lease, ms | 3.9 (3.8-4.1) | 4.2 (4.2-4.9) |
 
 The last five rows are from Python. A queue of 512 KiB made the 300-page commit 41% slower than 0.1.0, although it needed only three hand-offs. Parts of 64 KiB are
-10% slower, so the queue grows only while other requests are active.
+10% slower, so the queue grew only while other requests were active. [That changed later](commit-prefetch.md#the-queue).
 
 ## The Go driver
 
