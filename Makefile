@@ -29,7 +29,8 @@ test-unit:
 	$(GO_TEST) -tags nolinkname ./internal/platform/blocking
 
 test-simulation:
-	$(GO_TEST) -parallel $(CLUSTER_TEST_PARALLELISM) ./test/simulation/...
+	test/simulation/run.sh $(TEST_FLAGS)
+	$(GO_TEST) $$(go list ./test/simulation/... | grep /simulation/)
 
 CLUSTER_TEST = $(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM)
 

@@ -12,7 +12,6 @@ import (
 
 // At any time three random nodes are briefly late, so no group stays better than another.
 func TestStreamRarelyMovesUnderJitter(t *testing.T) {
-	t.Parallel()
 	runScenarioWith(t, func(changed *settings) {
 		useManyGroups(changed)
 		changed.NodeCount, changed.Layout.GroupCount = 20, 128
@@ -37,7 +36,6 @@ func TestStreamRarelyMovesUnderJitter(t *testing.T) {
 }
 
 func TestCatchUpOverlapsTheRoundTripsOfEmptyLogs(t *testing.T) {
-	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, owner := range s.openDatabases(128) {
 			s.requireSuccess("close", owner.closeSession())

@@ -116,7 +116,6 @@ func (s *scenario) startBusyProcess(sessions *[]*session) (wait func() error) {
 
 // Nodes and databases both grow fourfold, so a cost of nodes times databases would too, per node.
 func TestTrafficPerNodeIsIndependentOfTheClusterSize(t *testing.T) {
-	t.Parallel()
 	// The slack covers rare requests, whose number is random.
 	const maxGrowth, requestSlack, sizeSlack = 2.5, 1, 300
 	small, large := measureTraffic(t, *scalingNodeCountFlag/4), measureTraffic(t, *scalingNodeCountFlag)

@@ -19,7 +19,7 @@ const (
 
 // RunBubble calls run in a synctest bubble, with a random source derived from
 // seed. In a build with ListPatches, seed also determines the schedule.
-// run must not call synctest.Wait.
+// run must not call synctest.Wait, and t must not be parallel.
 func RunBubble(t *testing.T, seed uint64, run func(t *testing.T, random *rand.Rand)) {
 	// Go 1.26 gives a bubble's timers one race detector context, and crashes if two threads run
 	// timers at once. The detector judges by happens-before order, which needs no second thread.
