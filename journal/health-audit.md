@@ -76,3 +76,20 @@ With the audit, seeds 10,001 to 25,000 passed before logs were movable, and chec
 - With movable logs, seed 31968 found a false `healthy`. A record had two copies outside its home group, and was trimmed there before the second read, which counted the trim as three copies.
   But on three nodes the checkpoint behind that trim was on two home members. A home group of three now answers for such trims within the same audit.
 - Three older tests waited for `healthy` in states that lacked a copy: one blocked the repair for good, and two ran without the catch-up. They had passed because the status was wrong.
+
+## `drained` while no replica is current
+
+Seed 1471208 reported `drained` while no holder had version 25 of a shard. One current replica was wiped, and the other was down and demoted. The leaving node had version 19,
+and hints on two other nodes led from there to 25. The drained node had none of these, and nothing was lost.
+
+The status withheld `drained` only for a damaged database or an unverified group. But the audit reports no damage if the copies and hints of any node can restore a shard, or if the replicas have only lost blocks that they still try to fetch.
+The remaining protection was the draining node's own count of stored groups, which is 0 if the status command cannot reach the node. A scenario confirmed the risk:
+a stopped former holder with the last intact copy was `drained`, so an operator could have discarded that disk. The wait of `picket node drain` was safe, because it requires three copies of every shard.
+
+| Option | Outcome |
+|---|---|
+| Count hints in the simulation's check | Not built. It would excuse this seed and leave the risk |
+| Report such a shard as damaged | Not built. The status would claim a loss while repair restores the data |
+| The audit reports that no holder has a current, intact copy, and no node is `drained` until one has | Chosen. The check is unchanged |
+
+`TestRegressionNoNodeIsDrainedBeforeHintReplay` and `TestRegressionFormerHolderKeepsLastIntactCopy` fail without the change.

@@ -85,9 +85,36 @@ func TestRegressionFormerHolderKeepsLastIntactCopy(t *testing.T) {
 		unblockDrop()
 		time.Sleep(observationTime)
 		s.requireEqual("state of C", s.requireStatus().GetNode(former.id).State, status.NodeDraining)
+		former.killProcess()
+		s.requireEqual("state of the stopped C", s.requireStatus().GetNode(former.id).State, status.NodeDraining)
+		former.startProcess()
 		unblockRepair()
 		s.waitForHealth(status.Healthy)
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// A misses a checkpoint, and B and C return empty. Only a standby's hints lead to the checkpoint's version.
+func TestRegressionNoNodeIsDrainedBeforeHintReplay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadHint{}, &wire.ReadChanges{}))
+		emptyNode := s.getMember('E')
+		s.drainMember('E')
+		checkDrained := func() error { return checkEqual(s.requireStatus().GetNode(emptyNode.id).State, status.NodeDrained) }
+		s.requireSuccess("drain E", s.waitUntil(checkDrained))
+		s.leaveReplicaBehind()
+		for _, letter := range "BC" {
+			s.restartOnDisk(letter, nil)
+			s.requireSuccess("the empty replica votes", s.waitUntil(func() error { return checkEqual(s.isVoter(letter), true) }))
+		}
+		s.observeStatus(func(current *status.Cluster) {
+			s.requireEqual("damaged databases", current.DamagedDatabaseCount, 0)
+			s.requireEqual("state of E", current.GetNode(emptyNode.id).State, status.NodeDraining)
+		})
+		unblockRepair()
+		s.requireSuccess("replay the hints", s.waitUntil(checkDrained))
+		s.waitForHealth(status.Healthy)
 	})
 }
 

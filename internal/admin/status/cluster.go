@@ -69,6 +69,8 @@ type Cluster struct {
 	// Map is the map that the status describes.
 	Map   *placement.Map `json:"-"`
 	hosts placement.HostTable
+	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
+	lacksIntactReplica bool
 }
 
 // GroupSummary counts the groups by Health, and those with a particular problem.

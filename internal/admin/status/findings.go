@@ -21,6 +21,7 @@ func (c *Cluster) addAudit(audit *wire.AuditReport) {
 func (c *Cluster) addFinding(finding wire.Finding) {
 	c.UnderReplicatedShardCount += int(finding.ShardCount)
 	c.UnderReplicatedLogCount += int(finding.LogCount)
+	c.lacksIntactReplica = c.lacksIntactReplica || finding.LacksIntactReplica
 	if finding.IsUnverified {
 		c.Groups.Unverified++
 	}
@@ -49,5 +50,5 @@ func (c *Cluster) HasAllShardCopies() bool {
 
 // mayNeedFormerHolders reports whether the last copy of some data may be on a node that the map no longer names for it.
 func (c *Cluster) mayNeedFormerHolders() bool {
-	return c.DamagedDatabaseCount > 0 || c.Groups.Unverified > 0
+	return c.DamagedDatabaseCount > 0 || c.Groups.Unverified > 0 || c.lacksIntactReplica
 }

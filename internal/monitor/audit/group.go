@@ -30,6 +30,7 @@ type groupAudit struct {
 func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, moved map[wire.NameHash]logCopies) bool {
 	group := clusterMap.Groups[a.finding.Group]
 	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
+	a.finding.LacksIntactReplica = false
 	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
@@ -75,6 +76,8 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 		}
 		if isLost && getVersions()[required.shardKey] < max(required.version, 1) {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
+		} else if len(laggingNodes) == len(holders) {
+			a.finding.LacksIntactReplica = true
 		}
 	}
 	return count

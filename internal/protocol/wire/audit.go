@@ -60,6 +60,8 @@ type Finding struct {
 	IsUnverified bool
 	// HasLostData says that the group has contributed to AuditReport.DamagedDatabaseCount.
 	HasLostData bool
+	// LacksIntactReplica says that no holder has a current, intact copy of a shard that repair may still restore.
+	LacksIntactReplica bool
 	// ShardCount and LogCount count the shards and logs with fewer than three current, intact copies.
 	ShardCount, LogCount uint32
 }
@@ -69,6 +71,7 @@ func (f *Finding) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &f.Group)
 	codec.CodeBool(c, &f.IsUnverified)
 	codec.CodeBool(c, &f.HasLostData)
+	codec.CodeBool(c, &f.LacksIntactReplica)
 	codec.CodeInteger(c, &f.ShardCount)
 	codec.CodeInteger(c, &f.LogCount)
 }
