@@ -43,7 +43,7 @@ I rejected "most replicas lack the shard" as the proof, because the disks that l
 
 ## No fault
 
-- **A dropped shard has no fence.** An old owner's batch has only LSNs below the checkpoint or the floor that made the shard obsolete. Every later read needs a higher version, and the next batch has base 0.
+- **A dropped shard keeps its fence for at most one lease.** An old owner's batch has only LSNs below the checkpoint or the floor that made the shard obsolete. Every later read needs a higher version, and the next batch has base 0.
   `TestRuleBatchOfPurgedDatabaseIsNeverRead` sends such batches with valid deadlines before and after a new creation.
 - **Members flush before they answer a purge.** `TestRulePurgeNeedsDurableTombstones` shows why: without that, a crashed member resumes from two that have purged, with the deleted database.
   My first version passed without the flush, because a killed process keeps the write that it has begun.

@@ -181,6 +181,21 @@ The error of seed 393 said that a node had not caught up, which suggested a stal
 `TestPinnedChunksYieldToFullDisk` failed in at least 15 of 100 runs, and the test was wrong. It stopped writing at the first failed commit, when one member could still have space, and so rightly kept the pin.
 It now writes until every member refuses. It passed 200 runs, and fails if a full member renews the pin.
 
+## A dropped fence and a delayed heartbeat
+
+These two of 140,000 seeds failed at `6b9bf66`. Neither lost data or returned wrong data.
+
+| Found by | Cause | Fix | Test |
+|---|---|---|---|
+| Seed 1,683,407 | A clone's name got another origin. Within 2 s a node dropped a shard of the former origin with its epoch 16. It then accepted a delayed part of epoch 10, whose lease was released but whose deadline was valid. The part had version 16, below the checkpoint at 22, so no read could use it | The process keeps the epoch of an obsolete shard in memory until one lease after the fence | `TestDroppedShardRejectsLowerEpochForFenceDuration`, in `node/shardstore` |
+| Seed 1,483,972 | Node 1 had caught up after a disk rollback. A heartbeat of its previous process arrived 8 s late, and the monitor recorded the old disk again. Node 2 had an old disk by then, so neither had two sources, and the cluster waited for an operator | The monitor records an old disk only if the sender has the map version of the previous record | `TestDelayedHeartbeatKeepsOldDiskRecord`, in `monitor` |
+
+An earlier owner last renewed before the fence, so one lease covers its deadlines. A first version kept the epoch for two, and failed `TestRuleBatchOfPurgedDatabaseIsNeverRead`, which needs a shard without a fence.
+Delaying the drop was not built, because it would also delay erasures and drains. A deadline is valid for one process only, so the epoch is not stored.
+A node that has restarted since the fence, or has the epoch only from a transfer, keeps nothing after the drop, like a node that missed the fence.
+
+A delayed heartbeat still registers its process until the running one reports again. It can also still record an old disk if the map has no record after its map version.
+
 ## Not covered
 
 - SQLite, TLS and etcd. The monitors share an in-memory store with compare-and-swap, delays, lost replies and two leaders at a time.

@@ -143,7 +143,8 @@ func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 					return nil
 				}
 				r.options.Hints.DropHints(r.options.GetMap().Layout.GetShardGroup(key.Name, key.Shard), r.obsolete.getObsoleteVersion)
-				return r.store.DropObsoleteShard(candidates[key])
+				// The last renewal of an earlier owner precedes the fence, so its deadline is at most one lease after it.
+				return r.store.DropObsoleteShard(candidates[key], r.options.GetMap().LeaseDuration)
 			})
 		}
 		if err := checks.Wait(); err != nil && ctx.Err() == nil {

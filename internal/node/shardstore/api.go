@@ -42,7 +42,8 @@ type RepairInterface interface {
 	StartTransfer(Key) Receiver
 	DropShard(key Key, maxVersion uint64) error
 	// DropObsoleteShard deletes a replica with its epoch, unless it has a higher epoch or has begun a higher version than obsolete.
-	DropObsoleteShard(obsolete wire.ShardState) error
+	// The process still refuses lower epochs until fenceDuration after it has adopted the epoch.
+	DropObsoleteShard(obsolete wire.ShardState, fenceDuration time.Duration) error
 
 	InspectFile(Key) (wasTruncated bool, err error)
 	VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, blockCount int, err error)

@@ -87,6 +87,8 @@ type shard struct {
 	wasTruncated atomic.Bool
 	// damage is sorted and has at most one span per window. Store.mutex guards it.
 	damage []span
+	// fenceTime is when adoptEpoch last raised the epoch. writeLock guards it.
+	fenceTime time.Time
 }
 
 // stream is the sequence of parts that a replica is receiving. It does not survive a restart.

@@ -84,6 +84,7 @@ type Store struct {
 	replayedErasures []wal.Location
 	pins             pinTable
 	references       *fileReferences
+	droppedFences    droppedFences
 
 	diskCapacity int64
 	memoryBudget atomic.Int64

@@ -160,11 +160,12 @@ func (s *Store) DropShard(key Key, maxVersion uint64) error {
 }
 
 // DropObsoleteShard implements Interface.
-func (s *Store) DropObsoleteShard(obsolete wire.ShardState) error {
+func (s *Store) DropObsoleteShard(obsolete wire.ShardState, fenceDuration time.Duration) error {
 	return s.modifyShard(GetKey(&obsolete), func(shard *shard) error {
 		if shard.header.Epoch > obsolete.Epoch || shard.header.MaxWrittenLSN > obsolete.MaxWrittenLSN {
 			return nil
 		}
+		s.droppedFences.addFence(shard.key, droppedFence{shard.header.Epoch, shard.fenceTime.Add(fenceDuration)})
 		return s.dropShardLocked(shard)
 	})
 }

@@ -29,7 +29,10 @@ func (s *Store) adoptEpoch(shard *shard, epoch uint64) error {
 	if epoch == next.Epoch {
 		return nil
 	}
-	next.Epoch = epoch
+	if droppedEpoch := s.droppedFences.getEpoch(shard.key); epoch < droppedEpoch {
+		return fmt.Errorf("%w: %v was dropped with epoch %d, above %d", wire.StatusStaleEpoch, shard.key, droppedEpoch, epoch)
+	}
+	next.Epoch, shard.fenceTime = epoch, time.Now()
 	return s.commitChange(shard, next, nil)
 }
 

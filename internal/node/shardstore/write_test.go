@@ -31,6 +31,21 @@ func TestFenceRejectsLowerEpochAfterCrash(t *testing.T) {
 	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
+func TestDroppedShardRejectsLowerEpochForFenceDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := createReplica(t, 48)
+		require.NoError(t, r.Fence(testKey.Name, testKey.Shard, 16))
+		state, _ := r.GetState(testKey)
+		require.NoError(t, r.DropObsoleteShard(state, time.Minute))
+		part := &wire.ShardPart{Target: 1, IsLast: true}
+		require.ErrorIs(t, r.WritePart(testKey.Name, testKey.Shard, 10, part), wire.StatusStaleEpoch)
+		state, _ = r.GetState(testKey)
+		require.Zero(t, state.AppliedLSN)
+		time.Sleep(time.Minute)
+		require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 10, part))
+	})
+}
+
 func TestPartsApplyOnlyInOrder(t *testing.T) {
 	r, history := createReplica(t, 48)
 	history.Commit(48, 12, 13, 14)
