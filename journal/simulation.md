@@ -202,3 +202,11 @@ A delayed heartbeat still registers its process until the running one reports ag
 - A pause holds a process's messages and call timeouts, but its other timers still run.
 - `AbandonDisks`, `RestoreMap`, read errors, and two bad disks at once.
 - Overload: databases are at most 200 KiB, with limits scaled to match.
+
+## The time of the suite
+
+With 81 mutations and 224 tests, the package took over 10 minutes under the race detector. I first blamed the mutations, each of which built its own program.
+One build with all of them, selected by an environment variable, runs them in 10 s. As a control, each of their tests passes in that build without an active mutation.
+
+The package then still took 614 s, and crashed. Under the race detector a process runs its simulations on one thread, and the likely cause of the crash is that three parallel tests restored the thread count under each other.
+Each test now has a process of its own, and the package takes about 140 s on 32 cores.

@@ -22,7 +22,8 @@ func (v *Volume) SettleCommit() (isStored bool, err error) {
 		return v.committer.installSettledRecord(record)
 	})
 	if err != nil {
-		return false, fmt.Errorf("settle the outcome of the last commit to database %q: %w", v.name, err)
+		// This error can replace that of the commit, if SQLite's rollback is delayed.
+		return false, fmt.Errorf("the outcome of the last commit to database %q is unknown, and settling it has failed: %w", v.name, err)
 	}
 	v.committer.hasUnknownOutcome = false
 	v.manager.logger.Warn("the outcome of a failed commit is settled", "database", v.name, "is_stored", isStored)
