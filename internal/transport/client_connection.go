@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -139,7 +140,7 @@ func (c *clientConnection) failCall(completion Completion, err error) {
 
 func (c *clientConnection) handleFrame(received frame) error {
 	defer func() { c.reply = wire.Reply{} }()
-	if err := received.decodePayload(&c.reply, false); err != nil {
+	if err := received.decodePayload(&c.reply, c.version, false); err != nil {
 		return c.explainMalformed("client", err)
 	}
 	c.callsMutex.Lock()
@@ -153,6 +154,8 @@ func (c *clientConnection) handleFrame(received frame) error {
 	}
 	return nil
 }
+
+func (c *clientConnection) createOutgoingPayload() codec.Value { return new(wire.Request) }
 
 func (c *clientConnection) handleReadError(error) {}
 

@@ -63,17 +63,22 @@ func (e *oversizedFrameError) Error() string {
 
 func (e *oversizedFrameError) Unwrap() error { return wire.StatusInvalid }
 
-// encodeFrame returns a buffer from pool that holds one frame.
+// encodeFrame returns a buffer from pool that holds one frame of wire.MaxProtocolVersion.
 func encodeFrame(pool *bufferPool, requestID uint64, payload codec.Value) (*[]byte, error) {
 	buffer := pool.getBuffer()
-	*buffer = codec.AppendValue((*buffer)[:frameHeaderSize], payload)
-	payloadSize := len(*buffer) - frameHeaderSize
-	if payloadSize > wire.MaxMessageSize {
+	*buffer = appendFrame((*buffer)[:0], requestID, payload, wire.MaxProtocolVersion)
+	if payloadSize := len(*buffer) - frameHeaderSize; payloadSize > wire.MaxMessageSize {
 		return nil, &oversizedFrameError{requestID, payloadSize}
 	}
-	binary.LittleEndian.PutUint32(*buffer, uint32(payloadSize))
-	binary.LittleEndian.PutUint64((*buffer)[requestIDOffset:], requestID)
 	return buffer, nil
+}
+
+func appendFrame(buffer []byte, requestID uint64, payload codec.Value, version wire.ProtocolVersion) []byte {
+	start := len(buffer)
+	buffer = codec.AppendVersion(append(buffer, make([]byte, frameHeaderSize)...), payload, codec.Version(version))
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-frameHeaderSize))
+	binary.LittleEndian.PutUint64(buffer[start+requestIDOffset:], requestID)
+	return buffer
 }
 
 type frame struct {
@@ -84,11 +89,8 @@ type frame struct {
 }
 
 // decodePayload decodes into value, which the caller may retain unless allowsAlias is set.
-func (f frame) decodePayload(value codec.Value, allowsAlias bool) error {
-	if f.aliasesScratch && !allowsAlias {
-		return codec.DecodeCopy(f.payload, value)
-	}
-	return codec.DecodeValue(f.payload, value)
+func (f frame) decodePayload(value codec.Value, version wire.ProtocolVersion, allowsAlias bool) error {
+	return codec.DecodeVersion(f.payload, value, codec.Version(version), f.aliasesScratch && !allowsAlias)
 }
 
 // errAwaitsMemory means that payloadAccount.reservePayload has refused the next payload for now.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ func (c *serverConnection) handleFrame(received frame) error {
 	// A message starts with its type.
 	isTransient := len(received.payload) > 0 && wire.IsTransient(wire.Type(received.payload[0]))
 	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
-	if err := received.decodePayload(&call.request, isTransient); err != nil {
+	if err := received.decodePayload(&call.request, c.version, isTransient); err != nil {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, c.explainMalformed("server", err)))
 		return nil
 	}
@@ -74,6 +75,8 @@ func (c *serverConnection) queueReply(requestID uint64, reply *wire.Reply) {
 	}
 	c.queueFrame(buffer)
 }
+
+func (c *serverConnection) createOutgoingPayload() codec.Value { return new(wire.Reply) }
 
 func (c *serverConnection) handleReadError(err error) {
 	if oversized, isOversized := errors.AsType[*oversizedFrameError](err); isOversized {

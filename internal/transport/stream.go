@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 type streamOwner interface {
 	// handleFrame is called with readMutex held. An error closes the stream.
 	handleFrame(frame) error
+	// createOutgoingPayload returns an empty value of the type that this side sends.
+	createOutgoingPayload() codec.Value
 	// handleReadError is called with readMutex held, before err closes the stream.
 	handleReadError(err error)
 	// isSaturated reports whether reading must pause. It must not take a lock.
@@ -87,6 +91,11 @@ func (s *stream) attachLink(connection link, assigned *poller) error {
 		return err
 	}
 	s.link, s.poller, s.events = connection, assigned, inputEvents
+	for _, buffer := range s.queue {
+		s.queuedSize.Add(-int64(len(*buffer)))
+		s.convertFramesLocked(buffer)
+		s.queuedSize.Add(int64(len(*buffer)))
+	}
 	assigned.addStream(descriptor, s)
 	// The handshake may have read beyond its last message.
 	assigned.scheduleStream(s)
@@ -101,6 +110,7 @@ func (s *stream) queueFrame(buffer *[]byte) {
 		s.buffers.putBuffer(buffer)
 		return
 	}
+	s.convertFramesLocked(buffer)
 	s.queuedSize.Add(int64(len(*buffer)))
 	if len(s.queue) > 0 {
 		if last := s.queue[len(s.queue)-1]; len(*last)+len(*buffer) <= cap(*last) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,4 +26,27 @@ func markIncompatible(err error) error {
 // explainMalformed describes the failure of receiver to decode a message on the link.
 func (l *link) explainMalformed(receiver string, err error) error {
 	return fmt.Errorf("the %s cannot decode a message as %v (%w): %s", receiver, l.version, err, upgradeAdvice)
+}
+
+// convertFramesLocked encodes the frames in buffer again if the peer has an older version.
+// A sender cannot do that, because it may queue a frame before the handshake has selected the version.
+func (s *stream) convertFramesLocked(buffer *[]byte) {
+	if s.poller == nil || s.version == wire.MaxProtocolVersion {
+		return
+	}
+	source, reader := bytes.NewReader(*buffer), frameReader{}
+	converted := make([]byte, 0, len(*buffer))
+	for source.Len() > 0 {
+		payload := s.owner.createOutgoingPayload()
+		next, err := reader.readFrame(source, nil)
+		if err == nil {
+			err = next.decodePayload(payload, wire.MaxProtocolVersion, true)
+		}
+		if err != nil {
+			go s.closeStream(fmt.Errorf("convert a message to %v: %w", s.version, err))
+			break
+		}
+		converted = appendFrame(converted, next.requestID, payload, s.version)
+	}
+	*buffer = append((*buffer)[:0], converted...)
 }

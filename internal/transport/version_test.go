@@ -61,3 +61,24 @@ func TestServerSelectsNewestCommonVersion(t *testing.T) {
 	require.Equal(t, expected, session.ConnectionState().NegotiatedProtocol)
 	require.ErrorContains(t, f.dialTLS(endpoint, newer, older).session.Handshake(), "no application protocol")
 }
+
+// The first request is queued before the handshake, and the second after it.
+func TestClientEncodesTheVersionOfAnOlderServer(t *testing.T) {
+	f := newFixture(t)
+	listener, endpoint := f.openListener()
+	client := f.createClient()
+	request := &wire.GetMap{Since: 7}
+	result := startCall(client, endpoint, transport.ClassControl, request)
+	tlsConfig := f.createTLS(nodePeer)
+	tlsConfig.NextProtos = []string{wire.MinProtocolVersion.String()}
+	server := f.wrapSocket(listener.Accept())
+	server.session = tls.Server(server.socket, tlsConfig)
+	server.writeBytes(server.readBytes(1))
+	for range 2 {
+		requestID, payload := server.receiveFrame()
+		require.Equal(t, codec.AppendVersion(nil, &wire.Request{Body: request}, codec.Version(wire.MinProtocolVersion)), payload)
+		server.sendFrame(requestID, codec.AppendVersion(nil, &wire.Reply{}, codec.Version(wire.MinProtocolVersion)))
+		require.NoError(t, receiveValue(t, result))
+		result = startCall(client, endpoint, transport.ClassControl, request)
+	}
+}

@@ -26,6 +26,12 @@ type Value interface {
 	CodeFields(c *Codec)
 }
 
+// Version selects one of the layouts of a value that has gained fields; see Codec.HasVersion.
+type Version uint8
+
+// NewestVersion selects the layout with every field.
+const NewestVersion Version = 0
+
 // Codec is the state of one encoding or decoding pass.
 type Codec struct {
 	buffer     []byte
@@ -34,7 +40,9 @@ type Codec struct {
 	copiesBytes bool
 	// isInSection makes the fields after the end of buffer decode as zero.
 	isInSection bool
-	err         error
+	// version is that of the layout, or NewestVersion.
+	version Version
+	err     error
 }
 
 // codecPool saves an allocation per message: a Codec escapes through the Value interface.
@@ -47,23 +55,33 @@ func (c *Codec) returnToPool() {
 
 // AppendValue appends the encoding of value to buffer. It does not modify value.
 func AppendValue(buffer []byte, value Value) []byte {
+	return AppendVersion(buffer, value, NewestVersion)
+}
+
+// AppendVersion is AppendValue for the layout of version.
+func AppendVersion(buffer []byte, value Value, version Version) []byte {
 	c := codecPool.Get().(*Codec)
 	defer c.returnToPool()
-	c.buffer = buffer
+	c.buffer, c.version = buffer, version
 	value.CodeFields(c)
 	return c.buffer
 }
 
 // DecodeValue decodes all of data into value. Byte slices in value alias data.
-func DecodeValue(data []byte, value Value) error { return decodeValue(data, value, false) }
+func DecodeValue(data []byte, value Value) error {
+	return DecodeVersion(data, value, NewestVersion, false)
+}
 
 // DecodeCopy is DecodeValue for data that the caller reuses. Byte slices in value are copies.
-func DecodeCopy(data []byte, value Value) error { return decodeValue(data, value, true) }
+func DecodeCopy(data []byte, value Value) error {
+	return DecodeVersion(data, value, NewestVersion, true)
+}
 
-func decodeValue(data []byte, value Value, copiesBytes bool) error {
+// DecodeVersion is DecodeValue, or with copiesBytes DecodeCopy, for the layout of version.
+func DecodeVersion(data []byte, value Value, version Version, copiesBytes bool) error {
 	c := codecPool.Get().(*Codec)
 	defer c.returnToPool()
-	c.buffer, c.isDecoding, c.copiesBytes = data, true, copiesBytes
+	c.buffer, c.isDecoding, c.version, c.copiesBytes = data, true, version, copiesBytes
 	value.CodeFields(c)
 	if len(c.buffer) > 0 {
 		c.Reject("%d trailing bytes", len(c.buffer))
@@ -73,6 +91,11 @@ func decodeValue(data []byte, value Value, copiesBytes bool) error {
 
 // IsDecoding reports whether the pass writes to the fields.
 func (c *Codec) IsDecoding() bool { return c.isDecoding }
+
+// HasVersion reports whether the layout of the pass has the fields that version has added. Otherwise they decode as zero.
+func (c *Codec) HasVersion(version Version) bool {
+	return c.version == NewestVersion || c.version >= version
+}
 
 // AppendEncoded adds the result of an earlier AppendValue to an encoding pass.
 func (c *Codec) AppendEncoded(data []byte) { c.buffer = append(c.buffer, data...) }
