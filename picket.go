@@ -106,7 +106,7 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 		return request, "", fmt.Errorf("mode is %q, expected ro, rw or rwc", mode)
 	}
 	parameters.Set("vfs", "picket")
-	// SQLite shares a cache by name alone, so a new connection would join a failed one, or one to another cluster.
+	// The VFS shares no cache either way, but a shared open would hold a global mutex of SQLite.
 	parameters.Set("cache", "private")
 	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
 	// SQLite does not decode '+' as a space.

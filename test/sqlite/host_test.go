@@ -39,7 +39,8 @@ func runHostScript(t *testing.T, cluster *harness.Cluster, scenario, database st
 func TestHostProcess(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
-	scenarios := []string{"fork_after_load", "fork_repeatedly", "load_after_fork", "load_twice", "receive_signals", "use_threads", "write_blob", "copy_with_backup", "explain_failed_open", "reject_empty_name", "set_environment"}
+	scenarios := []string{"fork_after_load", "fork_repeatedly", "load_after_fork", "load_twice", "receive_signals", "use_threads", "write_blob", "copy_with_backup", "explain_failed_open", "reject_empty_name", "set_environment",
+		"request_shared_cache", "explain_failure_of_each_thread", "close_standard_streams"}
 	runForEach(t, scenarios, func(t *testing.T, scenario string) {
 		runHostScript(t, cluster, scenario, scenario)
 		expectStored(cluster, scenario+"?lock_timeout=0s", countItems, "100")

@@ -82,9 +82,10 @@ func TestReaderConnections(t *testing.T) {
 			reader.expectOutput("PRAGMA locking_mode=EXCLUSIVE", "normal")
 		})
 
-		t.Run("a shared cache would show a snapshot to other connections", func(t *testing.T) {
-			_, err := cluster.StartClient(harness.Extension, mode+"?snapshot=empty&cache=shared").Execute(countItems)
-			require.ErrorContains(t, err, "cache=shared")
+		t.Run("a snapshot shares no cache with the live database", func(*testing.T) {
+			client := cluster.StartClient(harness.Extension, mode+"?mode=ro&cache=shared")
+			client.MustExecute("ATTACH 'file:" + mode + "?snapshot=empty&cache=shared' AS earlier")
+			client.ExpectOutput("SELECT (SELECT count(*) FROM main.item), (SELECT count(*) FROM earlier.item)", "1|0")
 		})
 
 		t.Run("a pool outlives a deletion and a clone", func(t *testing.T) {

@@ -27,6 +27,7 @@ picket_request_queue *picket_current_queue = &picket_requests;
 
 bool picket_enable_handoff(void) {
     if (picket_requests.descriptor < 0) {
+        picket_reserve_standard_descriptors();
         picket_requests.descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
     }
     return picket_requests.descriptor >= 0;
@@ -89,6 +90,9 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
         picketServeRequest(&request);
     } else {
         hand_off_request(&request);
+    }
+    if (vfs != NULL && request.log_size > 0) {
+        picket_set_thread_error(request.log, request.log_size);
     }
     const char *end = request.log + request.log_size;
     for (const char *text = request.log; vfs != NULL && text < end; text += strlen(text) + 1) {

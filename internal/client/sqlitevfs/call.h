@@ -91,4 +91,8 @@ typedef struct {
 
 extern picket_request_queue picket_requests;
 
+// Makes the concatenation of parts this thread's most recent error. Each part ends in a NUL, which
+// size includes. With a size of 0, the error of the process applies again.
+void picket_set_thread_error(const char *parts, int size) __attribute__((visibility("hidden")));
+
 #endif

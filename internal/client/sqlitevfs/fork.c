@@ -22,6 +22,7 @@ static void reset_child(void) {
     fork_count++;
     pthread_mutex_init(&restart_mutex, NULL);
     picket_forget_open_files();
+    picket_set_thread_error(NULL, 0);
 }
 
 __attribute__((constructor)) static void register_fork_handler(void) {
@@ -38,6 +39,7 @@ bool picket_is_forked(picket_vfs *vfs) {
     bool is_inherited = picket_is_inherited(vfs);
     if (is_inherited && vfs != NULL) {
         picket_log(vfs, ABI_IOERR, picket_fork_message);
+        picket_set_thread_error(picket_fork_message, sizeof picket_fork_message);
     }
     return is_inherited;
 }

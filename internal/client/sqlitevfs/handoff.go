@@ -15,6 +15,9 @@ import (
 	"unsafe"
 )
 
+// fallbackPollInterval applies if the runtime's poller has refused the eventfd.
+const fallbackPollInterval = time.Millisecond
+
 var requestQueue = &C.picket_requests
 
 // workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
@@ -46,12 +49,20 @@ func ServeHandoffs() {
 		panic(err)
 	}
 	// The runtime's poller is edge-triggered, so it reports each write without a read.
-	_ = notifications.Read(func(uintptr) (isDone bool) {
-		if oldest := pool.takeRequests(); oldest != nil {
-			pool.startRequest(oldest)
-		}
+	err = notifications.Read(func(uintptr) (isDone bool) {
+		pool.startRequests()
 		return false
 	})
+	getLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
+	for range time.Tick(fallbackPollInterval) {
+		pool.startRequests()
+	}
+}
+
+func (p *workerPool) startRequests() {
+	if oldest := p.takeRequests(); oldest != nil {
+		p.startRequest(oldest)
+	}
 }
 
 // takeRequests empties the queue. It returns the oldest request or nil, and starts all others.

@@ -28,6 +28,7 @@ static int open_unless_uri(const char *path, int flags, int mode) {
         return next_open(path, flags, mode);
     }
     literal_uri_count++;
+    picket_set_thread_error(NULL, 0);
     picket_has_attempted_open = true;
     errno = EPROTONOSUPPORT;
     return -1;

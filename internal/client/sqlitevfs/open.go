@@ -38,7 +38,8 @@ func addSpellings(err error, name string) error {
 }
 
 func convertRequest(source *C.picket_open_request) OpenRequest {
-	request := OpenRequest{Name: C.GoString(source.name), Parameters: url.Values{}, Creates: source.flags&C.ABI_OPEN_CREATE != 0}
+	name, _, _ := strings.Cut(C.GoString(source.name), string(rune(C.NAME_SUFFIX_SEPARATOR)))
+	request := OpenRequest{Name: name, Parameters: url.Values{}, Creates: source.flags&C.ABI_OPEN_CREATE != 0}
 	request.IsReadOnly = source.flags&C.ABI_OPEN_READWRITE == 0
 	for index := C.int(0); ; index++ {
 		key := C.get_uri_key(source, index)

@@ -9,6 +9,9 @@
 // The role of a database in its connection. SQLite reveals it only after xOpen.
 typedef enum { ROLE_UNKNOWN, ROLE_MAIN, ROLE_ATTACHED } picket_role;
 
+// Starts the suffix that pathname.c adds to a name. No valid name contains it.
+enum { NAME_SUFFIX_SEPARATOR = '\t' };
+
 typedef struct {
     const abi_routines *sqlite;
     const char *name; // The argument of xOpen, which also holds the URI parameters.
@@ -16,6 +19,9 @@ typedef struct {
     picket_role role;
     const uintptr_t *main_handle; // Of the connection's main database for ROLE_ATTACHED, or NULL.
 } picket_open_request;
+
+int picket_resolve_name(abi_vfs *base, const char *name, int capacity, char *output)
+    __attribute__((visibility("hidden")));
 
 // Returns the number of opens that literal_uri.c has refused.
 uint64_t picket_get_literal_uri_count(void) __attribute__((visibility("hidden")));

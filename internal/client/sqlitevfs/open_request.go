@@ -94,8 +94,6 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 	for _, label := range request.Parameters[snapshotParameter] {
 		if err := wire.ValidateLabel(label); err != nil {
 			return options, err
-		} else if request.Parameters.Get("cache") == "shared" {
-			return options, errors.New("snapshot is declined with cache=shared: SQLite would share the cache with the live database, which has the same name")
 		}
 	}
 	if text := request.Parameters.Get(lockTimeoutParameter); text != "" {

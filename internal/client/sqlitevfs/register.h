@@ -24,7 +24,13 @@ void picket_refuse_literal_uris(const abi_routines *routines);
 // Set by each attempt to open a Picket database. Its reader clears it.
 extern _Atomic bool picket_has_attempted_open __attribute__((visibility("hidden")));
 
-// Returns the most recent error of any database in the process, or "". The caller frees it.
+// Reports whether this thread has called xFullPathname since its last xOpen or call of this.
+bool picket_take_pending_name(void) __attribute__((visibility("hidden")));
+
+// Opens /dev/null on each closed descriptor below 3, which no socket or file may get.
+void picket_reserve_standard_descriptors(void) __attribute__((visibility("hidden")));
+
+// Returns the most recent error of this thread, or else of the process, or "". The caller frees it.
 char *picket_copy_last_error(void);
 
 // Drains and releases every open database.

@@ -13,12 +13,6 @@ void picket_log(picket_vfs *vfs, int code, const char *message) {
     vfs->sqlite.log(code, "picket: %s", message);
 }
 
-char *picket_copy_last_error(void) {
-    char text[TEXT_CAPACITY];
-    int code = CALL_GO(NULL, OP_COPY_LAST_ERROR, .output = text, .size = sizeof text);
-    return strdup(code == ABI_OK ? text : picket_fork_message);
-}
-
 void picket_close_databases(void) { CALL_GO(NULL, OP_CLOSE_DATABASES); }
 
 int picket_sync_nothing(abi_file *file, int flags) { return ABI_OK; }
@@ -85,15 +79,6 @@ static int check_access(abi_vfs *base, const char *name, int flags, int *result)
     return flags == ABI_ACCESS_EXISTS
                ? ABI_OK
                : get_local(base)->xAccess(get_local(base), name, flags, result);
-}
-
-static int copy_name(abi_vfs *base, const char *name, int capacity, char *output) {
-    if (strlen(name) >= (size_t)capacity) {
-        picket_log((picket_vfs *)base, ABI_CANTOPEN, "invalid database name: it is too long");
-        return ABI_CANTOPEN;
-    }
-    strcpy(output, name);
-    return ABI_OK;
 }
 
 static void *open_library(abi_vfs *base, const char *path) {
@@ -175,7 +160,7 @@ int picket_register_vfs(const abi_routines *routines) {
         .xOpen = open_file,
         .xDelete = delete_file,
         .xAccess = check_access,
-        .xFullPathname = copy_name,
+        .xFullPathname = picket_resolve_name,
         .xDlOpen = open_library,
         .xDlError = get_library_error,
         .xDlSym = find_symbol,

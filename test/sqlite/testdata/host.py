@@ -194,6 +194,57 @@ def set_environment() -> None:
     open_database(100)
 
 
+def request_shared_cache() -> None:
+    open_database(100)
+    uri = URI + "&cache=shared"
+    live = connect(uri)
+    assert live.execute("SELECT count(*) FROM item").fetchone() == (100,)
+    expect_error(lambda: connect(uri + "&mode=ro").execute("DELETE FROM item"), sqlite3.SQLITE_READONLY)
+    expect_error(lambda: connect(uri + "&snapshot=missing"), sqlite3.SQLITE_CANTOPEN)
+    expect_error(lambda: connect(uri + "&config=/missing/client.json"), sqlite3.SQLITE_CANTOPEN)
+    expect_error(lambda: connect(f"file:{DATABASE}%091?vfs=picket&cache=shared"), sqlite3.SQLITE_CANTOPEN)
+    assert connect().execute("SELECT file FROM pragma_database_list").fetchone() == (DATABASE,)
+    live.close()
+
+    in_memory = connect(uri + "&mode=memory")
+    expect_error(lambda: connect(uri), sqlite3.SQLITE_CANTOPEN)
+    in_memory.close()
+
+
+def explain_failure_of_each_thread() -> None:
+    open_database(100)
+
+    def fail_to_open(name: str) -> None:
+        expect_error(lambda: connect(f"file:{name}?vfs=picket&mode=rw"), sqlite3.SQLITE_CANTOPEN)
+
+    def get_cause() -> str:
+        return str(load_extension().execute("SELECT picket_last_error()").fetchone()[0])
+
+    long_name = "first " * 40  # The cause has several parts in the log.
+    with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:
+        first.submit(fail_to_open, long_name).result()
+        first_cause = get_cause()  # A thread without an error gets that of the process.
+        assert long_name in first_cause, first_cause
+        second.submit(fail_to_open, "second").result()
+        assert first.submit(get_cause).result() == first_cause
+        assert '"second"' in second.submit(get_cause).result()
+
+
+def close_standard_streams() -> None:
+    def open_without(descriptors: list[int]) -> None:
+        signal.alarm(60)  # The default action ends a child that hangs.
+        for descriptor in descriptors:
+            os.close(descriptor)
+        open_database(20)
+        for descriptor in descriptors:
+            assert os.readlink(f"/proc/self/fd/{descriptor}") == "/dev/null"
+
+    for descriptors in [[0], [1], [2], [0, 1, 2]]:
+        run_in_child(lambda: open_without(descriptors))
+    load_extension()
+    run_in_child(lambda: open_without([0, 1, 2]))
+
+
 def undo_commit() -> None:
     """Shrinks the Picket database in a transaction whose later, local half fails.
 
