@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -29,6 +30,8 @@ type fixtureManifest struct {
 	ClusterFlags []string `json:"cluster_flags"`
 	// RowCounts maps each database to the argument of formatRows that gives its content.
 	RowCounts map[string]int `json:"row_counts"`
+	// SnapshotRowCounts is RowCounts for URIs that name a snapshot.
+	SnapshotRowCounts map[string]int `json:"snapshot_row_counts,omitempty"`
 }
 
 func runTar(t *testing.T, arguments ...string) {
@@ -57,6 +60,9 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				expectEqual(t, "content of "+name, client.MustExecute(selectRows), formatRows(rowCount))
 				client.MustExecute(insertRows(rowCount+1, rowCount+1))
 				client.MustClose()
+			}
+			for uri, rowCount := range manifest.SnapshotRowCounts {
+				expectEqual(t, "content of "+uri, executeOnce(cluster, uri, selectRows), formatRows(rowCount))
 			}
 			// A server that discards what it cannot decode could still serve the rows from other copies.
 			for _, server := range listServers(cluster) {
@@ -93,11 +99,13 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("-fixture is not set")
 	}
 	manifest := fixtureManifest{
-		ClusterFlags: []string{"--nodes", "3", "--monitors", "1", "--groups", "4", "--shards", "2", "--stripe-size", "64KiB", "--lease", "2s"},
+		ClusterFlags: []string{"--nodes", "5", "--monitors", "1", "--groups", "4", "--shards", "2", "--stripe-size", "64KiB", "--lease", "2s"},
 		RowCounts:    map[string]int{"folded": 3000, "unfolded": 210, "wal": 220, "log": 230, "chunks": 1500},
 	}
 	cluster := harness.StartCluster(t, manifest.ClusterFlags...)
-	for _, name := range append(slices.Sorted(maps.Keys(manifest.RowCounts)), "deleted") {
+	names := slices.Sorted(maps.Keys(manifest.RowCounts))
+	writeSnapshotAndClone(t, cluster, &manifest)
+	for _, name := range append(names, "deleted") {
 		client := cluster.StartClient(harness.Driver, name)
 		if name == "wal" {
 			client.ExpectOutput("PRAGMA journal_mode=WAL", "wal")
@@ -120,12 +128,18 @@ func TestWriteFixture(t *testing.T) {
 	manifest.RowCounts["loaded"] = 6000
 	runSQLite(t, sourcePath, createTable, insertRows(1, manifest.RowCounts["loaded"]))
 	cluster.KillImport(sourcePath, "loaded", harness.IsCheckpointOfContent)
-	for _, node := range cluster.ListNodes() {
-		for _, counter := range []string{"shard_unfolded_bytes", "shard_file_written_bytes", "chunk_log_written_bytes"} {
-			if node.FetchCounter(counter) == 0 {
-				t.Fatalf("%s has %s 0, so the fixture would omit a format", node.Name, counter)
-			}
+	writeMovedLog(t, cluster, &manifest)
+	stoppedNode := writeHints(t, cluster, &manifest)
+	runningNodes := slices.DeleteFunc(cluster.ListNodes(), func(node *harness.Server) bool { return node.Name == stoppedNode })
+	for _, counter := range []string{"shard_unfolded_bytes", "shard_file_written_bytes", "chunk_log_written_bytes", "hint_parts"} {
+		if !slices.ContainsFunc(runningNodes, func(node *harness.Server) bool { return node.FetchCounter(counter) > 0 }) {
+			t.Fatalf("every node has %s 0, so the fixture would omit a format", counter)
 		}
+	}
+	for _, extension := range []string{"run", "image"} {
+		paths, err := filepath.Glob(cluster.Directory + "/node-*/shards/files/*." + extension)
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, "files with the extension %s", extension)
 	}
 
 	authorityPath := cluster.LoadClientConfig().AuthorityFile
@@ -134,13 +148,85 @@ func TestWriteFixture(t *testing.T) {
 		"--directory", filepath.Dir(authorityPath), filepath.Base(authorityPath), "--directory", cluster.Directory, manifestName,
 	}
 	for _, server := range listServers(cluster) {
-		server.Kill()
+		if server.Name != stoppedNode {
+			server.Kill()
+		}
 		arguments = append(arguments, server.Name)
 	}
 	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
 	// Most of a log segment is preallocated zeros.
 	harness.MustRunCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
 	runTar(t, arguments...)
+}
+
+// writeSnapshotAndClone leaves frozen files, images and run files.
+func writeSnapshotAndClone(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) {
+	t.Helper()
+	const rowCount = 24000
+	setWriteBuffer := func(mebibytes float64) {
+		cluster.Stop()
+		for _, node := range cluster.ListNodes() {
+			node.ChangeNodeConfig(func(changed *config.Node) { changed.WriteBufferMiB = mebibytes })
+		}
+		cluster.Start()
+	}
+	setWriteBuffer(1)
+	defer setWriteBuffer(0)
+	executeOnce(cluster, "source", createTable, insertRows(1, rowCount))
+	// These deltas exceed the write buffer, and only the last ones restore the content of formatRows.
+	for _, digit := range "98765432109876543210" {
+		executeOnce(cluster, "source", fmt.Sprintf("UPDATE item SET text = '%c' || substr(text, 2)", digit))
+	}
+	cluster.MustRunPicket("snapshot", "create", "source", "first")
+	cluster.MustRunPicket("db", "clone", "source", "clone")
+	manifest.SnapshotRowCounts = map[string]int{"source?snapshot=first": rowCount}
+	for name, addedCount := range map[string]int{"source": 10, "clone": 20} {
+		executeOnce(cluster, name, insertRows(rowCount+1, rowCount+addedCount))
+		manifest.RowCounts[name] = rowCount + addedCount
+	}
+	cluster.MustRunPicket("snapshot", "create", "source", "second")
+	manifest.SnapshotRowCounts["source?snapshot=second"] = manifest.RowCounts["source"]
+}
+
+// writeMovedLog kills a process with several databases, whose logs have moved to one group.
+func writeMovedLog(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) {
+	t.Helper()
+	const databaseCount, rowCount = 4, 30
+	client := cluster.StartClient(harness.Driver, "moved0")
+	for index := range databaseCount {
+		name, schema := fmt.Sprintf("moved%d", index), "main"
+		if index > 0 {
+			schema = name
+			client.MustExecute(fmt.Sprintf("ATTACH 'file:%s?vfs=picket' AS %[1]s", name))
+		}
+		manifest.RowCounts[name] = rowCount
+		client.MustExecute(strings.Replace(createTable, "item", schema+".item", 1))
+	}
+	for id := 1; id <= rowCount; id++ {
+		for _, schema := range []string{"main", "moved1", "moved2", "moved3"} {
+			client.MustExecute(strings.Replace(insertRows(id, id), "INTO item", "INTO "+schema+".item", 1))
+		}
+	}
+	client.Kill()
+	hasMoved := false
+	for index := range databaseCount {
+		hasMoved = hasMoved || describeDatabase(t, cluster, fmt.Sprintf("moved%d", index)).Last.Next != placement.HomeGroup
+	}
+	expectEqual(t, "presence of a moved log", hasMoved, true)
+}
+
+// writeHints kills a replica, changes its shard, and returns the node's name.
+func writeHints(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) string {
+	t.Helper()
+	manifest.RowCounts["hinted"] = 13000
+	executeOnce(cluster, "hinted", createTable, insertRows(1, 12000))
+	relativePath, err := filepath.Rel(cluster.Directory, cluster.ListShardFiles("hinted")[0])
+	require.NoError(t, err)
+	name, _, _ := strings.Cut(relativePath, "/")
+	nodes := cluster.ListNodes()
+	nodes[slices.IndexFunc(nodes, func(node *harness.Server) bool { return node.Name == name })].Kill()
+	executeOnce(cluster, "hinted", insertRows(12001, manifest.RowCounts["hinted"]))
+	return name
 }
 
 // commitWithoutCheckpoint leaves commits that exist only in the commit log, and in chunks if they exceed 40 KiB.

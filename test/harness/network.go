@@ -74,6 +74,14 @@ func (s *Server) LoadNodeConfig() *config.Node {
 	return nodeConfig
 }
 
+// ChangeNodeConfig rewrites the configuration file of a node, which reads it at its next start.
+func (s *Server) ChangeNodeConfig(change func(*config.Node)) {
+	s.cluster.t.Helper()
+	nodeConfig := s.LoadNodeConfig()
+	change(nodeConfig)
+	require.NoError(s.cluster.t, config.Save(s.GetPath(".json"), nodeConfig))
+}
+
 func getEndpoint(node *config.Node) transport.Endpoint {
 	return transport.Endpoint{Address: node.Address, ServerName: transport.GetNodeName(node.ID)}
 }
