@@ -192,6 +192,15 @@ func (c *Conn) ResetSession(ctx context.Context) error {
 // It fails if a page cannot be read, where SQLite before 3.55 would return zeros for that page.
 func (c *Conn) Serialize(schema string) ([]byte, error) {
 	schema = cmp.Or(schema, "main")
+	// sqlite3_serialize takes the page size before it starts a transaction, so this statement keeps one open.
+	transaction, err := c.Query(formatPragma(schema, "page_count"), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = transaction.Close() }() // The end of a read has no effect on content.
+	if err := transaction.Next(make([]driver.Value, 1)); err != nil {
+		return nil, fmt.Errorf("serialize schema %q: %w", schema, err)
+	}
 	initialCount, err := c.queryPragma(schema, "picket_read_failure_count")
 	if err != nil {
 		return nil, err
@@ -208,9 +217,13 @@ func (c *Conn) Serialize(schema string) ([]byte, error) {
 	return nil, errors.Join(addResultCode(fmt.Errorf("serialize schema %q: %s", schema, cause), int(sqlite3.ErrIoErrRead)), err)
 }
 
+func formatPragma(schema, name string) string {
+	return fmt.Sprintf(`PRAGMA "%s".%s`, strings.ReplaceAll(schema, `"`, `""`), name)
+}
+
 // queryPragma returns the answer of schema's VFS to a PRAGMA, which is empty for a local database.
 func (c *Conn) queryPragma(schema, name string) (string, error) {
-	rows, err := c.Query(fmt.Sprintf(`PRAGMA "%s".%s`, strings.ReplaceAll(schema, `"`, `""`), name), nil)
+	rows, err := c.Query(formatPragma(schema, name), nil)
 	if err != nil {
 		return "", err
 	}

@@ -13,8 +13,6 @@ typedef int create_function_routine(sqlite3 *, const char *name, int argument_co
                                     void *user_data, sql_function *, void *step, void *final,
                                     void (*destroy)(void *));
 typedef void result_text_routine(void *context, const char *text, int size, void (*free)(void *));
-typedef int row_callback(void *user_data, int column_count, char **values, char **names);
-typedef int exec_routine(sqlite3 *, const char *sql, row_callback *, void *user_data, char **error);
 typedef int compileoption_used_routine(const char *option);
 
 static result_text_routine *_Atomic result_text;
@@ -69,10 +67,10 @@ static int refuse_empty_name(const abi_routines *sqlite, sqlite3 *connection, ch
         *message = sqlite->mprintf("picket: invalid database name: it is empty or in memory");
         return ABI_CANTOPEN;
     }
-    exec_routine *exec = (exec_routine *)slots[SLOT_exec];
-    if (exec(connection, "PRAGMA journal_mode", abort_unless_in_memory, NULL, NULL) != ABI_ABORT) {
+    if (sqlite->exec(connection, "PRAGMA journal_mode", abort_unless_in_memory, NULL, NULL) !=
+        ABI_ABORT) {
         // This clears the error of a shared in-memory database whose schema is locked.
-        return exec(connection, "", NULL, NULL, NULL);
+        return sqlite->exec(connection, "", NULL, NULL, NULL);
     }
     *message = sqlite->mprintf("picket: invalid database name: it is empty");
     return ABI_CANTOPEN;

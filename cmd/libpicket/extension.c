@@ -2,6 +2,7 @@
 #include <pthread.h>
 #include <stddef.h>
 
+#include "caller.h"
 #include "connection.h"
 #include "register.h"
 #include "runtime.h"
@@ -16,6 +17,8 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
         return ABI_ERROR;
     }
     abi_routines routines = {ABI_ROUTINES(LOAD_FIELD)};
+    routines.serialize = slots[SLOT_serialize];
+    routines.find_caller = picket_find_caller;
     const char *failure = picket_start_runtime();
     if (failure != NULL) {
         *message = routines.mprintf("picket: %s", failure);

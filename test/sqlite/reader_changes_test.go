@@ -66,6 +66,83 @@ func TestReaderNoticesReplacedSchema(t *testing.T) {
 	})
 }
 
+func importStatements(t *testing.T, cluster *harness.Cluster, name string, statements ...string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "source.db")
+	runCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), append([]string{"-bail", path}, statements...)...))
+	cluster.MustRunPicket("db", "import", path, name, "--overwrite")
+}
+
+// The files of each case have equal schemas, and equal cookies of SQLite and of FTS5.
+func TestReaderNoticesReplacedOptionsOfVirtualTables(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"UTF-8", "UTF-16le", "UTF-16be"}, func(t *testing.T, encoding string) {
+		// The table's name and the end of the option are in overflow pages.
+		table, padding := strings.Repeat("search", 40), strings.Repeat(" ", 600)
+		var reader *harness.Client
+		for index, weights := range []string{"9, 1", "1, 9"} {
+			importStatements(t, cluster, encoding, "PRAGMA page_size=512; PRAGMA encoding='"+encoding+"'",
+				"CREATE VIRTUAL TABLE "+table+" USING fts5(title, body); INSERT INTO "+table+" VALUES ('x', 'y'), ('y', 'x'), ('y', 'y'), ('y', 'y'), ('y', 'y')",
+				fmt.Sprintf("INSERT INTO %[1]s(%[1]s, rank) VALUES ('rank', 'bm25(%s%s)')", table, padding, weights))
+			if reader == nil {
+				reader = cluster.StartClient(harness.Extension, encoding+"?mode=ro")
+			}
+			reader.ExpectOutput("SELECT rowid FROM "+table+"('x') ORDER BY rank LIMIT 1", fmt.Sprint(index+1))
+		}
+	})
+	t.Run("R*Tree", func(t *testing.T) {
+		reader := cluster.StartClient(harness.Extension, "boxes?mode=ro")
+		for _, initialPageSize := range []string{"1024", "4096"} { // It sets the size of a node.
+			importStatements(t, cluster, "boxes", "PRAGMA page_size="+initialPageSize, "CREATE VIRTUAL TABLE box USING rtree(id, low, high)",
+				"INSERT INTO box VALUES ("+initialPageSize+", 0, 1)", "PRAGMA page_size=8192", "VACUUM")
+			reader.ExpectOutput("SELECT id FROM box WHERE low < 5", initialPageSize)
+		}
+	})
+}
+
+func expectFailedConnection(t *testing.T, client *harness.Client, expectedCause string) {
+	t.Helper()
+	for _, statement := range []string{countItems, countItems, "PRAGMA picket_check_connection"} {
+		_, err := client.Execute(statement)
+		require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), "%s returned error %v", statement, err)
+		require.ErrorContains(t, err, expectedCause)
+	}
+}
+
+func TestReaderFailsAfterAChangeOfEncoding(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	importStatements(t, cluster, "orders", createItems)
+	reader := cluster.StartClient(harness.Extension, "orders?mode=ro")
+	reader.ExpectOutput(countItems, "0")
+	importStatements(t, cluster, "orders", "PRAGMA encoding='UTF-16le'", createItems, insertItems("item", 1, 1))
+	expectFailedConnection(t, reader, "text encoding has changed")
+	reader.MustClose()
+	reader.ExpectOutput(countItems, "1")
+}
+
+func TestSnapshotConnectionEndsWithItsSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		owner := openConnection(t, cluster, mode+"?_journal_mode="+mode)
+		owner.executeStatements(createItems, insertItems("item", 1, 1))
+		cluster.MustRunPicket("snapshot", "create", mode, "nightly")
+		active, idle := cluster.StartClient(harness.Extension, mode+"?snapshot=nightly"), cluster.StartClient(harness.Extension, mode+"?snapshot=nightly")
+		idle.ExpectOutput(countItems, "1")
+		owner.executeStatements(insertItems("item", 1, 1))
+		active.ExpectOutput(countItems, "1")
+
+		cluster.MustRunPicket("snapshot", "delete", mode, "nightly")
+		expectFailedConnection(t, active, "snapshot has been deleted")
+		cluster.MustRunPicket("snapshot", "create", mode, "nightly")
+		expectFailedConnection(t, idle, "snapshot has been deleted")
+		idle.MustClose()
+		idle.ExpectOutput(countItems, "2")
+	})
+}
+
 func TestReaderConnections(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -48,3 +48,17 @@ func TestSerializeFailsDuringAnOutage(t *testing.T) {
 	require.ErrorContains(t, err, `database "orders"`)
 	require.Nil(t, content)
 }
+
+func TestDriverSerializesAfterAChangeOfPageSize(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner := openConnection(t, cluster, "orders")
+	owner.executeStatements(createItems, insertItems("item", 100, 1000))
+	reader := openConnection(t, cluster, "orders?mode=ro")
+	owner.executeStatements("PRAGMA page_size=16384", "VACUUM")
+	content, err := reader.serializeSchema("")
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "copy.db")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.Equal(t, "100|ok", checkImageFile(t, path))
+}

@@ -30,16 +30,24 @@ func parseInteger(serialType uint64, data []byte) int64 {
 	return value
 }
 
-// parseIntegerColumn returns a column of record, or 0 if that is no integer.
-func parseIntegerColumn(record []byte, columnIndex int) int64 {
+// parseColumn returns a column of record, or the serial type 0 if record lacks it.
+func parseColumn(record []byte, columnIndex int) (serialType uint64, value []byte) {
 	end, header := parseVarint(record)
-	var serialType uint64
 	for range columnIndex + 1 {
 		serialType, header = parseVarint(header)
 		end = min(end, uint64(len(record))+1) + getValueSize(serialType)
 	}
-	if !isInteger(serialType) || end > uint64(len(record)) {
+	if end > uint64(len(record)) {
+		return 0, nil
+	}
+	return serialType, record[end-getValueSize(serialType) : end]
+}
+
+// parseIntegerColumn returns a column of record, or 0 if that is no integer.
+func parseIntegerColumn(record []byte, columnIndex int) int64 {
+	serialType, value := parseColumn(record, columnIndex)
+	if !isInteger(serialType) {
 		return 0
 	}
-	return parseInteger(serialType, record[end-getValueSize(serialType):end])
+	return parseInteger(serialType, value)
 }

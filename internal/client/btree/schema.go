@@ -3,6 +3,7 @@ package btree
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -14,14 +15,24 @@ const (
 	fileMagic          = "SQLite format 3\x00"
 	pageSizeOffset     = 16
 	reservedSizeOffset = 20
+	encodingOffset     = 56
 	minUsableSize      = 480
+	typeColumnIndex    = 0
+	nameColumnIndex    = 1
+
+	utf16LittleEndian = 2
+	utf16BigEndian    = 3
 )
 
-// Schema identifies the content of sqlite_schema.
+// Schema identifies what a connection caches for as long as the schema cookie is unchanged.
 type Schema struct {
 	Cookie uint32
-	// Hash covers the table's pages, and so can differ for equal rows.
+	// Encoding is the header's text encoding, or 0 before the first table.
+	Encoding uint32
+	// Hash covers the pages of sqlite_schema and the options of virtual tables, and so can differ for equal rows.
 	Hash uint64
+	// HasUnknownOptions means that sqlite_schema was readable, but not the options of a virtual table.
+	HasUnknownOptions bool
 }
 
 // ReadSchema returns the zero Schema for a file without a valid header. It reads no further page once readAt has returned false.
@@ -30,32 +41,116 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 	if !readAt(header, 0) || !bytes.HasPrefix(header, []byte(fileMagic)) {
 		return Schema{}
 	}
+	schema := Schema{Cookie: binary.BigEndian.Uint32(header[SchemaCookieOffset:]), Encoding: binary.BigEndian.Uint32(header[encodingOffset:])}
 	pageSize := int(header[pageSizeOffset])<<8 | int(header[pageSizeOffset+1]&1)<<16 // The value 1 means 65,536.
-	usableSize := pageSize - int(header[reservedSizeOffset])
-	hasher, isVisited, isReadable := xxh3.New(), map[uint32]bool{}, usableSize >= minUsableSize
-	visitOnce := func(pageIndex uint32, visit func(page)) {
-		if isReadable && !isVisited[pageIndex] {
-			isVisited[pageIndex] = true
-			isReadable = treeReader{readAt, pageSize}.visitPage(pageIndex, func(current page) {
-				current.content = current.content[:usableSize]
-				_, _ = hasher.Write(current.content[current.headerOffset:]) // It never fails.
-				visit(current)
-			}) && isReadable
+	hasher := treeHasher{Hasher: xxh3.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
+	hasher.isReadable = hasher.usableSize >= minUsableSize
+	hasher.reader = treeReader{pageSize: pageSize, readAt: func(p []byte, offset int64) bool {
+		hasher.isReadable = hasher.isReadable && readAt(p, offset)
+		return hasher.isReadable
+	}}
+	var virtualTables []string
+	rootIndexes := map[string]uint32{}
+	hasher.addTree(0, func(record []byte) {
+		_, name := parseColumn(record, nameColumnIndex)
+		if pageNumber := parseIntegerColumn(record, rootPageColumnIndex); pageNumber > 0 {
+			rootIndexes[string(name)] = uint32(pageNumber - 1)
+		} else if _, kind := parseColumn(record, typeColumnIndex); string(kind) == encodeASCII("table", schema.Encoding) {
+			virtualTables = append(virtualTables, string(name))
+		}
+	})
+	if hasher.isReadable {
+		for _, name := range virtualTables {
+			// FTS5 compares only a counter of its own before it uses its cached options. R*Tree keeps the size of a node.
+			if rootIndex, exists := rootIndexes[name+encodeASCII("_config", schema.Encoding)]; exists {
+				hasher.addTree(rootIndex, func([]byte) {})
+			}
+			if rootIndex, exists := rootIndexes[name+encodeASCII("_node", schema.Encoding)]; exists {
+				hasher.addFirstRowSize(rootIndex)
+			}
+		}
+		schema.HasUnknownOptions = !hasher.isReadable
+	}
+	schema.Hash = hasher.Sum64()
+	return schema
+}
+
+func encodeASCII(text string, encoding uint32) string {
+	var encoded []byte
+	for _, character := range []byte(text) {
+		switch encoding {
+		case utf16LittleEndian:
+			encoded = append(encoded, character, 0)
+		case utf16BigEndian:
+			encoded = append(encoded, 0, character)
+		default:
+			encoded = append(encoded, character)
 		}
 	}
-	for pageIndexes := []uint32{0}; len(pageIndexes) > 0; pageIndexes = pageIndexes[1:] {
-		visitOnce(pageIndexes[0], func(current page) {
+	return string(encoded)
+}
+
+// treeHasher hashes each page at most once, so that it ends on any content. Its Write never fails.
+type treeHasher struct {
+	*xxh3.Hasher
+	reader     treeReader
+	usableSize int
+	isVisited  map[uint32]bool
+	isReadable bool
+}
+
+func (h *treeHasher) addPage(pageIndex uint32, visit func(page)) {
+	if h.isReadable && !h.isVisited[pageIndex] {
+		h.isVisited[pageIndex] = true
+		h.reader.visitPage(pageIndex, func(current page) {
+			current.content = current.content[:h.usableSize]
+			_, _ = h.Write(current.content[current.headerOffset:])
+			visit(current)
+		})
+	}
+}
+
+// addTree hashes the pages of a table or an index. visitRecord must not retain its argument, which may have trailing bytes.
+func (h *treeHasher) addTree(rootIndex uint32, visitRecord func([]byte)) {
+	for pageIndexes := []uint32{rootIndex}; len(pageIndexes) > 0; pageIndexes = pageIndexes[1:] {
+		h.addPage(pageIndexes[0], func(current page) {
 			if current.isInterior() {
 				pageIndexes = current.appendChildIndexes(pageIndexes)
-				return
 			}
-			for cellIndex := range current.countCells() {
-				nextIndex, pageCount := current.findOverflowChain(cellIndex)
-				for range pageCount {
-					visitOnce(nextIndex, func(overflow page) { nextIndex = binary.BigEndian.Uint32(overflow.content) - 1 })
+			if current.getType() != interiorTableType {
+				for cellIndex := range current.countCells() {
+					visitRecord(h.addPayload(current, cellIndex))
 				}
 			}
 		})
 	}
-	return Schema{binary.BigEndian.Uint32(header[SchemaCookieOffset:]), hasher.Sum64()}
+}
+
+// addPayload hashes the overflow pages of a cell, and returns its record.
+func (h *treeHasher) addPayload(current page, cellIndex int) []byte {
+	cell := current.getCell(cellIndex)
+	if current.isInterior() {
+		cell = cell[pageNumberSize:]
+	}
+	payloadSize, payload := parseVarint(cell)
+	if current.getType() == leafTableType {
+		_, payload = parseVarint(payload)
+	}
+	record, nextIndex, pageCount := current.splitPayload(payload, payloadSize)
+	record = slices.Clip(record)
+	for range pageCount {
+		h.addPage(nextIndex, func(overflow page) {
+			nextIndex, record = binary.BigEndian.Uint32(overflow.content)-1, append(record, overflow.content[pageNumberSize:]...)
+		})
+	}
+	return record
+}
+
+func (h *treeHasher) addFirstRowSize(rootIndex uint32) {
+	h.reader.visitPage(h.reader.findLeaf(rootIndex, 1), func(leaf page) {
+		if leaf.getType() == leafTableType && leaf.countCells() > 0 {
+			_, payloadSize, _ := leaf.parseRow(0)
+			_, _ = h.Write(binary.BigEndian.AppendUint64(nil, payloadSize))
+		}
+	})
 }

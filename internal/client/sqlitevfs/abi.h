@@ -70,6 +70,7 @@ enum {
     ABI_SHM_EXCLUSIVE = 8,
     ABI_SHM_NLOCK = 8,
 
+    ABI_TXN_NONE = 0,
     ABI_TXN_WRITE = 2,
     ABI_UTF8 = 1,
 };
@@ -95,6 +96,7 @@ enum {
     SLOT_filename_journal = 247,
     SLOT_database_file_object = 251,
     SLOT_txn_state = 252,
+    SLOT_serialize = 263,
     SLOT_db_name = 264,
 };
 
@@ -104,6 +106,7 @@ typedef struct abi_io_methods abi_io_methods;
 typedef struct abi_vfs abi_vfs;
 typedef long long abi_int64;
 typedef void (*abi_function)(void);
+typedef int (*abi_row_callback)(void *user_data, int column_count, char **values, char **names);
 
 struct abi_file {
     const abi_io_methods *pMethods;
@@ -162,6 +165,8 @@ struct abi_vfs {
 // calls.
 #define ABI_ROUTINES(X)                                                                            \
     X(char *, mprintf, (const char *, ...))                                                        \
+    X(int, libversion_number, (void))                                                              \
+    X(int, exec, (sqlite3 *, const char *, abi_row_callback, void *, char **))                     \
     X(void, free, (void *))                                                                        \
     X(int, file_control, (sqlite3 *, const char *, int, void *))                                   \
     X(abi_vfs *, vfs_find, (const char *))                                                         \
@@ -179,6 +184,9 @@ struct abi_vfs {
 #define ABI_DECLARE_FIELD(result, name, parameters) result(*name) parameters;
 typedef struct {
     ABI_ROUTINES(ABI_DECLARE_FIELD)
+    // Only the extension sets these, for serialize.c. The Go driver guards that call itself.
+    abi_function serialize;
+    const void *(*find_caller)(abi_function function);
 } abi_routines;
 
 #endif

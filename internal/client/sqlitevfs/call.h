@@ -44,6 +44,7 @@ typedef enum {
     OP_OPEN_WAL,
     OP_CLOSE_WAL,
     OP_READ_WAL,
+    OP_COUNT_FRAMES,
     OP_WRITE_WAL,
     OP_REFUSE_WAL_WRITE,
     OP_SET_BACKFILLING,

@@ -119,6 +119,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		if err := f.ensureReading(); err != nil {
 			return err
 		}
+		defer f.endUnlockedRead()
 		setOutput(r, f.getSize())
 		if f.wal != nil && f.wal.state.is_backfilling {
 			return f.checkFailure() // A checkpoint never waits for the cluster.
@@ -140,6 +141,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 	}),
 	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
 	C.OP_CHECK_LEASE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
+		f.hasLocked = true
 		f.database.awaitHandover()
 		return f.startTransaction()
 	}),
@@ -185,6 +187,11 @@ var handlers = [C.OPERATION_COUNT]handler{
 	}),
 	C.OP_READ_WAL: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
 		return f.finishRead(f.readWAL(r.getOutput(), r.getOffset()))
+	}),
+	C.OP_COUNT_FRAMES: handleFile(C.ABI_IOERR_READ, func(f *file, r *request) error {
+		err := f.applyQueue()
+		setOutput(r, int64(f.wal.countReadableFrames()))
+		return err
 	}),
 	C.OP_WRITE_WAL: handleFile(C.ABI_IOERR_WRITE, writeWAL),
 	C.OP_REFUSE_WAL_WRITE: handleFile(C.ABI_IOERR_WRITE, func(_ *file, r *request) error {

@@ -5,6 +5,7 @@
 #include <strings.h>
 
 #include "glue.h"
+#include "serialize.h"
 
 static const abi_io_methods methods;
 
@@ -80,6 +81,7 @@ static int close_database(abi_file *base) {
     pthread_mutex_unlock(&open_files_mutex);
     picket_unlock_database(base, ABI_LOCK_NONE);
     set_exclusive(file, false);
+    picket_end_serialization(file);
     picket_finish_scan_report(file);
     void *queue = file->state->queue;
     int code = CALL_FILE(file, OP_CLOSE);
@@ -89,6 +91,12 @@ static int close_database(abi_file *base) {
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
+    int code = file->serialization == NULL
+                   ? ABI_NOTFOUND
+                   : picket_read_serialized(file, false, data, size, offset);
+    if (code != ABI_NOTFOUND) {
+        return code;
+    }
     bool needs_go = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
     return !needs_go && picket_try_read_database(file, data, size, offset)
                ? ABI_OK
@@ -97,6 +105,7 @@ static int read_database(abi_file *base, void *data, int size, abi_int64 offset)
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
+    picket_drop_page_copy(file);
     if (file->wal != NULL) {
         picket_wal_handle_state *handle = file->wal->state;
         return handle->is_backfilling && handle->is_frame_folded
@@ -152,6 +161,9 @@ static int handle_pragma(picket_file *file, char **arguments) {
         } else {
             set_exclusive(file, !file->is_exclusive);
         }
+    }
+    if (strcasecmp(name, "page_count") == 0) {
+        return picket_prepare_serialization(file);
     }
     if (strcasecmp(name, "picket_check_connection") == 0) {
         int code = picket_check_connection(file);

@@ -49,7 +49,8 @@ typedef struct picket_file {
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     int queue_capacity;
     picket_write_filter written;
-    struct picket_scan_report *scan_report; // NULL unless Go may be serving one.
+    struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
+    struct picket_scan_report *scan_report;     // NULL unless Go may be serving one.
 } picket_file;
 
 // Returns a file's picket_file, also through a VFS that wraps this one.

@@ -2,6 +2,7 @@
 #include <stddef.h>
 
 #include "glue.h"
+#include "serialize.h"
 
 // picket_database_state.locks holds the level of the one connection above ABI_LOCK_SHARED, plus
 // READER for each connection at that level or above.
@@ -56,7 +57,8 @@ static int raise_level(picket_file *file, int level) {
 int picket_lock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     int code = picket_is_forked(file->vfs) ? ABI_IOERR : ABI_OK;
-    if (code == ABI_OK && level == ABI_LOCK_SHARED && !picket_has_lease(file)) {
+    if (code == ABI_OK && level == ABI_LOCK_SHARED &&
+        (file->state->is_reader || !picket_has_lease(file))) {
         code = CALL_FILE(file, OP_CHECK_LEASE);
     }
     return code == ABI_OK && level > file->state->level ? raise_level(file, level) : code;
@@ -66,6 +68,7 @@ int picket_unlock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     picket_file_state *state = file->state;
     file->is_undoable = false;
+    picket_drop_page_copy(file);
     int code = state->has_transaction || state->has_unsynced_pages || state->is_reader
                    ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
                    : ABI_OK;
@@ -133,6 +136,7 @@ static bool try_unlock_index(picket_wal *wal, int slot) {
 int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
     picket_file *file = (picket_file *)base;
     file->is_deferred = false; // The release of the write lock stores a deferred commit.
+    picket_drop_page_copy(file);
     if (file->wal != NULL && slot_count == 1 && slot != CHECKPOINT_SLOT &&
         !file->state->is_reader && picket_may_bypass_go(file) &&
         (flags & ABI_SHM_UNLOCK ? try_unlock_index(file->wal, slot)

@@ -3,6 +3,7 @@
 #include <string.h>
 
 #include "glue.h"
+#include "serialize.h"
 
 static int close_wal(abi_file *base) {
     picket_file *file = ((picket_wal *)base)->database;
@@ -14,6 +15,11 @@ static int close_wal(abi_file *base) {
 
 static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = ((picket_wal *)base)->database;
+    int code = file->serialization == NULL ? ABI_NOTFOUND
+                                           : picket_read_serialized(file, true, data, size, offset);
+    if (code != ABI_NOTFOUND) {
+        return code;
+    }
     return picket_try_read_frame(file, data, size, offset)
                ? ABI_OK
                : CALL_FILE(file, OP_READ_WAL, .output = data, .size = size, .offset = offset);
@@ -112,6 +118,7 @@ static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int
 // nor a rewrite makes the database fail.
 static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_wal *wal = (picket_wal *)base;
+    picket_drop_page_copy(wal->database);
     int code;
     if (offset == 0) {
         wal->uncommitted_end = 0;

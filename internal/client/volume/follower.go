@@ -3,10 +3,14 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
+
+var errSnapshotDeleted = fmt.Errorf("%w: the snapshot has been deleted", quorum.ErrFailed)
 
 // readerSession is the session of a volume without a lease. Its writeSession is nil.
 type readerSession struct {
@@ -36,12 +40,17 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	if err := v.checkOpen(); err != nil {
 		return false, err
 	}
+	head, _ := v.state.getHead()
+	_, _, isSnapshot := placement.SplitSnapshotName(v.name)
+	isFirstRead := head.LSN == 0
 	log, err := v.follower.BeginRead(ctx)
-	if err != nil {
+	if isSnapshot && !isFirstRead && errors.Is(err, quorum.ErrNotFound) {
+		return false, errSnapshotDeleted
+	} else if err != nil {
 		return false, err
 	}
 	familyName := cmp.Or(log.GetOrigin(), v.name)
-	if head, _ := v.state.getHead(); head.LSN == 0 {
+	if isFirstRead {
 		v.setFamily(familyName)
 	}
 	if familyName == v.familyName {
@@ -49,10 +58,25 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	} else {
 		err = fmt.Errorf("%w: a clone has replaced %q", quorum.ErrFailed, v.name)
 	}
+	if err == nil && isSnapshot {
+		if isFirstRead {
+			v.snapshotVersion = v.state.getFirstShardVersion()
+		} else if v.state.getFirstShardVersion() != v.snapshotVersion {
+			err = errSnapshotDeleted
+		}
+	}
 	if err != nil {
 		v.EndRead()
 	}
 	return hasChanged, err
+}
+
+// getFirstShardVersion tells the snapshots of one label apart: it is the LSN of the bulk load that has
+// created the snapshot, or 0 for an empty one. The position would not, because each open adds a record.
+func (s *committedState) getFirstShardVersion() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.memtable.checkpoint.GetShardVersion(0)
 }
 
 // EndRead ends the reads that BeginRead has allowed.

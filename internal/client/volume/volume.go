@@ -55,6 +55,8 @@ type Volume struct {
 	checkpointer *checkpointer
 	// follower is nil unless the volume is from OpenReader.
 	follower *quorum.Reader
+	// snapshotVersion identifies the snapshot that the first BeginRead has found.
+	snapshotVersion uint64
 }
 
 // newVolume builds the volume of a session, or closes the session.

@@ -1,0 +1,56 @@
+// Runs calls that only SQLite's C interface has. It answers each line of input with one line.
+// Usage: commands EXTENSION_PATH URI
+//
+//     serialize PATH    Writes the image of main to PATH, and answers with its size or with NULL.
+//     size              Answers with the xFileSize of main.
+//     Any other line    Is SQL, and is answered with its last value.
+#include <string.h>
+
+#include "connection.h"
+
+enum { LINE_CAPACITY = 4096 };
+
+static int keep_value(void *answer, int column_count, char **values, char **names) {
+    snprintf(answer, LINE_CAPACITY, "%s", values[0]);
+    return 0;
+}
+
+static void write_image(sqlite3 *connection, const char *path, char *answer) {
+    sqlite3_int64 size;
+    unsigned char *image = sqlite3_serialize(connection, "main", &size, 0);
+    if (image == NULL) {
+        strcpy(answer, "NULL");
+        return;
+    }
+    FILE *file = fopen(path, "w");
+    expect_equal(path, file != NULL && fwrite(image, size, 1, file) == 1 && fclose(file) == 0, 1);
+    sqlite3_free(image);
+    sprintf(answer, "%lld", size);
+}
+
+static void get_file_size(sqlite3 *connection, char *answer) {
+    sqlite3_file *file;
+    sqlite3_int64 size;
+    sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, &file);
+    expect_equal("xFileSize", file->pMethods->xFileSize(file, &size), SQLITE_OK);
+    sprintf(answer, "%lld", size);
+}
+
+int main(int argument_count, char **arguments) {
+    load_extension(arguments[1]);
+    sqlite3 *connection = open_database(arguments[2], NULL);
+    expect_equal(arguments[2], sqlite3_errcode(connection), SQLITE_OK);
+    for (char line[LINE_CAPACITY]; fgets(line, sizeof line, stdin) != NULL; fflush(stdout)) {
+        char answer[LINE_CAPACITY] = "";
+        line[strcspn(line, "\n")] = '\0';
+        if (strncmp(line, "serialize ", strlen("serialize ")) == 0) {
+            write_image(connection, line + strlen("serialize "), answer);
+        } else if (strcmp(line, "size") == 0) {
+            get_file_size(connection, answer);
+        } else {
+            expect_equal(line, sqlite3_exec(connection, line, keep_value, answer, NULL), SQLITE_OK);
+        }
+        puts(answer);
+    }
+    return 0;
+}
