@@ -23,7 +23,7 @@ func (r *Repairer) inspectShards(ctx context.Context) {
 	for _, state := range r.store.ListShards(r.store.ListGroups()) {
 		for ctx.Err() == nil {
 			verifiedCount, err := r.inspectShard(ctx, shardstore.GetKey(&state), remainingCount)
-			if remainingCount -= verifiedCount; err == nil {
+			if remainingCount -= verifiedCount; err == nil || r.isUnreadable(shardstore.GetKey(&state)) {
 				break
 			}
 			r.options.Logger.Warn("inspecting a shard failed", "database", state.Name, "shard", state.Shard, "error", err)

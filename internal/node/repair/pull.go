@@ -22,6 +22,9 @@ var errLostBlock = errors.New("the source has lost a block")
 
 // repairShard catches up with the first source that works, and then patches lost blocks.
 func (r *Repairer) repairShard(ctx context.Context, t *task) error {
+	if err := r.discardUnreadableReplica(ctx, t); err != nil {
+		return err
+	}
 	var failures error
 	isIncomplete := false
 	for _, source := range t.sources {

@@ -117,7 +117,7 @@ func (r *Repairer) isBehind(t *task) bool {
 
 func (r *Repairer) isDamaged(key shardstore.Key) bool {
 	_, isFound := r.store.FindDamage(key, 0)
-	return isFound
+	return isFound || r.isUnreadable(key)
 }
 
 // dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.

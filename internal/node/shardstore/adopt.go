@@ -29,7 +29,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 	index := slices.IndexFunc(peer.Names, func(name string) bool {
 		relative := s.findShard(Key{name, key.Shard})
 		_, isDamaged := s.FindDamage(Key{name, key.Shard}, 0)
-		return relative != nil && relative.hasBlocks() && !isDamaged
+		return relative != nil && relative.hasBlocks() && !isDamaged && relative.unreadableSince.Load() == nil
 	})
 	if index < 0 {
 		return nil
@@ -136,8 +136,10 @@ func (s *Store) readDifferences(shard *shard, request *wire.ReadChanges) (*wire.
 			for index, known := range request.KnownChecksums[next-first:][:w.getSize()] {
 				w.blocks[index].isSelected = known == 0 || known != w.blocks[index].checksum
 			}
-			s.loadContent(w, w.getBuffer())
-			blockCount += appendSelectedBlocks(page, w)
+			addedCount, err := s.appendSelectedBlocks(page, w)
+			if blockCount += addedCount; err != nil {
+				return shard.finishShortPage(page, first, w.end, err)
+			}
 		}
 		shard.finishPage(page, next)
 		return nil

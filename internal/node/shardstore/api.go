@@ -51,6 +51,8 @@ type RepairInterface interface {
 	FindDamage(key Key, firstBlock uint64) (block uint64, isFound bool)
 	PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) error
 	DiscardVersion(key Key, version uint64) error
+	GetUnreadableTime(Key) time.Time
+	DiscardUnreadableReplica(key Key, peerVersion uint64, since time.Time) error
 }
 
 // Receiver is the receiving side of one copy of a replica. Its methods are documented at Transfer.

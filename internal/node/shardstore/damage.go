@@ -45,13 +45,13 @@ func (s *Store) markDamage(shard *shard, index slot) {
 	shard.damage = slices.Insert(shard.damage, damageIndex, span{index, index + 1})
 }
 
-// ListDamagedShards returns the shards of group that await a patch.
+// ListDamagedShards returns the shards of group that await a patch or have an unreadable file.
 func (s *Store) ListDamagedShards(group placement.GroupIndex) []Key {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var keys []Key
 	for key, shard := range s.groups[group] {
-		if len(shard.damage) > 0 {
+		if len(shard.damage) > 0 || shard.unreadableSince.Load() != nil {
 			keys = append(keys, key)
 		}
 	}
@@ -162,7 +162,7 @@ func (s *Store) DiscardVersion(key Key, version uint64) error {
 }
 
 // VerifyBlocks checks about 1 MiB of a shard's blocks from firstBlock on, and
-// reports the lost ones for repair. It returns the block at which to continue, and
+// reports the lost and the unreadable ones for repair. It returns the block at which to continue, and
 // a blockCount of 0 at the end of the shard.
 func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, blockCount int, err error) {
 	shard, err := s.getReadableShard(key)
@@ -174,23 +174,28 @@ func (s *Store) VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, bloc
 		shard.evictRunIndexes()
 	}
 	blockCount, err = s.readWindow(shard, first, s.scrubWindow)
-	return shard.getBlockIndex(first + slot(blockCount)), blockCount, err
+	if err != nil {
+		return firstBlock, 0, err
+	}
+	return shard.getBlockIndex(first + slot(blockCount)), blockCount, nil
 }
 
 func (s *Store) verifyWindow(shard *shard, first slot) (lostCount int, err error) {
-	_, err = s.readWindow(shard, first, func(w *window, blocks span) {
+	_, err = s.readWindow(shard, first, func(w *window, blocks span) error {
 		w.loadTable(blocks, selectAll)
 		lostCount = s.loadContent(w, w.getBuffer())
+		_, err := w.findUnreadableBlock()
+		return err
 	})
 	return lostCount, err
 }
 
 // readWindow calls read for the blocks from first to the end of its window, if there are any.
-func (s *Store) readWindow(shard *shard, first slot, read func(*window, span)) (blockCount int, err error) {
+func (s *Store) readWindow(shard *shard, first slot, read func(*window, span) error) (blockCount int, err error) {
 	err = s.readSnapshot(shard, getWindowSpan(first, maxBlockCount), readOnce, func(w *window, blocks span) error {
 		if blocks.first < blocks.end {
 			blockCount = blocks.getSize()
-			read(w, blocks)
+			return read(w, blocks)
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 
 	"github.com/zeebo/xxh3"
@@ -102,10 +103,10 @@ type shardFile struct {
 func (s *Store) openFile(shard *shard, expected *header, flags disk.OpenFlags) (*shardFile, error) {
 	file, err := s.openExistingFile(s.getPath(expected.getOwnFileName(shard.key)), flags)
 	if err != nil {
-		return nil, err
+		return nil, s.reportOpenError(shard, err)
 	}
 	if expected.Image != nil {
-		file.frozen = &imageReader{store: s, image: expected.Image, flags: flags}
+		file.frozen = &imageReader{store: s, shard: shard, image: expected.Image, flags: flags}
 	}
 	err = file.verifyHeader(expected.FileGeneration)
 	for level, reference := range expected.RunFiles {
@@ -115,7 +116,7 @@ func (s *Store) openFile(shard *shard, expected *header, flags disk.OpenFlags) (
 	}
 	if err != nil {
 		file.closeFile()
-		return nil, err
+		return nil, s.reportOpenError(shard, err)
 	}
 	return file, nil
 }
@@ -133,7 +134,9 @@ func (s *Store) openExistingFile(path string, flags disk.OpenFlags) (*shardFile,
 // verifyHeader reads f.generation.
 func (f *shardFile) verifyHeader(minGeneration uint64) error {
 	data := make([]byte, fileHeaderSize)
-	f.readOrClear(data, 0)
+	if err := f.readPadded(data, 0); err != nil {
+		return err
+	}
 	f.generation = binary.LittleEndian.Uint64(data[8:])
 	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < minGeneration {
 		return fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
@@ -161,16 +164,19 @@ func (s *Store) removeFile(name string) error {
 	return nil
 }
 
-// readOrClear fills data from offset, with zeros where the file is short or
-// unreadable, which the checksums then reveal. f may be nil.
-func (f *shardFile) readOrClear(data []byte, offset int64) {
+// readPadded fills data from offset, with zeros where the file is short or not cached, which the
+// checksums then reveal. After an error the zeros say nothing about the file. f may be nil.
+func (f *shardFile) readPadded(data []byte, offset int64) (err error) {
 	size := 0
 	if f != nil && f.isCachedOnly {
 		size, _ = f.ReadCachedAt(data, offset)
 	} else if f != nil {
-		size, _ = f.ReadAt(data, offset)
+		size, err = f.ReadAt(data, offset)
 	}
-	clear(data[size:])
+	if clear(data[size:]); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // writePieces splits data into aligned writes of at most maxWriteSize. Linux caches

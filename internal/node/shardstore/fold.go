@@ -154,7 +154,9 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
 	}
 	defer file.closeFile()
-	noteTruncation(shard, file, state.getOwnExtent())
+	if err := s.noteTruncation(shard, file, state.getOwnExtent()); err != nil {
+		return err
+	}
 	openedGeneration := file.generation
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
@@ -262,6 +264,9 @@ func (s *Store) writeWindow(w *window, pace *pacer) error {
 		return err
 	}
 	s.loadContent(w, w.getBuffer())
+	if _, err := w.findUnreadableBlock(); err != nil {
+		return err
+	}
 	return w.storeContent(func(data []byte, offset int64) error {
 		if err := pace.admitWrite(w.file, len(data)); err != nil {
 			return err

@@ -305,8 +305,10 @@ func (f *fork) restoreSavedBlocks(version *pinnedVersion) (err error) {
 	count, _ := slices.BinarySearch(slots, geometry.countSlots(f.blockCount))
 	for _, index := range slots[:count] {
 		block := geometry.getBlockIndex(index)
-		checksum, _ := s.readSavedBlock(version, index, block, content[:])
-		if checksum == 0 {
+		checksum, _, err := s.readSavedBlock(version, index, block, content[:])
+		if err != nil {
+			return err
+		} else if checksum == 0 {
 			return fmt.Errorf("%w: the pinned copy of block %d of %v is lost", wire.StatusPinLost, block, f.source)
 		}
 		if deltas, err = f.writeDeltas(delta.AppendWholeBlock(deltas, block, checksum, content[:]), false); err != nil {

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -16,6 +17,7 @@ const openFrozenFileCount = 3
 // imageReader opens the frozen files of an image on demand.
 type imageReader struct {
 	store *Store
+	shard *shard
 	image *image
 	flags disk.OpenFlags
 
@@ -49,7 +51,7 @@ func (r *imageReader) getFile(reference *frozenFile, isCachedOnly bool) (*shardF
 	if file != nil || isCachedOnly {
 		return file, nil
 	}
-	file, err := r.store.openFrozenFile(reference, r.flags)
+	file, err := r.store.openFrozenFile(r.shard, reference, r.flags)
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +82,14 @@ func (r *imageReader) closeFiles() {
 	r.opened, r.isClosed = nil, true
 }
 
-func (s *Store) openFrozenFile(reference *frozenFile, flags disk.OpenFlags) (*shardFile, error) {
+func (s *Store) openFrozenFile(shard *shard, reference *frozenFile, flags disk.OpenFlags) (*shardFile, error) {
 	file, err := s.openExistingFile(s.getPath(reference.name), flags)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = file.verifyHeader(reference.generation)
 	}
-	if err := file.verifyHeader(reference.generation); err != nil {
+	if err != nil {
 		file.closeFile()
-		return nil, err
+		return nil, s.reportOpenError(shard, err)
 	}
 	return file, nil
 }
@@ -95,32 +97,38 @@ func (s *Store) openFrozenFile(reference *frozenFile, flags disk.OpenFlags) (*sh
 // inspectFrozenFiles identifies each frozen file of the shard, and notes a short one. The caller holds mutex or writeLock.
 func (s *Store) inspectFrozenFiles(shard *shard) error {
 	for _, reference := range shard.header.Image.listFiles() {
-		file, err := s.openFrozenFile(reference, disk.OpenRandom)
+		file, err := s.openFrozenFile(shard, reference, disk.OpenRandom)
 		if err != nil {
 			return err
 		}
-		noteTruncation(shard, file, reference.extent)
-		file.closeFile()
+		err = s.noteTruncation(shard, file, reference.extent)
+		if file.closeFile(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// readStored is shardFile.readOrClear on the file that has the window.
-func (w *window) readStored(data []byte, offset int64) {
+// readStored is shardFile.readPadded on the file that has the window. An invalid frozen file counts as empty.
+func (w *window) readStored(data []byte, offset int64) error {
 	if w.frozen == nil {
-		w.file.readOrClear(data, offset)
-	} else if file, _ := w.file.frozen.getFile(w.frozen, w.file.isCachedOnly); file != nil {
-		(&shardFile{File: file.File, isCachedOnly: w.file.isCachedOnly}).readOrClear(data, offset)
-	} else {
-		clear(data)
+		return w.file.readPadded(data, offset)
 	}
+	file, err := w.file.frozen.getFile(w.frozen, w.file.isCachedOnly)
+	if file != nil {
+		return (&shardFile{File: file.File, isCachedOnly: w.file.isCachedOnly}).readPadded(data, offset)
+	}
+	if clear(data); errors.Is(err, errInvalidFile) {
+		return nil
+	}
+	return err
 }
 
 // readTable fills w.table with the entries that the window would have in the shard's own file.
-func (w *window) readTable() {
+func (w *window) readTable() error {
 	table := w.table[:w.getSize()*tableEntrySize]
-	if w.readStored(table, getTableOffset(w.first)); w.frozen == nil {
-		return
+	if err := w.readStored(table, getTableOffset(w.first)); err != nil || w.frozen == nil {
+		return err
 	}
 	for data := range slices.Chunk(table, tableEntrySize) {
 		if stored := decodeTableEntry(data); stored.checksum == 0 || stored.stamp > w.frozen.maxStamp {
@@ -129,6 +137,7 @@ func (w *window) readTable() {
 			tableEntry{stored.checksum, w.frozen.stamp}.encodeEntry(data)
 		}
 	}
+	return nil
 }
 
 // prepareCopy makes a fold write all of a frozen window to the shard's own file.

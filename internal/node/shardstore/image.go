@@ -187,7 +187,10 @@ func (s *Store) loadImage(key Key, loaded *image) error {
 		return err
 	}
 	data := make([]byte, size)
-	if file.readOrClear(data, 0); xxh3.Hash(data) != loaded.checksum {
+	if err := file.readPadded(data, 0); err != nil {
+		return err
+	}
+	if xxh3.Hash(data) != loaded.checksum {
 		return fmt.Errorf("%w: %s has checksum %x, expected %x", errInvalidFile, file.path, xxh3.Hash(data), loaded.checksum)
 	}
 	return codec.DecodeValue(data, loaded)

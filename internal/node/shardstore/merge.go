@@ -44,7 +44,11 @@ func (s *Store) returnMerger(m *merger) {
 
 // divertDeltas leaves in w.deltas only what the fold must write to the shard file.
 func (m *merger) divertDeltas(w *window) error {
-	isDense := m.mergeDeltas(w) >= getWriteBackSize(w.span)
+	size, err := m.mergeDeltas(w)
+	if err != nil {
+		return err
+	}
+	isDense := size >= getWriteBackSize(w.span)
 	// A delta in the file that stays would apply on top of the newer block.
 	shadowed := m.unmerged.getWindow(w.first)
 	// Large deltas wait for a merge of both files, where they share table writes and flushes. In a frozen window one would copy all blocks.
@@ -64,7 +68,8 @@ func (m *merger) divertDeltas(w *window) error {
 }
 
 // mergeDeltas sets m.merged to one delta for each slot of w.deltas, in ascending order. It returns the size of their ranges.
-func (m *merger) mergeDeltas(w *window) (size int) {
+// It fails if one needs an unreadable delta, which the new run file would otherwise replace.
+func (m *merger) mergeDeltas(w *window) (size int, err error) {
 	m.sortKeys, m.merged, m.unions = m.sortKeys[:0], m.merged[:0], m.unions[:0]
 	for index := range w.deltas {
 		m.sortKeys = append(m.sortKeys, uint64(w.deltas[index].slot)<<32|uint64(index))
@@ -76,22 +81,27 @@ func (m *merger) mergeDeltas(w *window) (size int) {
 			count++
 		}
 		newest := w.deltas[uint32(keys[count-1])]
-		isDamaged := newest.Checksum == 0
+		isDamaged, isUnreadable := newest.Checksum == 0, newest.isUnreadable
 		if count > 1 {
 			for _, key := range keys[:count] {
-				block := w.deltas[uint32(key)].Block
-				isDamaged = isDamaged || block.Checksum == 0
-				m.union.AddBlock(block)
+				change := &w.deltas[uint32(key)]
+				isDamaged, isUnreadable = isDamaged || change.Checksum == 0, isUnreadable || change.isUnreadable
+				m.union.AddBlock(change.Block)
 			}
 			start := len(m.unions)
 			m.unions = m.union.Flush(m.unions)
 			newest.Block, _, _ = delta.SplitBlock(m.unions[start:]) // Flush appends a valid block.
 		}
 		if isDamaged && !newest.IsWhole() {
-			m.output.store.markDamage(w.shard, newest.slot)
+			if isUnreadable {
+				err = w.wrapReadError(newest.slot)
+			}
+			if !isUnreadable || w.reportsUnreadableBlocks() {
+				m.output.store.markDamage(w.shard, newest.slot)
+			}
 		}
 		m.merged, keys = append(m.merged, newest), keys[count:]
 		size += len(newest.Ranges)
 	}
-	return size
+	return size, err
 }

@@ -178,7 +178,9 @@ func (s *Store) ReadPinnedBlocks(request *wire.ReadPinnedBlocks) (*wire.BlockRan
 		block, content := request.FirstBlock+uint64(offset), getBlockContent(result.Data, offset)
 		if block >= version.state.BlockCount {
 			result.Checksums[offset] = 0
-		} else if checksum, isSaved := s.readSavedBlock(version, geometry.countSlots(block), block, content); isSaved {
+		} else if checksum, isSaved, err := s.readSavedBlock(version, geometry.countSlots(block), block, content); err != nil {
+			return nil, err
+		} else if isSaved {
 			result.Checksums[offset] = checksum
 		}
 	}

@@ -20,6 +20,9 @@ func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
 	}
 	if err == nil {
 		err = s.visitStoredBlocks(shard, slots, func(index slot, block windowBlock, content []byte) error {
+			if block.isUnreadable {
+				return fmt.Errorf("block %d is unreadable", shard.getBlockIndex(index))
+			}
 			// A lost block keeps the checksum that it ought to have, and so stays lost.
 			return s.saveBlock(shard, index, block.checksum, content)
 		})
@@ -98,19 +101,21 @@ func (t *pinTable) evictLargestVersionLocked() {
 }
 
 // readSavedBlock fills content if version has a saved copy of the block in a slot. checksum is 0 if that copy is lost.
-func (s *Store) readSavedBlock(version *pinnedVersion, index slot, block uint64, content []byte) (checksum uint64, isSaved bool) {
+func (s *Store) readSavedBlock(version *pinnedVersion, index slot, block uint64, content []byte) (checksum uint64, isSaved bool, err error) {
 	s.pins.mutex.Lock()
 	saved, file := version.savedBlocks[index], s.pins.undo.file
 	s.pins.mutex.Unlock()
 	if saved == nil || file == nil {
-		return 0, saved != nil
+		return 0, saved != nil, nil
 	}
-	if _, err := file.ReadAt(content, saved.page*blockSize); err != nil ||
-		saved.checksum != delta.ComputeChecksum(delta.GetSeed(version.state.Name), block, content) {
+	if _, err := file.ReadAt(content, saved.page*blockSize); err != nil {
+		return 0, true, fmt.Errorf("%w: read the saved block %d of %v: %w", wire.StatusPinLost, block, GetKey(&version.state), err)
+	}
+	if saved.checksum != delta.ComputeChecksum(delta.GetSeed(version.state.Name), block, content) {
 		clear(content) // The page may already hold a block of another database.
-		return 0, true
+		return 0, true, nil
 	}
-	return saved.checksum, true
+	return saved.checksum, true, nil
 }
 
 // readCurrentBlocks reads at any version.

@@ -94,7 +94,7 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 }
 
 // ReadBlocks returns one snapshot of consecutive blocks of a stripe. A block that
-// is lost, or beyond the replica's BlockCount, has checksum 0.
+// is lost, or beyond the replica's BlockCount, has checksum 0. An unreadable block fails the request.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	s.counters.blockingReads.Add(1)
 	return s.readBlocks(request, readByPath, nil)
@@ -161,6 +161,9 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 			offset, dependsOnFile := int(next-firstSlot), false
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
 			s.loadContent(w, result.Data[offset*blockSize:])
+			if _, err := w.findUnreadableBlock(); err != nil {
+				return err
+			}
 			for index, block := range w.blocks[:w.getSize()] {
 				if !block.isLost {
 					result.Checksums[offset+index] = block.checksum
@@ -182,7 +185,8 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 // ReadChanges returns one snapshot of a page of the blocks that may have changed
 // after request.Since. A lost block is a delta without ranges whose checksum is
 // that of the correct content, or 0 if that is unknown. So the receiver's copy
-// either is identical to the correct content or becomes lost too.
+// either is identical to the correct content or becomes lost too. A page ends before
+// an unreadable block, and a request that starts there fails.
 func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error) {
 	shard, err := s.getReadableShard(Key{request.Name, request.Shard})
 	if err != nil {
@@ -199,8 +203,10 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 		for blockCount := 0; next < blocks.end && blockCount < limit && deltaCount < maxScannedDeltaCount; next = w.end {
 			w.loadChanges(getWindowSpan(next, min(blocks.end, next+slot(limit))), request.Since)
 			deltaCount += len(w.deltas)
-			s.loadContent(w, w.getBuffer())
-			blockCount += appendSelectedBlocks(page, w)
+			addedCount, err := s.appendSelectedBlocks(page, w)
+			if blockCount += addedCount; err != nil {
+				return shard.finishShortPage(page, blocks.first, w.end, err)
+			}
 		}
 		shard.finishPage(page, next)
 		return nil
@@ -211,7 +217,19 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	return page, nil
 }
 
-func appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int) {
+// finishShortPage is finishPage for a page from the slot first that readErr has ended at next.
+func (h *shard) finishShortPage(page *wire.ChangePage, first, next slot, readErr error) error {
+	if next == first {
+		return readErr
+	}
+	h.finishPage(page, next)
+	return nil
+}
+
+// appendSelectedBlocks loads and appends them. After an error, w ends before the first unreadable block.
+func (s *Store) appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int, err error) {
+	s.loadContent(w, w.getBuffer())
+	w.end, err = w.findUnreadableBlock()
 	for _, block := range w.blocks[:w.getSize()] {
 		if block.isSelected {
 			blockCount++
@@ -228,5 +246,5 @@ func appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int) {
 			page.Deltas = delta.AppendWholeBlock(page.Deltas, blockIndex, block.checksum, getBlockContent(w.buffer, index))
 		}
 	}
-	return blockCount
+	return blockCount, err
 }

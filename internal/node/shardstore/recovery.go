@@ -133,9 +133,7 @@ func (s *Store) reconcileShards() error {
 	}
 	for fileIndex, name := range fileNames {
 		if !isReferenced[fileIndex] {
-			if err := s.removeFile(name); err != nil {
-				return err
-			}
+			s.reportUnremovedFile(s.removeFile(name))
 		}
 	}
 	return nil
@@ -158,14 +156,9 @@ func markReferencedFiles(shard *shard, fileNames []string, isReferenced []bool) 
 
 // resetIfInvalid resets the shard if its file is still invalid. The caller holds fileLock and writeLock.
 func (s *Store) resetIfInvalid(shard *shard) error {
-	if shard.header.FileExtent == 0 {
-		return nil
-	}
-	file, err := s.openFile(shard, &shard.header, 0)
-	if file.closeFile(); err == nil {
-		err = s.inspectFrozenFiles(shard)
-	}
-	if errors.Is(err, errInvalidFile) {
+	shard.mutex.RLock()
+	err := s.identifyFiles(shard)
+	if shard.mutex.RUnlock(); errors.Is(err, errInvalidFile) {
 		return s.resetShard(shard, err)
 	}
 	return err
@@ -173,12 +166,24 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 
 // resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
-	next := shard.header
+	previous, next := shard.header, shard.header
+	if shard.unreadableSince.Load() != nil {
+		next.FileID = s.createFileID(&previous) // A damaged inode may also refuse its removal.
+	}
 	next.AppliedLSN, next.FileExtent, next.RunFiles, next.Image = 0, 0, manifest{}, nil
 	if err := s.lowerVersion(shard, next, cause); err != nil {
 		return err
 	}
-	return s.removeOwnFile(shard.key, &next)
+	shard.unreadableSince.Store(nil)
+	s.reportUnremovedFile(s.removeOwnFile(shard.key, &previous))
+	return nil
+}
+
+// reportUnremovedFile logs a failure to remove a file that no header names. The next Open tries again.
+func (s *Store) reportUnremovedFile(err error) {
+	if err != nil {
+		s.options.Logger.Warn("cannot remove an obsolete file", "error", err)
+	}
 }
 
 // lowerVersion commits next without the shard's runs, and requests repair. The caller holds writeLock.

@@ -118,6 +118,8 @@ type overlayDelta struct {
 	delta.Block
 	slot  slot
 	stamp uint64
+	// isUnreadable marks the substitute for a delta that a failed read has left unknown.
+	isUnreadable bool
 }
 
 // newOverlay covers the deltas of runs within blocks.
@@ -148,7 +150,7 @@ func (o overlay) consumeDeltas(deltas []overlayDelta, end slot) []overlayDelta {
 		cursor := &o[index]
 		for ; len(cursor.remaining) > 0 && cursor.remaining[0].slot < end; cursor.remaining = cursor.remaining[1:] {
 			element := cursor.remaining[0]
-			deltas = append(deltas, overlayDelta{cursor.run.getBlock(element), element.slot, cursor.run.getStamp(element)})
+			deltas = append(deltas, overlayDelta{Block: cursor.run.getBlock(element), slot: element.slot, stamp: cursor.run.getStamp(element)})
 		}
 	}
 	return deltas

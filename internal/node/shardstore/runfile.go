@@ -190,7 +190,9 @@ func (s *Store) openRunFile(shard *shard, level int, reference runReference, fla
 
 func readRunIndex(file *shardFile, reference runReference) (*runIndex, error) {
 	data := make([]byte, reference.Size-reference.IndexOffset)
-	file.readOrClear(data, reference.IndexOffset)
+	if err := file.readPadded(data, reference.IndexOffset); err != nil {
+		return nil, err
+	}
 	if checksum := xxh3.Hash(data); checksum != reference.IndexChecksum {
 		return nil, fmt.Errorf("%w: the index of %s has checksum %x, expected %x", errInvalidFile, file.path, checksum, reference.IndexChecksum)
 	}

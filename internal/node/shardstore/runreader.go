@@ -20,6 +20,8 @@ type runReader struct {
 	bufferOffset int64
 	// payloads holds those of the pages that the latest deltas alias.
 	payloads []byte
+	// readErr is the failure to read a page in the latest appendDeltas.
+	readErr error
 }
 
 // setFile keeps the memory of the buffers.
@@ -32,9 +34,9 @@ func (r *runReader) setFile(source runFile, isCachedOnly bool) {
 }
 
 // appendDeltas appends the deltas of blocks, which must be within one window. They are valid until the next call.
-// Each slot of a damaged page gets a delta with no ranges and checksum 0, so its block is lost instead of stale.
+// Each slot of a damaged or unreadable page gets a delta with no ranges and checksum 0, so its block is lost instead of stale.
 func (r *runReader) appendDeltas(deltas []overlayDelta, blocks span) []overlayDelta {
-	if r.index == nil {
+	if r.readErr = nil; r.index == nil {
 		return deltas
 	}
 	present := r.index.getWindow(blocks.first)
@@ -57,7 +59,7 @@ func (r *runReader) appendDeltas(deltas []overlayDelta, blocks span) []overlayDe
 		if len(decoded) > 0 && decoded[0].slot == index {
 			decoded = decoded[1:]
 		} else if present.hasSlot(index) {
-			deltas = append(deltas, overlayDelta{slot: index, stamp: present.maxStamp})
+			deltas = append(deltas, overlayDelta{slot: index, stamp: present.maxStamp, isUnreadable: r.readErr != nil})
 		}
 	}
 	return deltas
@@ -73,7 +75,7 @@ func (r *runReader) fillBuffer(offset, end int64) {
 	}
 	size := int(min(max(end, offset+r.minReadSize), r.index.reference.IndexOffset) - offset)
 	r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], size)[:size], offset
-	r.file.readOrClear(r.buffer, offset)
+	_ = r.file.readPadded(r.buffer, offset) // joinIntactPages repeats the read of each page that fails its checksum.
 }
 
 // joinIntactPages returns the buffered bytes from the first record that starts in firstPage or later, up to endPage or the first damaged page.
@@ -85,7 +87,7 @@ func (r *runReader) joinIntactPages(firstPage, endPage int) (records []byte, sto
 		if !r.isPageIntact(page, offset) {
 			// The read of the buffer may have stopped at a bad sector in an earlier page.
 			if !r.file.isCachedOnly {
-				r.file.readOrClear(page, offset)
+				r.readErr = cmp.Or(r.file.readPadded(page, offset), r.readErr)
 			}
 			if !r.isPageIntact(page, offset) {
 				break
@@ -115,7 +117,7 @@ func (r *runReader) decodeRecords(deltas []overlayDelta, records []byte, blocks 
 		if index := slot(block.Index); !isComplete || index >= blocks.end {
 			return deltas
 		} else if index >= blocks.first {
-			deltas = append(deltas, overlayDelta{block, index, cmp.Or(r.index.reference.Stamp, stamp)})
+			deltas = append(deltas, overlayDelta{Block: block, slot: index, stamp: cmp.Or(r.index.reference.Stamp, stamp)})
 		}
 		records = rest
 	}

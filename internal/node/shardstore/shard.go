@@ -85,6 +85,8 @@ type shard struct {
 	refusedTarget  atomic.Uint64
 	// wasTruncated is set by noteTruncation.
 	wasTruncated atomic.Bool
+	// unreadableSince is nil unless reportOpenError has marked the shard.
+	unreadableSince atomic.Pointer[time.Time]
 	// damage is sorted and has at most one span per window. Store.mutex guards it.
 	damage []span
 	// fenceTime is when adoptEpoch last raised the epoch. writeLock guards it.

@@ -26,7 +26,8 @@ func (r *fileReferences) setWindowIntact(reference *frozenFile, windowIndex int,
 
 // scrubWindow verifies blocks, but reads the blocks of a shared window for only one of its
 // users. The others check their tables and run files, and the blocks too once that window has damage.
-func (s *Store) scrubWindow(w *window, blocks span) {
+// It fails if a block is neither verified nor reported for repair.
+func (s *Store) scrubWindow(w *window, blocks span) error {
 	w.loadTable(blocks, selectAll)
 	windowIndex, isVerifier, isVerified := int(blocks.first/windowSize), false, false
 	if w.frozen != nil {
@@ -35,13 +36,17 @@ func (s *Store) scrubWindow(w *window, blocks span) {
 	if !isVerified || w.hasUnknownChecksum() {
 		s.loadContent(w, w.getBuffer())
 	}
+	if _, err := w.findUnreadableBlock(); err != nil && !w.reportsUnreadableBlocks() {
+		return err
+	}
 	if isVerifier {
 		// The shard's own deltas and size can hide damage that another user would see.
 		clear(w.deltas)
 		w.span, w.deltas, w.reportsDamage = getWindowSpan(slot(windowIndex)*windowSize, w.frozen.extent), w.deltas[:0], false
 		w.selectBlocks(func(block *windowBlock) bool { return block.checksum != 0 })
-		s.references.setWindowIntact(w.frozen, windowIndex, s.loadContent(w, w.getBuffer()) == 0)
+		s.references.setWindowIntact(w.frozen, windowIndex, s.loadContent(w, w.getBuffer()) == 0 && w.readErr == nil)
 	}
+	return nil
 }
 
 func (w *window) hasUnknownChecksum() bool {

@@ -4,10 +4,15 @@ import "errors"
 
 // noteTruncation records that file ends before the slot extent. A
 // write can extend the file again, after which only the checksums reveal the lost blocks.
-func noteTruncation(shard *shard, file *shardFile, extent slot) {
-	if size, err := file.GetSize(); extent > 0 && (err != nil || size < getFileSize(extent)) {
+func (s *Store) noteTruncation(shard *shard, file *shardFile, extent slot) error {
+	size, err := file.GetSize()
+	if err != nil {
+		return s.reportOpenError(shard, err)
+	}
+	if extent > 0 && size < getFileSize(extent) {
 		shard.wasTruncated.Store(true)
 	}
+	return nil
 }
 
 // InspectFile empties a replica whose file is missing, stale or another shard's. It reads no block, and reports
@@ -17,12 +22,9 @@ func (s *Store) InspectFile(key Key) (wasTruncated bool, err error) {
 	if shard == nil {
 		return false, nil
 	}
-	err = s.readSnapshot(shard, span{}, readOnce, func(w *window, _ span) error {
-		if w.file != nil {
-			noteTruncation(shard, w.file, shard.header.getOwnExtent())
-		}
+	err = s.readSnapshot(shard, span{}, readOnce, func(*window, span) error {
 		s.freeUnusedWindows(shard)
-		return s.inspectFrozenFiles(shard)
+		return s.identifyFiles(shard)
 	})
 	if errors.Is(err, errInvalidFile) && shard.getHeader().FileExtent == 0 {
 		return false, nil

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"cmp"
 	"iter"
 	"math/big"
 	"slices"
@@ -45,10 +46,12 @@ type window struct {
 	span
 	// frozen is the file that has the span, or nil for the shard file.
 	frozen *frozenFile
-	table  [blockSize]byte
-	blocks [windowSize]windowBlock
-	deltas []overlayDelta
-	buffer []byte
+	// readErr is the latest failure of a read of the span.
+	readErr error
+	table   [blockSize]byte
+	blocks  [windowSize]windowBlock
+	deltas  []overlayDelta
+	buffer  []byte
 	// storedDeltas is reusable memory of loadRunFiles.
 	storedDeltas []overlayDelta
 }
@@ -64,6 +67,8 @@ type windowBlock struct {
 	isPadding bool
 	// isLost says that the block is selected and fails its checksum.
 	isLost bool
+	// isUnreadable says that a failed read has left the block's content or table entry unknown. It may be intact on disk.
+	isUnreadable bool
 }
 
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
@@ -137,7 +142,7 @@ func (w *window) loadChanges(blocks span, since uint64) {
 func (w *window) loadOverlay(blocks span) {
 	clear(w.deltas)
 	w.span, w.deltas = blocks, w.overlay.consumeDeltas(w.deltas[:0], blocks.end)
-	w.frozen = w.file.findFrozenFile(blocks.first)
+	w.frozen, w.readErr = w.file.findFrozenFile(blocks.first), nil
 }
 
 // loadRunFiles inserts the deltas of the run files before w.deltas.
@@ -145,6 +150,7 @@ func (w *window) loadRunFiles() {
 	w.storedDeltas = w.storedDeltas[:0]
 	for level := range w.runReaders {
 		w.storedDeltas = w.runReaders[level].appendDeltas(w.storedDeltas, w.span)
+		w.readErr = cmp.Or(w.runReaders[level].readErr, w.readErr)
 	}
 	w.deltas = slices.Insert(w.deltas, 0, w.storedDeltas...)
 }
@@ -156,14 +162,17 @@ func (w *window) selectBlocks(predicate func(*windowBlock) bool) {
 		block := &w.blocks[change.slot-w.first]
 		block.tableEntry = tableEntry{change.Checksum, change.stamp}
 		block.isOverlaid, block.isWhole = true, block.isWhole || change.IsWhole()
+		block.isUnreadable = change.isUnreadable || block.isUnreadable && !change.IsWhole()
 	}
+	var tableErr error
 	if slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return !block.isOverlaid }) {
-		w.readTable()
+		tableErr = w.readTable()
 	}
 	for index := range w.getSize() {
 		block := &w.blocks[index]
 		if !block.isOverlaid {
-			if stored := decodeTableEntry(w.table[index*tableEntrySize:]); stored.stamp <= w.begun {
+			w.markUnreadable(index, tableErr)
+			if stored := decodeTableEntry(w.table[index*tableEntrySize:]); tableErr == nil && stored.stamp <= w.begun {
 				block.tableEntry = stored
 			}
 		}
@@ -174,11 +183,20 @@ func (w *window) selectBlocks(predicate func(*windowBlock) bool) {
 func selectAll(*windowBlock) bool { return true }
 
 // loadContent puts the selected blocks into content, which starts at the
-// window's first slot. It reports the lost ones for repair.
+// window's first slot. It reports the lost and the unreadable ones for repair.
+// A caller that stores or sends the result first calls findUnreadableBlock.
 func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	needsRead := func(block *windowBlock) bool { return block.isSelected && !block.isWhole || block.isPadding }
 	for first, end := range w.findRanges(needsRead) {
-		w.readStored(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first)))
+		if w.readStored(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))) == nil {
+			continue
+		}
+		// A bad sector fails the whole range.
+		for index := first; index < end; index++ {
+			if needsRead(&w.blocks[index]) {
+				w.markUnreadable(index, w.readStored(getBlockContent(content, index), getBlockOffset(w.first+slot(index))))
+			}
+		}
 	}
 	for _, change := range w.deltas {
 		if index := int(change.slot - w.first); w.blocks[index].isSelected {
@@ -187,11 +205,14 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	}
 	for index := range w.getSize() {
 		block, blockSlot := &w.blocks[index], w.first+slot(index)
-		if block.isSelected &&
-			block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index)) {
-			block.isLost = true
-			lostCount++
-			if w.reportsDamage {
+		if block.isSelected {
+			block.isLost = block.checksum != delta.ComputeChecksum(w.shard.seed, w.shard.getBlockIndex(blockSlot), getBlockContent(content, index))
+			block.isUnreadable = block.isUnreadable && block.isLost
+		}
+		if block.isUnreadable && w.reportsUnreadableBlocks() {
+			s.markDamage(w.shard, blockSlot)
+		} else if block.isLost && !block.isUnreadable {
+			if lostCount++; w.reportsDamage {
 				s.markDamage(w.shard, blockSlot)
 			}
 		}

@@ -114,6 +114,9 @@ func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
 // stream, whose blocks added may overwrite.
 func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount uint64) error {
 	if added != nil {
+		if err := s.checkReadable(shard); err != nil {
+			return fmt.Errorf("%w: %v: %w", wire.StatusShardBehind, shard.key, err)
+		}
 		if shard.countSlots(targetBlockCount) > shard.countSlots(shard.header.BlockCount) || shard.header.Image != nil {
 			if err := s.checkSpace(); err != nil {
 				return err

@@ -1,0 +1,71 @@
+package repair_test
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/node/repair"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// damageInode fails every operation on the only shard file of each node, including its removal.
+func (c *testCluster) damageInode(nodes ...placement.NodeID) {
+	for _, id := range nodes {
+		names, err := c.nodes[id].fileSystem.ListDirectory("shards/files")
+		c.requireSuccess(err)
+		c.nodes[id].fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Path == "shards/files/"+names[0] {
+				return syscall.EUCLEAN
+			}
+			return nil
+		})
+		_, err = c.VerifyReplica(c.nodes[id].store)
+		require.ErrorIs(c.t, err, syscall.EUCLEAN)
+	}
+}
+
+func (c *testCluster) requireIntactReplicas() {
+	c.t.Helper()
+	for id := placement.NodeID(1); id <= 3; id++ {
+		c.requireSuccess(c.VerifyCurrent(c.nodes[id].store))
+		require.Equal(c.t, wire.ShardIntact, c.nodes[id].SummarizeShards(testGroup)[0].Condition)
+	}
+}
+
+func TestUnopenableFileIsReplacedFromPeers(t *testing.T) {
+	for timeout, nodes := range map[time.Duration][]placement.NodeID{time.Minute: {1}, 12 * time.Minute: {1, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, repair.Options{})
+			c.commitTo(100, 0, 1, 2, 3)
+			c.damageInode(nodes...)
+			require.Equal(t, wire.ShardDamaged, c.nodes[1].SummarizeShards(testGroup)[0].Condition)
+			time.Sleep(timeout)
+			c.requireIntactReplicas()
+		})
+	}
+}
+
+func TestUnreadableReplicasStayWithoutReadablePeers(t *testing.T) {
+	for duration, nodes := range map[time.Duration][]placement.NodeID{5 * time.Minute: {1, 2}, time.Hour: {1, 2, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, repair.Options{})
+			c.commitTo(100, 0, 1, 2, 3)
+			c.damageInode(nodes...)
+			time.Sleep(duration)
+			for _, id := range nodes {
+				c.nodes[id].fileSystem.SetFaultHook(nil)
+			}
+			time.Sleep(time.Minute)
+			c.requireIntactReplicas()
+			for _, id := range nodes {
+				require.Zero(t, c.getCounter(id, "repair_transfers"))
+			}
+		})
+	}
+}

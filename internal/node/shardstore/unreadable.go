@@ -1,0 +1,113 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
+
+// A failed system call says nothing about a file's content. It fails the operation, and never changes a file, a version or
+// a checksum. Unless it reports a shortage, repair replaces the block or the replica, from a peer that has supplied it.
+
+// errUnreadableFile reports a file that cannot be opened or identified, for another reason than a shortage.
+var errUnreadableFile = errors.New("shard file is unreadable")
+
+// isShortage reports whether err concerns the resources of the process, and not a file.
+func isShortage(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN},
+		func(shortage error) bool { return errors.Is(err, shortage) })
+}
+
+// reportOpenError returns err, the failure to open or identify a file of shard. It marks the shard if the file is unreadable.
+func (s *Store) reportOpenError(shard *shard, err error) error {
+	if errors.Is(err, errInvalidFile) || isShortage(err) {
+		return err
+	}
+	if shard.unreadableSince.CompareAndSwap(nil, new(time.Now())) {
+		s.options.Logger.Error("shard replica has an unreadable file", "database", shard.key.Name, "shard", shard.key.Shard, "error", err)
+		channels.Notify(s.repairSignal)
+	}
+	return fmt.Errorf("%w: %w", errUnreadableFile, err)
+}
+
+// identifyFiles opens every file of the shard, notes a short one, and on success clears unreadableSince. The caller holds mutex.
+func (s *Store) identifyFiles(shard *shard) error {
+	if shard.header.FileExtent > 0 {
+		file, err := s.openFile(shard, &shard.header, disk.OpenRandom)
+		if err != nil {
+			return err
+		}
+		defer file.closeFile()
+		if err := s.noteTruncation(shard, file, shard.header.getOwnExtent()); err != nil {
+			return err
+		}
+		if err := s.inspectFrozenFiles(shard); err != nil {
+			return err
+		}
+	}
+	shard.unreadableSince.Store(nil)
+	return nil
+}
+
+// checkReadable fails for a shard that still has an unreadable file. No fold could free the memory of its deltas.
+func (s *Store) checkReadable(shard *shard) error {
+	if shard.unreadableSince.Load() == nil {
+		return nil
+	}
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return s.identifyFiles(shard)
+}
+
+// GetUnreadableTime returns since when a file of the shard has been unreadable, or the zero time. A successful InspectFile ends that state.
+func (s *Store) GetUnreadableTime(key Key) time.Time {
+	if shard := s.findShard(key); shard != nil {
+		if since := shard.unreadableSince.Load(); since != nil {
+			return *since
+		}
+	}
+	return time.Time{}
+}
+
+// DiscardUnreadableReplica empties a replica that has been unreadable from since until now, unless its
+// version is above peerVersion. The caller has read every block of that version from a peer.
+func (s *Store) DiscardUnreadableReplica(key Key, peerVersion uint64, since time.Time) error {
+	return s.modifyShard(key, func(shard *shard) error {
+		err := s.checkReadable(shard)
+		if !errors.Is(err, errUnreadableFile) || !s.GetUnreadableTime(key).Equal(since) || shard.header.AppliedLSN > peerVersion {
+			return err
+		}
+		return s.resetShard(shard, err)
+	})
+}
+
+// markUnreadable records the result of a read that the block at index in w.blocks needs.
+func (w *window) markUnreadable(index int, err error) {
+	if err != nil {
+		w.blocks[index].isUnreadable, w.readErr = true, err
+	}
+}
+
+// reportsUnreadableBlocks reports whether repair must patch the blocks that w.readErr concerns.
+func (w *window) reportsUnreadableBlocks() bool {
+	return w.reportsDamage && !isShortage(w.readErr) && !errors.Is(w.readErr, errUnreadableFile)
+}
+
+// findUnreadableBlock returns the first slot whose state is unknown after loadContent, and the cause. It returns w.end and nil if there is none.
+func (w *window) findUnreadableBlock() (slot, error) {
+	if w.readErr != nil {
+		if index := slices.IndexFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return block.isUnreadable }); index >= 0 {
+			return w.first + slot(index), w.wrapReadError(w.first + slot(index))
+		}
+	}
+	return w.end, nil
+}
+
+func (w *window) wrapReadError(index slot) error {
+	return fmt.Errorf("read block %d of %v: %w", w.shard.getBlockIndex(index), w.shard.key, w.readErr)
+}

@@ -1,0 +1,49 @@
+# A failed read was taken for bad content
+
+## How it showed
+
+A model that reviewed the code, and one that followed its leads, injected errors into the system calls of real nodes.
+
+- One second of `EIO` on the shard files made every replica unlink its intact file.
+- One failed read of a table page during a fold zeroed 237 checksums, without a log line.
+- `EMFILE` at the open of a frozen file passed as a lost block, and a checkpoint then wrote the lost marker to every replica.
+- The opposite mistake: a file whose open failed with `EUCLEAN` was never repaired, and kept all of its node's replicas from counting.
+
+## Cause
+
+The shard store read through one function that returned zeros for a short file and for an error alike, and left both to the checksums.
+A checksum over zeros proves damage only if the read has succeeded.
+
+## Fix
+
+An open or a read now has four results:
+
+| Result | Effect |
+|---|---|
+| Wrong content, or a missing file | As before: the block is lost, or the replica is emptied |
+| A shortage of descriptors or memory | The operation fails. Nothing is marked |
+| Any other error on a block, table page or run page | The operation fails, with a status other than `StatusCorrupt`. Repair patches those blocks from a peer |
+| Any other error on an open, header or run index | The replica counts as damaged, and refuses deltas, which the owner then stores as hints |
+
+A fold fails while it needs an unreadable byte, and a page of changes ends before an unreadable block. A patch supplies whole blocks, so the next fold needs no read.
+A replica whose file stays unreadable for 10 s is emptied only after two peers have each sent all of its blocks at its version, or one peer after 10 minutes. It is rebuilt under a
+new file name, because a damaged inode can also refuse its removal.
+
+Other places that were checked and changed: the merge of run files, padding blocks, the copy of a frozen window, the size check, the blocks that are saved for a pin, the shared scrub,
+and the image at a start, where a failed read also emptied the replica. A drop of a shard already needed the answers of three replicas or of a home majority.
+
+## Options that were not built
+
+- Copying into a second replica beside the unreadable one would save the transfers that only verify. It needs two headers for one shard.
+- Freezing the unreadable file would let patches replace it window by window. That does not work for a run file, whose unreadable index names the affected blocks.
+
+## Cost
+
+- Replacing an unreadable file transfers the shard three times.
+- A node does not start while an image file is unreadable: without it, the node cannot tell which frozen files are in use. The error names the file, and removing it lets the node copy that shard.
+- A block that is unreadable on every current replica stops the copying of its shard, and a checkpoint that needs its content, until a disk returns it.
+
+## Tests
+
+`TestFailedReadDestroysNothing` fails each open, read and size check of a start, two reads and a fold in turn. `TestShortageReportsNoDamage`, `TestBadSectorFailsFoldsUntilPatched`,
+`TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutReadablePeers` cover the rest.
