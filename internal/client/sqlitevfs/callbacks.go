@@ -145,6 +145,10 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.database.awaitHandover()
 		return f.startTransaction()
 	}),
+	C.OP_INVALIDATE_CACHE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
+		f.isCacheStale = true
+		return nil
+	}),
 	C.OP_CONTINUE_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.continueTransaction() }),
 	C.OP_END_TRANSACTION:      handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {

@@ -312,6 +312,7 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
     int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->state);
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
+        file->wal_close_count = LOAD(file->state->database->wal_close_count);
         pthread_mutex_lock(&open_files_mutex);
         LIST_INSERT_HEAD(&open_files, file, link);
         pthread_mutex_unlock(&open_files_mutex);

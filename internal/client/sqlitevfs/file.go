@@ -94,7 +94,7 @@ func (f *file) openWAL() error {
 		err = f.startTransaction()
 	}
 	if err == nil {
-		f.wal = f.database.wal.openHandle()
+		f.wal, f.isCacheStale = f.database.wal.openHandle(), false
 	}
 	return err
 }

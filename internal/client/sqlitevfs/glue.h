@@ -47,6 +47,7 @@ typedef struct picket_file {
     bool is_undoable;  // The commit in progress has a super-journal, and is stored.
     bool is_exclusive; // From PRAGMA locking_mode.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
+    uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;
     picket_write_filter written;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
@@ -132,6 +133,8 @@ bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offs
 // locks.c
 int picket_lock_database(abi_file *file, int level);
 int picket_unlock_database(abi_file *file, int level);
+int picket_add_wal_user(picket_file *file);
+uint32_t picket_remove_wal_user(picket_file *file);
 int picket_check_reserved_lock(abi_file *file, int *is_reserved);
 int picket_lock_index(abi_file *file, int slot, int slot_count, int flags);
 bool picket_lock_slot(int32_t *holder_count, bool is_exclusive);

@@ -43,12 +43,49 @@ static int change_level(picket_file_state *state, int requested) {
     return level == requested ? ABI_OK : ABI_BUSY;
 }
 
-// After an exclusive lock, a connection in WAL mode may never take another. A transaction that a
-// commit with an unknown outcome has interrupted must not get one, or no later one could start.
+// To leave WAL mode, SQLite changes page 1 in a rollback mode, under a lock that does not exclude
+// commits in WAL mode. So a WAL is not opened beside a reserved lock, and that lock is refused if a
+// WAL has been open since the shared lock. Each side announces itself before it checks the other.
+int picket_add_wal_user(picket_file *file) {
+    picket_database_state *database = file->state->database;
+    __atomic_fetch_add(&database->wal_open_count, 1, __ATOMIC_SEQ_CST);
+    if (file->state->level <= ABI_LOCK_SHARED && LOAD(database->locks) % READER != ABI_LOCK_NONE) {
+        picket_remove_wal_user(file);
+        return ABI_BUSY;
+    }
+    return ABI_OK;
+}
+
+// Returns the new wal_close_count.
+uint32_t picket_remove_wal_user(picket_file *file) {
+    return __atomic_add_fetch(&file->state->database->wal_close_count, 1, __ATOMIC_SEQ_CST);
+}
+
+// Follows the grant of a lock above previous_level, and may refuse it.
+static int check_new_level(picket_file *file, int previous_level) {
+    picket_database_state *database = file->state->database;
+    // After an exclusive lock, a connection in WAL mode may never take another. A transaction that
+    // a commit with an unknown outcome has interrupted must not get one, or no later one could
+    // start.
+    if (file->wal != NULL) {
+        return file->wal->state->held_slots != 0 ? CALL_FILE(file, OP_CONTINUE_TRANSACTION)
+                                                 : ABI_OK;
+    }
+    if (previous_level == ABI_LOCK_SHARED) {
+        return LOAD(database->wal_open_count) == file->wal_close_count ? ABI_OK : ABI_BUSY;
+    }
+    // A commit in WAL mode leaves the change counter, by which SQLite validates its page cache.
+    uint32_t close_count = LOAD(database->wal_close_count);
+    if (previous_level != ABI_LOCK_NONE || close_count == file->wal_close_count) {
+        return ABI_OK;
+    }
+    file->wal_close_count = close_count;
+    return CALL_FILE(file, OP_INVALIDATE_CACHE);
+}
+
 static int raise_level(picket_file *file, int level) {
     int previous_level = file->state->level, code = change_level(file->state, level);
-    if (code == ABI_OK && file->wal != NULL && file->wal->state->held_slots != 0 &&
-        (code = CALL_FILE(file, OP_CONTINUE_TRANSACTION)) != ABI_OK) {
+    if (code == ABI_OK && (code = check_new_level(file, previous_level)) != ABI_OK) {
         change_level(file->state, previous_level);
     }
     return code;

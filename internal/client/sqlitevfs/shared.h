@@ -64,7 +64,7 @@ enum { STATUS_FAILED = 1, STATUS_UNSETTLED = 2, STATUS_HANDOVER = 4, STATUS_GENE
 typedef struct {
     picket_volume_state volume;
     uint32_t status;
-    uint32_t locks; // See locks.c.
+    uint32_t locks, wal_open_count, wal_close_count; // See locks.c.
     // These show handover.go a transaction for which SQLite takes no lock.
     uint32_t exclusive_count; // The connections with locking_mode=EXCLUSIVE.
     uint32_t has_journal;     // A rollback journal has a header.

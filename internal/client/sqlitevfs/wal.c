@@ -10,7 +10,9 @@ static int close_wal(abi_file *base) {
     free(file->wal->page);
     file->wal = NULL;
     file->is_deferred = false;
-    return CALL_FILE(file, OP_CLOSE_WAL);
+    int code = CALL_FILE(file, OP_CLOSE_WAL);
+    file->wal_close_count = picket_remove_wal_user(file);
+    return code;
 }
 
 static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
@@ -151,12 +153,18 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_wal(picket_file *database, picket_wal *wal) {
-    picket_wal_handle_state *state;
-    int code = CALL_FILE(database, OP_OPEN_WAL, .output = &state);
-    if (code == ABI_OK) {
-        *wal = (picket_wal){.base.pMethods = &methods, .database = database, .state = state};
-        database->wal = wal;
-        database->is_deferred = false;
+    int code = picket_add_wal_user(database);
+    if (code != ABI_OK) {
+        return code;
     }
-    return code;
+    picket_wal_handle_state *state;
+    code = CALL_FILE(database, OP_OPEN_WAL, .output = &state);
+    if (code != ABI_OK) {
+        picket_remove_wal_user(database);
+        return code;
+    }
+    *wal = (picket_wal){.base.pMethods = &methods, .database = database, .state = state};
+    database->wal = wal;
+    database->is_deferred = false;
+    return ABI_OK;
 }
