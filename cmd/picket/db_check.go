@@ -11,8 +11,8 @@ func newCheckCommand(flags *databaseFlags) *cobra.Command {
 		Use:   "check",
 		Short: "List the databases that have lost every copy of a shard or of a commit",
 		Long: `Check each database's log and the versions of its replicas, as is needed after
-` + "`picket node abandon`" + `. It reads no blocks, so it finds neither bad blocks nor lost last commits.
-It needs admin.json, and an answer from every replica. While databases are open it takes one lease.
+` + "`picket node abandon`" + `. It reads no blocks, so it finds neither bad blocks nor lost commits of which no node has a trace.
+It needs admin.json, and an answer from every replica.
 
 Exit status: 0 if no database is damaged, otherwise 1.`,
 		Example: "  picket db check --config admin.json",

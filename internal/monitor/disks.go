@@ -138,9 +138,10 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 		row.OldDisk.AcceptedVersion = c.base.Version + 1
 		editor.SetNode(row)
 	}
+	lossCount := editor.GetMap().CountLosses() + 1
 	for _, row := range editor.GetMap().Groups {
 		if group := *row; slices.ContainsFunc(group.Members, func(member placement.Member) bool { return slices.Contains(request.Nodes, member.Node) }) {
-			group.LossCount++
+			group.LossCount = lossCount
 			editor.SetGroup(group)
 		}
 	}

@@ -15,6 +15,9 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 	if peer.IsReadOnly && !isReadOnlyRequest(request) {
 		return fmt.Errorf("%w: %T needs a certificate that is not read-only", wire.StatusDenied, request)
 	}
+	if _, isShardList := request.(*wire.ListShards); isShardList && peer.Role == transport.RoleMonitor {
+		return nil
+	}
 	switch request := request.(type) {
 	case *wire.WriteShard:
 		return cmp.Or(authorizeName(peer, request.Name), authorizeName(peer, cmp.Or(request.Part.Source.Name, request.Name)))
@@ -36,7 +39,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 // That excludes wire.ReportCorruption, because a replica counts a reported block as lost without reading it.
 func isReadOnlyRequest(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots,
+	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots, *wire.ListVersions,
 		*wire.Probe, *wire.ProbeLog, *wire.ReadLog, *wire.ConfirmRecord, *wire.FinishTakeover,
 		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks:
 		return true

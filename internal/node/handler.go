@@ -119,6 +119,8 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return n.pinShard(request)
 	case *wire.ReadPinnedBlocks:
 		return n.readPinnedBlocks(request)
+	case *wire.ListVersions:
+		return n.listVersions(request)
 	case *wire.ListRecentBlocks:
 		return n.shards.ListRecentBlocks(request)
 	case *wire.WriteHint:

@@ -64,7 +64,7 @@ func (n *Node) runRepairs(recovered <-chan struct{}) {
 // listsShards reports whether the reply to request would present shards that are not recovered yet as absent.
 func listsShards(request wire.Message) bool {
 	switch request := request.(type) {
-	case *wire.ListShards:
+	case *wire.ListShards, *wire.ListVersions:
 		return true
 	case *wire.GetInventory:
 		return request.ListsCopies

@@ -4,18 +4,24 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // KillImport kills an import at its first request for which shouldHold returns true. No node receives that.
-func (c *Cluster) KillImport(path, name string, shouldHold func(wire.Message) bool) {
+// nodesWithoutRecords receive no record of the log either.
+func (c *Cluster) KillImport(path, name string, shouldHold func(wire.Message) bool, nodesWithoutRecords ...placement.NodeID) {
 	c.t.Helper()
 	proxies, configPath := c.StartMessageProxies()
-	for _, proxy := range proxies {
-		proxy.Hold(shouldHold)
+	for index, proxy := range proxies {
+		proxy.Hold(func(request wire.Message) bool {
+			_, isAppend := request.(*wire.Append)
+			return shouldHold(request) || isAppend && slices.Contains(nodesWithoutRecords, placement.NodeID(index+1))
+		})
 	}
 	command := c.NewCommand(BuildPicket(c.t), "db", "import", path, name, "--overwrite", "--config", configPath)
 	require.NoError(c.t, command.Start())

@@ -162,15 +162,30 @@ func TestDatabaseThatHasLostEveryCopyIsListedAndCanBeReplaced(t *testing.T) {
 	waitForStatus(t, cluster, isHealthy)
 }
 
+// A record has three copies among five members, so the test chooses whether the import's commit survives the replicas of shard 0.
 func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, "--lease", "2s")
-	path := filepath.Join(t.TempDir(), "source")
-	harness.RequireTool(t, "sqlite3")
-	harness.MustRunCommand(t, harness.NewCommand(t, "sqlite3", path, "CREATE TABLE item AS SELECT randomblob(2000000)"))
-	cluster.KillImport(path, "orders", harness.IsCheckpointOfContent)
-	abandonFirstShard(t, cluster, "orders")
-	expectFailure(t, cluster, 1, `"orders" has lost the shards [0`, "db", "check")
+	for name, test := range map[string]struct {
+		// firstMissedIndex selects the two members of the shard's group that get no record.
+		firstMissedIndex int
+		expectedOutput   string
+	}{
+		"commit survives": {0, `"orders" has lost the shards [0`},
+		"commit is lost":  {placement.ReplicaCount, `"orders" has a gap`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, "--lease", "2s")
+			path := filepath.Join(t.TempDir(), "source")
+			harness.RequireTool(t, "sqlite3")
+			harness.MustRunCommand(t, harness.NewCommand(t, "sqlite3", path, "CREATE TABLE item AS SELECT randomblob(2000000)"))
+			clusterMap := cluster.GetNode(0).FetchMap()
+			members := placement.ListNodes(clusterMap.Groups[clusterMap.Layout.GetShardGroup("orders", 0)].Members)
+			cluster.KillImport(path, "orders", harness.IsCheckpointOfContent, members[test.firstMissedIndex:][:2]...)
+			abandonFirstShard(t, cluster, "orders")
+			expectFailure(t, cluster, 1, test.expectedOutput, "db", "check")
+		})
+	}
 }
 
 func TestGapInTheLogOfAKilledOwnerIsListedAndCanBeDeleted(t *testing.T) {
@@ -206,7 +221,7 @@ func TestGapInTheLogOfAKilledOwnerIsListedAndCanBeDeleted(t *testing.T) {
 // abandonFirstShard requires that no database is damaged, and then abandons every replica of shard 0 of name.
 func abandonFirstShard(t *testing.T, cluster *harness.Cluster, name string) {
 	t.Helper()
-	// The catch-ups of a restart give every member the checkpoint and the log.
+	// The catch-ups of a restart give every member the checkpoint. They omit a record that three others hold.
 	cluster.Stop()
 	cluster.Start()
 	waitForStatus(t, cluster, isHealthy)

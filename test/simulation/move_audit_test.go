@@ -6,8 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
-	"github.com/pumice-fleetworks/picket/internal/client/quorum"
-	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -19,11 +18,11 @@ func (s *moveScenario) commitWithout(owner *session, missedMembers string, offse
 	s.commitMove(owner, offset)
 }
 
-// abandonDisks restarts members on empty disks, and abandons their data until all members vote.
-func (s *moveScenario) abandonDisks(members string) {
+// abandonDisks restarts A, B and C on empty disks, and abandons their data until all members vote.
+func (s *moveScenario) abandonDisks() {
 	request := &wire.AbandonDisks{IsForced: true}
 	var hosts []*nodeHost
-	for _, letter := range members {
+	for _, letter := range "ABC" {
 		hosts, request.Nodes = append(hosts, s.getMember(letter)), append(request.Nodes, s.getMember(letter).id)
 	}
 	s.wipeDisks(hosts)
@@ -81,11 +80,54 @@ func TestGapInMovedLogIsListedAndCanBeDeleted(t *testing.T) {
 				owner.client.killProcess()
 				unblockCheckpoints()
 				unblockAntiEntropy()
-				s.abandonDisks("ABC")
+				s.abandonDisks()
 				s.requireDamageUntilDelete()
 			})
 		})
 	}
+}
+
+// Members that have all restarted assume a full lease, which no owner holds.
+func TestGapIsListedBesideAnAssumedLease(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		unblockCheckpoints, unblockAntiEntropy := s.blockCheckpoints(), s.blockAntiEntropy()
+		owner := s.openOn(memberLetters)
+		for _, missedMembers := range []string{"DE", "AB", "AB", "AB"} {
+			s.commitWithout(owner, missedMembers, firstOffset)
+		}
+		owner.client.killProcess()
+		unblockCheckpoints()
+		unblockAntiEntropy()
+		s.abandonDisks()
+		s.waitForDamage()
+		s.cutPower(s.nodes[:s.NodeCount])()
+		operator := s.startOperator()
+		defer operator.Close()
+		state, err := operator.client.DescribeDatabase(s.ctx, s.model.name)
+		s.requireSuccess("describe", err)
+		s.requireEqual("the members assume a lease", state.RemainingLease > 0, true)
+		_, err = operator.client.VerifyLog(s.ctx, s.model.name, owner.volume.GetStatus().LSN)
+		s.requireError("verify the log", err, commitlog.ErrBrokenChain)
+	})
+}
+
+// The home group has nothing of the database, which has had no checkpoint.
+func TestMovedLogWithoutLockObjectIsListedAndCanBeDeleted(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		unblockCheckpoints, unblockAntiEntropy := s.blockCheckpoints(), s.blockAntiEntropy()
+		unblockLocks := s.blockMessages(selectTypes("DE", &wire.Acquire{}, &wire.Renew{}, &wire.Append{}))
+		owner := s.openOn(memberLetters)
+		s.commitMove(owner, firstOffset)
+		unblockLocks()
+		for range 3 {
+			s.commitWithout(owner, "AB", firstOffset)
+		}
+		owner.client.killProcess()
+		unblockCheckpoints()
+		unblockAntiEntropy()
+		s.abandonDisks()
+		s.requireDamageUntilDelete()
+	})
 }
 
 // The checkpoint to which D and E have trimmed the first group is on the abandoned disks only.
@@ -99,26 +141,13 @@ func TestLostCheckpointOfMovedLogIsListedAndCanBeDeleted(t *testing.T) {
 		unblockCheckpoints()
 		unblockRecords()
 		unblockAntiEntropy()
-		s.abandonDisks("ABC")
+		s.abandonDisks()
 		s.requireDamageUntilDelete()
 	})
 }
 
 func (s *moveScenario) requireDamageUntilDelete() {
-	s.waitForHealth(status.Unavailable)
-	time.Sleep(2 * s.Lease)
-	s.requireEqual("damaged databases in the status", s.requireStatus().DamagedDatabaseCount, 1)
-	operator := quorum.NewClient(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
-	databases := catalog.New(operator, volume.NewManager(operator, volume.Options{Limits: volume.ComputeLimits(smallMemoryBudget)}))
-	defer databases.Close()
-	damages, err := databases.FindDamage(s.ctx)
-	s.requireSuccess("check", err)
-	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
-	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, false))
-	summaries, _, err := databases.ListDatabases(s.ctx, "")
-	s.requireSuccess("list", err)
-	s.requireEqual("number of databases after the delete", len(summaries), 0)
-	s.waitForHealth(status.Healthy)
+	s.scenario.requireDamageUntilDelete()
 	s.requireSuccess("forget the moved log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset) || s.hasEpoch(secondOffset), false) }))
 }
 

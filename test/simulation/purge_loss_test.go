@@ -35,12 +35,14 @@ func TestRuleLostLockObjectDeletesNoShard(t *testing.T) {
 }
 
 // The shards of the lost database have a version that the new one would otherwise reach only later, so they would ignore its batches.
+// No node tells the creator of them.
 func TestRuleNewDatabaseOutranksLostOne(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
+		s.blockMessages(selectTypes("", &wire.ListVersions{}))
 		for _, name := range []string{"first loss", "second loss"} {
 			s.model = s.addDatabase(name)
 			s.acceptOldLocks()
-			s.requireHealth()
+			s.waitForDamage()
 			s.databases = nil
 			s.model = s.addDatabase(name)
 			s.observer.forgetHistory()

@@ -17,7 +17,7 @@ func listPurgeMutations() []mutation {
 			Path: "internal/protocol/wire/floor.go", Function: "LimitDenials", Statement: "return f",
 		}, "TestRuleLostLockObjectDeletesNoShard", "replicas of the shards"},
 		{"floor after a loss", harness.Patch{
-			Path: "internal/node/catchup/purged.go", Function: "SkipLostRanks", Statement: "return floors",
+			Path: "internal/protocol/placement/loss.go", Function: "GetLossRank", Statement: "return 0",
 		}, "TestRuleNewDatabaseOutranksLostOne", "wrong bytes"},
 		{"floor of epochs", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CheckFloor", Statement: "return nil",

@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 )
 
 // ErrExists reports a destination that an import or export would overwrite.
@@ -53,24 +54,34 @@ func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum
 	return action(database)
 }
 
-// deleteName deletes a database or a snapshot, if prepare succeeds under its lease.
+// deleteName deletes a database or a snapshot, if prepare succeeds while it can have no other owner.
 func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() error) error {
 	state, err := c.client.DescribeDatabase(ctx, name)
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	// Records that follow a lost move would otherwise outlive the delete.
-	knownLSN, err := c.client.FindHighestLSN(ctx, name)
-	if err != nil {
+	// Shards and records that follow a lost commit would otherwise outlive the delete.
+	err = c.client.VerifyLogEnd(ctx, name)
+	hasLostCommits := errors.Is(err, commitlog.ErrBrokenChain)
+	if err != nil && !hasLostCommits {
 		return err
 	}
-	options := quorum.OpenOptions{
-		Creates: state.Last.Exists || isIncomplete(state) || knownLSN > state.Last.LSN+1, DefersCreation: true, DeletesBrokenLog: true, KnownLSN: knownLSN,
-	}
-	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
+	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state) || hasLostCommits, DefersCreation: true, HasLostCommits: hasLostCommits}
+	isOpen := false
+	err = c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
+		isOpen = true
 		if err := prepare(); err != nil {
 			return err
 		}
 		return database.Delete(ctx)
 	})
+	if isOpen || !errors.Is(err, commitlog.ErrBrokenChain) {
+		return err
+	}
+	// The next open commits the deletion itself. No owner can open a broken log, so prepare needs no lease.
+	if err := prepare(); err != nil {
+		return err
+	}
+	options.DeletesBrokenLog = true
+	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }

@@ -3,16 +3,14 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // Damage is a database that has lost data.
@@ -22,7 +20,7 @@ type Damage struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint.
 	LostShards []int `json:"lost_shards"`
-	// HasBrokenLog means that a commit is missing from the middle of the log. An open fails, or lacks all commits from that one on.
+	// HasBrokenLog means that the log lacks a commit whose successor, or whose data in a shard, still exists. An open fails.
 	HasBrokenLog bool `json:"has_broken_log"`
 }
 
@@ -30,31 +28,25 @@ type Damage struct {
 const logCheckConcurrency = 16
 
 // FindDamage returns the damaged databases in name order. It reads no block and takes no lease.
-// If a log has an owner, it waits for one lease to tell whether that owner is alive.
 func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	clusterMap, err := c.client.FetchMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(clusterMap.LeaseDuration + 2*transport.RenewalBatchDelay)
-	// The checkpoints are read first, because a running owner raises them after the replicas' versions.
+	// A running owner writes its log, then the shards, and then the checkpoint. Each is read before what it must not exceed.
 	lockStates, err := c.client.ListLockStates(ctx)
 	if err != nil {
 		return nil, err
 	}
-	shardStates, err := c.client.ListShardStates(ctx)
+	shardLists, err := c.client.ListShards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	type shardKey struct {
-		name  string
-		index placement.ShardIndex
+	damages, err := c.findLostLogEnds(ctx, shardLists)
+	if err != nil {
+		return nil, err
 	}
-	highestVersions := map[shardKey]uint64{}
-	for _, state := range shardStates {
-		key := shardKey{state.Name, state.Shard}
-		highestVersions[key] = max(highestVersions[key], state.AppliedLSN)
-	}
+	highestVersions := computeRestorableVersions(shardLists)
 	findLostShards := func(state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int) {
 		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(checkpoint.Size, state.Last.Size))) {
 			if highestVersions[shardKey{checkpoint.GetShardName(state.Name), shard}] < checkpoint.GetShardVersion(shard) {
@@ -63,18 +55,14 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 		}
 		return shards
 	}
-	damages := make([]Damage, len(lockStates))
+	results := make([]Damage, len(lockStates))
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(logCheckConcurrency)
 	for index, state := range lockStates {
-		damage := &damages[index]
-		damage.Name, damage.Snapshot, _ = placement.SplitSnapshotName(state.Name)
+		damage := &results[index]
 		damage.LostShards = findLostShards(&state, &state.Checkpoint)
 		if state.Last.LSN > state.Checkpoint.LSN {
 			readers.Go(func() error {
-				if state.RemainingLease > 0 {
-					_ = clock.Sleep(ctx, time.Until(expiry)) // VerifyLog reports the end of ctx.
-				}
 				bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name, state.Last.LSN)
 				// A later bulk load may have followed the listing of the shards.
 				if bulkLoadCheckpoint != nil && bulkLoadCheckpoint.LSN <= state.Last.LSN {
@@ -90,5 +78,71 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(damages, func(damage Damage) bool { return len(damage.LostShards) == 0 && !damage.HasBrokenLog }), nil
+	for index, damage := range results {
+		if name := lockStates[index].Name; len(damage.LostShards) > 0 || damage.HasBrokenLog {
+			damage.HasBrokenLog = damage.HasBrokenLog || damages[name].HasBrokenLog
+			damages[name] = damage
+		}
+	}
+	return sortDamages(damages), nil
+}
+
+func sortDamages(damagesByLockName map[string]Damage) []Damage {
+	damages := []Damage{}
+	for _, name := range slices.Sorted(maps.Keys(damagesByLockName)) {
+		damage := damagesByLockName[name]
+		damage.Name, damage.Snapshot, _ = placement.SplitSnapshotName(name)
+		damages = append(damages, damage)
+	}
+	return damages
+}
+
+// findLostLogEnds returns, by lock name, the databases with a shard in shardLists that is ahead of the log. It includes those without a lock object.
+func (c *Catalog) findLostLogEnds(ctx context.Context, shardLists []*wire.ShardList) (map[string]Damage, error) {
+	damages := map[string]Damage{}
+	clusterMap, err := c.client.FetchMap(ctx)
+	if err != nil || clusterMap.CountLosses() == 0 {
+		return damages, err
+	}
+	states, err := c.client.ListLockStates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lastPositions := map[string]wire.Position{}
+	for _, state := range states {
+		lastPositions[state.Name] = state.Last
+	}
+	for _, list := range shardLists {
+		for _, shard := range list.ListStates() {
+			name := placement.GetLockName(shard.Name)
+			if last := lastPositions[name]; shard.IsAheadOf(last) && wire.CanHaveLostCommits(clusterMap, name, last) {
+				damages[name] = Damage{HasBrokenLog: true}
+			}
+		}
+	}
+	return damages, nil
+}
+
+type shardKey struct {
+	name  string
+	index placement.ShardIndex
+}
+
+// computeRestorableVersions returns the highest version of each shard that repair can build from the replicas and the hints in lists.
+func computeRestorableVersions(lists []*wire.ShardList) map[shardKey]uint64 {
+	versions, hints := map[shardKey]uint64{}, map[shardKey][]wire.HintRange{}
+	for _, list := range lists {
+		for _, state := range list.Shards {
+			key := shardKey{state.Name, state.Shard}
+			versions[key] = max(versions[key], state.AppliedLSN)
+		}
+		for _, hint := range list.Hints {
+			key := shardKey{hint.Name, hint.Shard}
+			hints[key] = append(hints[key], hint)
+		}
+	}
+	for key, ranges := range hints {
+		versions[key] = wire.ComputeReachableVersion(versions[key], ranges)
+	}
+	return versions
 }

@@ -32,10 +32,11 @@ func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (gr
 		if err != nil {
 			return err
 		}
-		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1)
+		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1, placement.GetLossRank(view.Groups[l.HomeGroup].LossCount)+1)
 		if !creates && l.GetEpoch() == 0 && MergeStates(ListStates(probes.Successes, probes.Failures)).Lock.Epoch == 0 {
 			return cluster.MarkPermanent(ErrNotFound)
 		}
+		l.lossBase.Store(view.Map)
 		l.updateState(func(s *state) { s.epoch, s.isAcquiring = epoch, true })
 		if grant, err = l.ConfirmEpoch(ctx, view); errors.Is(err, wire.StatusLeaseHeld) {
 			return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrLocked, err))

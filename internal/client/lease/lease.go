@@ -32,6 +32,8 @@ var (
 type Log interface {
 	// GetPositions returns the last record that has its quorum, and the last one sent.
 	GetPositions() (committed, inFlight wire.Position)
+	// ListGroups returns the groups of the records above the stored checkpoint, and of the next one.
+	ListGroups() []placement.LogGroup
 	// SealEnd seals, at the epoch of grant, each group in which a record can follow the owner's.
 	// It returns the states of those groups and of the home group.
 	SealEnd(ctx context.Context, grant Grant) ([]*wire.LockState, error)
@@ -66,6 +68,8 @@ type Lease struct {
 	state atomic.Pointer[state]
 	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.
 	readDeadline atomic.Int64
+	// lossBase is the map with which checkNoLoss compares. It is nil before Acquire.
+	lossBase atomic.Pointer[placement.Map]
 	// reacquisitionLock is held for each attempt to take a higher epoch.
 	reacquisitionLock *semaphore.Weighted
 
@@ -96,11 +100,15 @@ func (l *Lease) SetLog(log Log) { l.log = log }
 // GetLog returns the argument of SetLog.
 func (l *Lease) GetLog() Log { return l.log }
 
-// BuildGuard returns the proof of ownership for a write to receiver under epoch.
+// BuildGuard returns the proof of ownership for a write to receiver under epoch. After a loss it has no deadline, so every node refuses it.
 func (l *Lease) BuildGuard(route wire.Route, epoch uint64, view *cluster.View, receiver placement.NodeID) wire.Guard {
 	term := l.GetTerm()
 	route.Reading = term.Readings.GetReading(receiver).Node
-	return wire.Guard{Claim: l.BuildClaim(route, epoch), Deadline: view.GetPeer(receiver).ConvertDeadline(term.deadline)}
+	guard := wire.Guard{Claim: l.BuildClaim(route, epoch)}
+	if l.checkNoLoss(view) == nil {
+		guard.Deadline = view.GetPeer(receiver).ConvertDeadline(term.deadline)
+	}
+	return guard
 }
 
 // BuildClaim returns the identity of the owner under epoch.

@@ -51,6 +51,9 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 		return fmt.Errorf("wait for an earlier attempt to regain the lease: %w", err)
 	}
 	defer l.reacquisitionLock.Release(1)
+	if failure := l.checkNoLoss(view); failure != nil {
+		return cluster.MarkPermanent(failure)
+	}
 	probes := l.ProbeLock(view)
 	err := probes.AwaitSuccesses(ctx, view.Groups[l.HomeGroup].CountMajority())
 	if failure := l.checkNoForeignRecord(ListStates(probes.Successes, probes.Failures)); failure != nil {
@@ -92,11 +95,13 @@ func (l *Lease) adoptEpoch(ctx context.Context, grant Grant) error {
 	if failure := l.checkNoForeignRecord(states); failure != nil {
 		return cluster.MarkPermanent(failure)
 	}
-	return l.log.SettleEnd(ctx, grant, states, func() {
-		l.updateState(func(s *state) {
-			s.epoch = grant.Epoch
-			s.extendTerm(grant.Term)
-		})
+	return l.log.SettleEnd(ctx, grant, states, func() { l.adoptGrant(grant) })
+}
+
+func (l *Lease) adoptGrant(grant Grant) {
+	l.updateState(func(s *state) {
+		s.epoch = grant.Epoch
+		s.extendTerm(grant.Term)
 	})
 }
 

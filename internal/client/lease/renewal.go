@@ -109,7 +109,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 			lease.setFailure(err)
 		}
 	})
-	if len(leases) == 0 {
+	if leases = slices.DeleteFunc(leases, func(l *Lease) bool { return l.checkNoLoss(view) != nil }); len(leases) == 0 {
 		return
 	}
 	if isRetry {

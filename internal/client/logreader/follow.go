@@ -81,15 +81,21 @@ func FetchCheckpoint(ctx context.Context, readerLease *lease.Lease, progress *Pr
 
 // FindLSNBound returns an upper bound of the LSNs that were committed before the call. It reads no record, so no checkpoint makes it fail.
 func FindLSNBound(ctx context.Context, readerLease *lease.Lease, progress *Progress) (uint64, error) {
+	last, err := FindLastPosition(ctx, readerLease, progress)
+	return last.LSN, err
+}
+
+// FindLastPosition returns the highest position in the groups to which the log leads. It need not be committed.
+func FindLastPosition(ctx context.Context, readerLease *lease.Lease, progress *Progress) (wire.Position, error) {
 	reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
 	// The members' last records can differ at one LSN, so it follows the move of each.
 	for index := 0; err == nil && index < len(reader.listAllStates()); index++ {
 		_, err = reader.fetchResponses(ctx, reader.listAllStates()[index].Last.Next)
 	}
 	if err != nil {
-		return 0, err
+		return wire.Position{}, err
 	}
-	return lease.MergeStates(reader.listAllStates()).Last.LSN, nil
+	return lease.MergeStates(reader.listAllStates()).Last, nil
 }
 
 // GetLast returns the position of the last record, or else of Checkpoint.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -35,11 +36,27 @@ func (r *Recovery) ListPositions() []wire.Position {
 	return positions
 }
 
-// CheckEnd wraps commitlog.ErrBrokenChain if a group held knownLSN before the log was read, but its predecessor is missing.
-// A move was then lost, and the log no longer leads to that group.
+// ListGroups returns the group of each record and of the next one.
+func (r *Recovery) ListGroups() (groups []placement.LogGroup) {
+	for _, position := range r.ListPositions() {
+		groups = append(groups, position.Next)
+	}
+	return slices.Compact(groups)
+}
+
+// CheckEnd is the function CheckEnd for this log. The checkpoint that follows a skip record may be on a minority, at any LSN.
 func (r *Recovery) CheckEnd(knownLSN uint64) error {
-	if lastLSN := r.Checkpoint.LSN + uint64(len(r.Records)); knownLSN > lastLSN+1 {
-		return fmt.Errorf("%w: it ends at LSN %d, but another group holds LSN %d", commitlog.ErrBrokenChain, lastLSN, knownLSN)
+	if count := len(r.Records); count > 0 && wire.GetRecordKind(r.Records[count-1].Payload) == wire.RecordSkip {
+		return nil
+	}
+	return CheckEnd(r.GetLast(), knownLSN)
+}
+
+// CheckEnd wraps commitlog.ErrBrokenChain if a group held knownLSN before a log was read up to last, but its predecessor is missing.
+// A move was then lost, and the log no longer leads to that group.
+func CheckEnd(last wire.Position, knownLSN uint64) error {
+	if knownLSN > last.LSN+1 {
+		return fmt.Errorf("%w: it ends at LSN %d, but another group holds LSN %d", commitlog.ErrBrokenChain, last.LSN, knownLSN)
 	}
 	return nil
 }

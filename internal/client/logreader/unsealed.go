@@ -1,7 +1,6 @@
 package logreader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,24 +9,30 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// ReadUnownedLog reads the log without acquiring ownerLease. It returns nil, and no error, if the database has an owner.
-func ReadUnownedLog(ctx context.Context, ownerLease *lease.Lease, progress *Progress) (log *Recovery, err error) {
+// ReadLogUpTo reads the log without its lease, whether it has an owner or not. It returns nil, and no error, once the checkpoint has reached lsn.
+func ReadLogUpTo(ctx context.Context, readerLease *lease.Lease, progress *Progress, lsn uint64) (log *Recovery, err error) {
 	var trims trimWatcher
-	err = ownerLease.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
-		term := lease.StartTerm(ownerLease.Client)
-		probes := ownerLease.ProbeLock(view)
-		err := probes.AwaitSuccesses(ctx, view.Groups[ownerLease.HomeGroup].CountMajority())
-		if err == nil {
-			log, err = progress.newReader(ownerLease, lease.Grant{Term: term, Responses: probes.Successes}).readLog(ctx, lease.ChooseEpoch(probes)-1)
+	var previousGap *commitlog.GapError
+	err = readerLease.Client.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
+		reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
+		if err != nil || lease.MergeStates(reader.listHomeStates()).Checkpoint.LSN >= lsn {
+			return err
 		}
-		if _, trimErr := trims.checkTrim(err); trimErr != nil || errors.Is(err, commitlog.ErrBrokenChain) {
-			return cluster.MarkPermanent(cmp.Or(trimErr, err))
-		} else if probes.HasFailure(wire.StatusLeaseHeld) {
-			return nil
+		log, err = reader.readLog(ctx, math.MaxUint64)
+		if _, trimErr := trims.checkTrim(err); trimErr != nil {
+			return cluster.MarkPermanent(trimErr)
+		}
+		// Beside an owner, one read can see a record and miss its predecessor. The next read then finds that.
+		if gap, isGap := errors.AsType[*commitlog.GapError](err); isGap {
+			if previousGap != nil && previousGap.Last == gap.Last {
+				return cluster.MarkPermanent(err)
+			}
+			previousGap = gap
 		}
 		return err
 	})

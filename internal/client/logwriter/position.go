@@ -84,6 +84,16 @@ func (p *positions) FindLogGroup(lsn uint64) placement.LogGroup {
 	return p.spans[max(p.countSpansLocked(lsn), 1)-1].group
 }
 
+// ListGroups implements lease.Log.
+func (p *positions) ListGroups() (groups []placement.LogGroup) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, span := range p.spans {
+		groups = append(groups, span.group)
+	}
+	return groups
+}
+
 // countSpansLocked returns the number of spans that start at or below lsn.
 func (p *positions) countSpansLocked(lsn uint64) int {
 	return sort.Search(len(p.spans), func(index int) bool { return p.spans[index].firstLSN > lsn })

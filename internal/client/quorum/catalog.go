@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -101,26 +102,10 @@ func mergeGroupLocks(layout placement.Layout, groups []groupLocks) (states []wir
 	return commitlog.MergeStatesByName(states)
 }
 
-// FindHighestLSN asks every group for name, also those to which its log does not lead. It skips the members that do not answer.
-// Such a group has records only after the loss of a move, so it returns 0 at once in a cluster that has never lost commits.
-func (c *Client) FindHighestLSN(ctx context.Context, name string) (uint64, error) {
-	if err := c.cluster.EnsureMap(ctx); err != nil || !slices.ContainsFunc(c.cluster.GetView().Groups, func(group *placement.Group) bool { return group.LossCount > 0 }) {
-		return 0, err
-	}
-	lsns, err := readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]uint64, error) {
-		probes := c.cluster.ProbeMembers(view, cluster.LogAddress{Name: name, Group: view.Layout.GetLogGroup(name, group.Index)})
-		if err := probes.AwaitSuccesses(ctx, group.CountMajority()); errors.Is(err, wire.StatusStaleGeneration) {
-			return nil, err
-		}
-		return []uint64{lease.MergeStates(lease.ListStates(probes.Successes)).Last.LSN}, nil
-	})
-	return slices.Max(append(lsns, 0)), err
-}
-
-// VerifyLog wraps commitlog.ErrBrokenChain if an open of name with OpenOptions.KnownLSN would. It takes no lease, and
-// accepts a log that has an owner. bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
+// VerifyLog wraps commitlog.ErrBrokenChain if the log of name has a gap, or lacks the predecessor of knownLSN, which some group has held.
+// It takes no lease. bulkLoadCheckpoint is the checkpoint that a bulk load in the log implies, or nil.
 func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (bulkLoadCheckpoint *wire.Checkpoint, err error) {
-	log, err := logreader.ReadUnownedLog(ctx, c.leases.NewLease(name, false), c.logLoader.ResumeProgress(name))
+	log, err := logreader.ReadLogUpTo(ctx, c.leases.NewLease(name, false), c.logLoader.ResumeProgress(name), cmp.Or(knownLSN, math.MaxUint64))
 	if log != nil {
 		err = log.CheckEnd(knownLSN)
 		bulkLoadCheckpoint = log.Checkpoint.FindBulkLoad(c.cluster.GetView().Layout, log.Records...)
@@ -128,21 +113,23 @@ func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (b
 	return bulkLoadCheckpoint, err
 }
 
-// ListShardStates returns the state of each shard on each of its holders. They must all answer,
-// except for a leaving node that is down. It needs an admin certificate.
-func (c *Client) ListShardStates(ctx context.Context) ([]wire.ShardState, error) {
-	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) (states []wire.ShardState, err error) {
-		holders := group.ListShardHolders()
-		if group.Leaving != 0 && !view.GetNode(group.Leaving).IsUp {
-			holders = holders[:placement.ReplicaCount]
+// ListShards returns the shards and the hints of each group, from each of its members. The holders of its shards and
+// the standbys that are up must all answer, except for a leaving node that is down. It needs an admin certificate.
+func (c *Client) ListShards(ctx context.Context) ([]*wire.ShardList, error) {
+	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) (lists []*wire.ShardList, err error) {
+		nodes := placement.ListNodes(group.Members[:placement.ReplicaCount])
+		for _, node := range append(placement.ListNodes(group.Members), group.ListShardHolders()...) {
+			if view.GetNode(node).IsUp && !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
 		}
-		collector := c.cluster.SendToNodes(view, holders, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
+		collector := c.cluster.SendToNodes(view, nodes, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
 		collector.Check = fanout.RequireBody[*wire.ShardList]
 		err = collector.AwaitSuccesses(ctx, collector.CountPending())
 		for _, success := range collector.Successes {
-			states = append(states, success.Reply.Body.(*wire.ShardList).Shards...)
+			lists = append(lists, success.Reply.Body.(*wire.ShardList))
 		}
-		return states, err
+		return lists, err
 	})
 }
 

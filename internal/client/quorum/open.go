@@ -22,8 +22,8 @@ type OpenOptions struct {
 	DefersCreation bool
 	// DeletesBrokenLog, with Creates, makes Open delete a database whose log has a gap, instead of failing.
 	DeletesBrokenLog bool
-	// KnownLSN is an LSN that some group has held, or 0. A log that lacks its predecessor has a gap.
-	KnownLSN uint64
+	// HasLostCommits makes Open treat the log as one with a gap; see Client.VerifyLogEnd.
+	HasLostCommits bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
 	// Open waits out a dead owner and gives up when it sees a live one renew.
 	LockTimeout *time.Duration

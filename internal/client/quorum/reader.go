@@ -24,6 +24,10 @@ type Reader struct {
 	loader       *logreader.Loader
 	readDeadline atomic.Int64
 	pinnedLog
+	// lossBase is the map with which discardLostLog compares, or nil.
+	lossBase *placement.Map
+	// verifiedLossCount is the last loss after which the log has proved complete.
+	verifiedLossCount uint32
 }
 
 // OpenReader returns a reader of an existing database. It holds nothing on the nodes until BeginRead.
@@ -52,7 +56,17 @@ func (r *Reader) GetReadDeadline() *atomic.Int64 { return &r.readDeadline }
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 	start := readStart{Reader: r, known: r.getLog(), progress: r.loader.NewProgress(r.name)}
-	err := r.client.RetryOperation(ctx, start.runAttempt)
+	err := r.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		start.discardLostLog(view)
+		// The attempt may use a later view.
+		if err := start.runAttempt(ctx, view); !start.discardLostLog(r.client.GetView()) {
+			return err
+		}
+		return errLossDuringRead
+	})
+	if err == nil {
+		err = r.verifyAfterLoss(ctx, new(r.getLog()))
+	}
 	if err != nil {
 		r.EndRead()
 		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)

@@ -19,8 +19,10 @@ import (
 func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progress *logreader.Progress, options OpenOptions) (*Recovery, error) {
 	s.lease.StartRenewals()
 	recovery, err := logreader.SealLog(ctx, s.lease, grant, progress)
-	if err == nil {
-		err = recovery.CheckEnd(options.KnownLSN)
+	if err == nil && options.HasLostCommits {
+		err = commitlog.ErrBrokenChain
+	} else if err == nil {
+		recovery, err = s.verifySealedLog(ctx, recovery, progress)
 	}
 	if err == nil {
 		err = s.writer.SkipPurgedLSNs(ctx, recovery)

@@ -13,6 +13,8 @@ import (
 type groupAudit struct {
 	shards []shardRequirement
 	logs   []logRequirement
+	// lostLogs are the databases whose log ends before data that other groups have.
+	lostLogs []wire.NameHash
 	// hasMajority says that a majority of voters has listed the group's checkpoints and logs.
 	hasMajority bool
 	// hasAllMajorities says the same of all groups, any of which can hold a part of a log.
@@ -44,6 +46,7 @@ func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, 
 			a.laggingNodes = nil // The member's return or replacement restores the copies.
 		}
 	}
+	a.damagedDatabases = append(a.damagedDatabases, a.lostLogs...)
 	a.finding.HasLostData = len(a.damagedDatabases) > 0
 	return a.finding == wire.Finding{Group: group.Index}
 }
@@ -75,7 +78,7 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 			a.addLaggingNodes(laggingNodes)
 		}
 		if isLost && getVersions()[required.shardKey] < max(required.version, 1) {
-			a.damagedDatabases = append(a.damagedDatabases, required.database)
+			a.damagedDatabases = append(a.damagedDatabases, required.lock)
 		} else if len(laggingNodes) == len(holders) {
 			a.finding.LacksIntactReplica = true
 		}

@@ -17,6 +17,8 @@ type shardKey struct {
 type shardRequirement struct {
 	shardKey
 	version uint64
+	// lock differs from database for a clone, whose shard name includes its origin.
+	lock wire.NameHash
 }
 
 // logRequirement is the LSN up to which the records of a log may have been acknowledged.
@@ -53,11 +55,12 @@ func createGroupAudits(clusterMap *placement.Map, stored inventories) []*groupAu
 	combineLogRequirements(audits)
 	layout := clusterMap.Layout
 	for name, checkpoint := range selectLatestCheckpoints(slices.Concat(listsByGroup...)) {
+		lock := wire.HashName(name)
 		name = checkpoint.GetShardName(name)
 		database := wire.HashName(name)
 		for shard := range placement.ShardIndex(layout.CountShards(checkpoint.Size)) {
 			a := audits[layout.GetShardGroup(name, shard)]
-			a.shards = append(a.shards, shardRequirement{shardKey{database, shard}, checkpoint.GetShardVersion(shard)})
+			a.shards = append(a.shards, shardRequirement{shardKey{database, shard}, checkpoint.GetShardVersion(shard), lock})
 		}
 	}
 	return audits

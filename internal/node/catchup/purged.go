@@ -19,8 +19,6 @@ func IsPurged(row *placement.Group, lists []*wire.LockList, state *wire.LockStat
 
 // SkipLostRanks returns floors above which a new database outranks the shards of one whose lock object row has lost.
 func SkipLostRanks(row *placement.Group, floors wire.Floors) wire.Floors {
-	// A shard file holds 48 bits of an LSN, of which the losses use at most half the range.
-	const rankCountPerLoss, maxLossCount = 1 << 38, 1 << 9
-	floors.Epoch = max(floors.Epoch, floors.Purged+uint64(min(row.LossCount, maxLossCount))*rankCountPerLoss)
+	floors.Epoch = max(floors.Epoch, placement.GetLossRank(row.LossCount))
 	return floors
 }

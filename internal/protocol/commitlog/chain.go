@@ -12,6 +12,18 @@ import (
 // ErrBrokenChain reports a log with a gap or with a record that does not follow its predecessor.
 var ErrBrokenChain = errors.New("commit log is not a chain")
 
+// GapError is ErrBrokenChain for a record at LSN that does not continue the chain that ends at Last.
+type GapError struct {
+	Last                  wire.Position
+	LSN, PreviousChecksum uint64
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("%v: LSN %d with previous checksum %016x follows LSN %d with checksum %016x", ErrBrokenChain, e.LSN, e.PreviousChecksum, e.Last.LSN, e.Last.Checksum)
+}
+
+func (*GapError) Unwrap() error { return ErrBrokenChain }
+
 // TrimmedError reports a group that has freed records above the reader's checkpoint. The home group has a later one.
 type TrimmedError struct {
 	TrimLSN, CheckpointLSN uint64
@@ -64,8 +76,7 @@ func checkEnd(unions []*Union, last wire.Position, epoch uint64) (err error) {
 				return fmt.Errorf("%w: LSN %d has epoch %d, above %d", wire.StatusStaleEpoch, entry.Record.LSN, entry.Epoch, epoch)
 			}
 			if entry.Record.LSN > last.LSN && err == nil {
-				err = fmt.Errorf("%w: LSN %d with previous checksum %016x follows LSN %d with checksum %016x",
-					ErrBrokenChain, entry.Record.LSN, entry.Record.PreviousChecksum, last.LSN, last.Checksum)
+				err = &GapError{Last: last, LSN: entry.Record.LSN, PreviousChecksum: entry.Record.PreviousChecksum}
 			}
 		}
 	}

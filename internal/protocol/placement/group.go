@@ -47,8 +47,9 @@ type Group struct {
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
-	// LossCount is the number of times that an operator has abandoned the disk of a member, or accepted an old
-	// one. After the first, a missing lock object may be lost instead of purged, so the group keeps its tombstones.
+	// LossCount numbers the cluster's losses: the commands with which an operator has abandoned disks or accepted old ones. It is the
+	// number of the last one that concerned a member, or 0. After the first, a missing lock object may be lost instead of purged,
+	// so the group keeps its tombstones.
 	LossCount uint32
 	// Demotions has an element for each standby that will regain its replica role.
 	Demotions []Demotion

@@ -7,6 +7,7 @@ import "slices"
 // held are lost. Plan restores the count when the members have caught up.
 func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupIndex {
 	var overridden []GroupIndex
+	lossCount := editor.current.CountLosses() + 1
 	for _, row := range editor.current.Groups {
 		group := *row
 		var awaitedNodes []NodeID
@@ -27,7 +28,7 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 			sourceCount--
 		}
 		if remainingCount < len(group.Members) && sourceCount < int(group.SourceCount) {
-			group.SourceCount, group.LossCount = uint8(sourceCount), group.LossCount+1
+			group.SourceCount, group.LossCount = uint8(sourceCount), lossCount
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)
 		}

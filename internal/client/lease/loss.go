@@ -1,0 +1,51 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// ErrDisksLost is wrapped by the failure of a lease whose lock or records may have been on abandoned or restored disks.
+var ErrDisksLost = errors.New("an operator has abandoned or accepted disks that held the lock or the log, so commits may be lost")
+
+// checkNoLoss fails the lease if a group of its lock or its log has had a loss since the acquisition. The nodes may then have
+// forgotten the epoch and the last commits, and another owner may have reused their LSNs without being seen.
+// A loss changes the group's generation, so it suffices to call this with the view of each request.
+func (l *Lease) checkNoLoss(view *cluster.View) error {
+	base := l.lossBase.Load()
+	if base == nil || view.Map == base {
+		return nil
+	}
+	// Until a takeover has finished, the log may turn out to be in further groups.
+	knowsLogEnd := l.state.Load().knowsLogEnd
+	if view.HasLossSince(base, l.Name, l.log.ListGroups()...) {
+		return l.RecordFailure(fmt.Errorf("%w: epoch %d", ErrDisksLost, l.GetEpoch()))
+	}
+	if knowsLogEnd && view.Version > base.Version {
+		l.lossBase.CompareAndSwap(base, view.Map)
+	}
+	return nil
+}
+
+// GetAcquisitionMap returns the map under which Acquire has succeeded. Only a takeover may call it.
+func (l *Lease) GetAcquisitionMap() *placement.Map { return l.lossBase.Load() }
+
+// RaiseEpoch replaces the grant of a takeover that has written nothing yet with one of at least epoch.
+func (l *Lease) RaiseEpoch(ctx context.Context, epoch uint64) (Grant, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
+	defer cancel()
+	view := l.Client.GetView()
+	if err := l.checkNoLoss(view); err != nil {
+		return Grant{}, err
+	}
+	grant, err := l.requestEpoch(ctx, view, max(epoch, l.GetEpoch()))
+	if err == nil {
+		l.adoptGrant(grant)
+	}
+	return grant, err
+}

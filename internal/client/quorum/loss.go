@@ -1,0 +1,155 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
+)
+
+// After a loss, a log can form a chain and yet end before commits that shards, hints or other groups still hold.
+// Nothing may be appended to it, because that would reuse their LSNs. journal/bug-use-after-accepted-loss.md has the design.
+
+// listVersions combines the answers of the nodes that are up. With needsAllNodes, it fails unless
+// they all answer and are a majority of each group. Otherwise it skips a node that fails or is late.
+func listVersions(ctx context.Context, client *cluster.Client, request *wire.ListVersions, needsAllNodes bool) (versions wire.VersionList, err error) {
+	err = client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		var nodes []placement.NodeID
+		for _, node := range view.Nodes {
+			if node.IsUp {
+				nodes = append(nodes, node.ID)
+			}
+		}
+		collector := client.SendToNodes(view, nodes, request)
+		collector.Check = fanout.RequireBody[*wire.VersionList]
+		collector.AwaitAll(ctx)
+		for _, success := range collector.Successes {
+			list := success.Reply.Body.(*wire.VersionList)
+			versions.LastLSN, versions.Shards = max(versions.LastLSN, list.LastLSN), append(versions.Shards, list.Shards...)
+		}
+		if !needsAllNodes {
+			return nil
+		}
+		return errors.Join(collector.AwaitSuccesses(ctx, len(nodes)), checkMajoritiesUp(view))
+	})
+	if err != nil {
+		return versions, fmt.Errorf("search all nodes for commits that the log has lost: %w", err)
+	}
+	return versions, ctx.Err()
+}
+
+func checkMajoritiesUp(view *cluster.View) error {
+	for _, group := range view.Groups {
+		upNodes := slices.DeleteFunc(placement.ListNodes(group.Members), func(node placement.NodeID) bool { return !view.GetNode(node).IsUp })
+		if len(upNodes) < group.CountMajority() {
+			return fmt.Errorf("%d members of group %d are up, expected at least %d", len(upNodes), group.Index, group.CountMajority())
+		}
+	}
+	return nil
+}
+
+// checkShardVersions wraps commitlog.ErrBrokenChain if one of shards is ahead of last.
+func checkShardVersions(shards []wire.ShardState, last wire.Position) error {
+	for _, state := range shards {
+		if state.IsAheadOf(last) {
+			return fmt.Errorf("%w: it ends at LSN %d, but shard %d has version %d", commitlog.ErrBrokenChain, last.LSN, state.Shard, state.MaxWrittenLSN)
+		}
+	}
+	return nil
+}
+
+// verifySealedLog wraps commitlog.ErrBrokenChain if the nodes have commits after recovery. Otherwise it records
+// the result in the epoch, so that later opens skip the search, and returns the log that is sealed under that epoch.
+func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progress *logreader.Progress) (*Recovery, error) {
+	clusterMap, last := s.lease.GetAcquisitionMap(), recovery.GetLast()
+	if placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
+		return recovery, nil
+	}
+	// Every new name of the home group gets here, for good. Its creation must not depend on every node.
+	versions, err := listVersions(ctx, s.lease.Client, &wire.ListVersions{Route: wire.Route{Name: s.lease.Name}, Origin: recovery.GetOrigin()}, last.Exists)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last)); err != nil {
+		return nil, err
+	}
+	grant, err := s.lease.RaiseEpoch(ctx, placement.GetVerifiedEpoch(clusterMap.CountLosses()))
+	if err != nil {
+		return nil, err
+	}
+	return logreader.SealLog(ctx, s.lease, grant, progress)
+}
+
+// VerifyLogEnd wraps commitlog.ErrBrokenChain if the nodes that answer have commits of name after the end of its log.
+// It takes no lease, and sends nothing in a cluster that has had no loss.
+func (c *Client) VerifyLogEnd(ctx context.Context, name string) error {
+	if err := c.cluster.EnsureMap(ctx); err != nil || c.cluster.GetView().CountLosses() == 0 {
+		return err
+	}
+	return verifyUnsealedLog(ctx, c.leases.NewLease(name, false), c.logLoader, &wire.ListVersions{Route: wire.Route{Name: name}, HasAnyOrigin: true}, false)
+}
+
+// verifyUnsealedLog reads the end of the log after the versions, because an owner may be appending.
+func verifyUnsealedLog(ctx context.Context, readerLease *lease.Lease, loader *logreader.Loader, request *wire.ListVersions, needsAllNodes bool) error {
+	client := readerLease.Client
+	versions, err := listVersions(ctx, client, request, needsAllNodes)
+	if err != nil {
+		return err
+	}
+	var last wire.Position
+	err = client.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) (err error) {
+		last, err = logreader.FindLastPosition(ctx, readerLease, loader.NewProgress(request.Name))
+		return err
+	})
+	if err != nil || !wire.CanHaveLostCommits(client.GetView().Map, request.Name, last) {
+		return err
+	}
+	return errors.Join(logreader.CheckEnd(last, versions.LastLSN), checkShardVersions(versions.Shards, last))
+}
+
+// verifyAfterLoss is verifySealedLog for the log that a reader has found. The reader alone remembers the result.
+func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
+	lossCount := r.client.GetView().GetLogLossCount(r.name, log.GetLast().Next)
+	if lossCount <= r.verifiedLossCount {
+		return nil
+	}
+	var epoch uint64
+	err := r.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		probes := r.client.ProbeMembers(view, cluster.GetHomeAddress(r.name))
+		err := probes.AwaitSuccesses(ctx, view.GetLockGroup(r.name).CountMajority())
+		epoch = lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch
+		return err
+	})
+	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
+		err = verifyUnsealedLog(ctx, r.lease, r.loader, &wire.ListVersions{Route: wire.Route{Name: r.name}, Origin: log.GetOrigin()}, true)
+	}
+	if err == nil {
+		r.verifiedLossCount = lossCount
+	}
+	return err
+}
+
+var errLossDuringRead = errors.New("a group of the log has had a loss")
+
+// discardLostLog makes the reader forget its log and its pins if one of the log's groups has had a loss since the last call.
+// The nodes may then have other records at the same LSNs.
+func (s *readStart) discardLostLog(view *cluster.View) (isDiscarded bool) {
+	previous := s.lossBase
+	if s.lossBase = view.Map; previous == nil || previous == view.Map ||
+		!view.HasLossSince(previous, s.name, append(s.known.ListGroups(), new(s.getLog()).ListGroups()...)...) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releasePinsLocked()
+	s.log, s.known, s.lsnBound = Recovery{}, Recovery{}, 0
+	return true
+}

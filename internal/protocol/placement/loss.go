@@ -1,0 +1,48 @@
+package placement
+
+// Each loss has its own range of epochs and LSNs, above all that were in use before it.
+// A shard file holds 48 bits of an LSN, of which the losses use at most half the range.
+const (
+	rankCountPerLoss = 1 << 38
+	maxLossCount     = 1 << 9
+)
+
+// CountLosses returns the highest Group.LossCount.
+func (m *Map) CountLosses() (count uint32) {
+	for _, group := range m.Groups {
+		count = max(count, group.LossCount)
+	}
+	return count
+}
+
+// GetLossRank returns a rank above every epoch and LSN from before the loss with the number lossCount.
+func GetLossRank(lossCount uint32) uint64 {
+	return uint64(min(lossCount, maxLossCount)) * rankCountPerLoss
+}
+
+// GetVerifiedEpoch returns the epoch with which an owner records that its log was complete after the losses up to lossCount.
+func GetVerifiedEpoch(lossCount uint32) uint64 { return GetLossRank(lossCount) + rankCountPerLoss/2 }
+
+// IsEpochVerified reports whether a lock at epoch needs no verification for the losses up to lossCount.
+func IsEpochVerified(epoch uint64, lossCount uint32) bool {
+	return lossCount == 0 || lossCount <= maxLossCount && epoch >= GetVerifiedEpoch(lossCount)
+}
+
+// GetLogLossCount returns the highest Group.LossCount of the home group of name and of logGroups.
+func (m *Map) GetLogLossCount(name string, logGroups ...LogGroup) uint32 {
+	count := m.Groups[m.Layout.GetLockGroup(name)].LossCount
+	for _, group := range logGroups {
+		count = max(count, m.Groups[m.Layout.ResolveLogGroup(name, group)].LossCount)
+	}
+	return count
+}
+
+// HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.
+func (m *Map) HasLossSince(earlier *Map, name string, logGroups ...LogGroup) bool {
+	for _, group := range append([]LogGroup{HomeGroup}, logGroups...) {
+		if index := m.Layout.ResolveLogGroup(name, group); m.Groups[index].LossCount > earlier.Groups[index].LossCount {
+			return true
+		}
+	}
+	return false
+}

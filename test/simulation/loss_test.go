@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// operator has an admin certificate. The model and the history do not see its operations.
+type operator struct {
+	*catalog.Catalog
+	client  *quorum.Client
+	volumes *volume.Manager
+}
+
+func (s *scenario) startOperator() operator {
+	client := quorum.NewClient(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
+	volumes := volume.NewManager(client, volume.Options{Limits: volume.ComputeLimits(smallMemoryBudget)})
+	return operator{catalog.New(client, volumes), client, volumes}
+}
+
+// commitBlock fills block 0 of database with value.
+func commitBlock(database *volume.Volume, value byte) error {
+	transaction := database.Begin()
+	if _, err := transaction.WriteAt(bytes.Repeat([]byte{value}, blockSize), 0); err != nil {
+		return err
+	}
+	return transaction.Commit()
+}
+
+func (s *scenario) requireOpen(owner operator, name string) *volume.Volume {
+	database, err := owner.volumes.Open(s.ctx, name, quorum.OpenOptions{Creates: true})
+	s.requireSuccess("open "+name, err)
+	return database
+}
+
+func (s *scenario) requireFirstByte(reader *volume.Volume, expected byte) {
+	_, err := reader.BeginRead(s.ctx)
+	s.requireSuccess("begin a read", err)
+	defer reader.EndRead()
+	content := make([]byte, 1)
+	_, err = reader.ReadAt(content, 0)
+	s.requireSuccess("read", err)
+	s.requireEqual("first byte", string(content), string(expected))
+}
+
+// acceptRestoredDisks calls restoreDisks, and then follows docs/operations.md.
+func (s *scenario) acceptRestoredDisks(members string, restoreDisks func()) {
+	time.Sleep(witnessDelay)
+	restoreDisks()
+	s.observer.forgetHistory()
+	s.applyToMembers(members, (*nodeHost).startProcess)
+	time.Sleep(registrationDelay)
+	s.acceptOldDisks(members)
+}
+
+func (s *scenario) waitForDamage() {
+	s.waitForHealth(status.Unavailable)
+	time.Sleep(2 * s.Lease)
+	s.requireSuccess("damaged databases in the status", s.waitUntil(func() error { return checkEqual(s.requireStatus().DamagedDatabaseCount, 1) }))
+}
+
+// requireDamageUntilDelete requires that the log of the model's database is broken, and that no open hides that.
+func (s *scenario) requireDamageUntilDelete() {
+	s.waitForDamage()
+	databases := s.startOperator()
+	defer databases.Close()
+	for range 40 {
+		_, err := databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{Creates: true})
+		s.requireError("open", err, commitlog.ErrBrokenChain)
+	}
+	reader, err := databases.volumes.OpenReader(s.ctx, s.model.name)
+	if err == nil {
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("close the reader", reader.Close(s.ctx))
+	}
+	s.requireEqual("a read fails", err != nil, true)
+	s.requireEqual("damaged databases after the opens", s.requireStatus().DamagedDatabaseCount, 1)
+	damages, err := databases.FindDamage(s.ctx)
+	s.requireSuccess("check", err)
+	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
+	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, true))
+	summaries, _, err := databases.ListDatabases(s.ctx, "")
+	s.requireSuccess("list", err)
+	s.requireEqual("number of databases after the delete", len(summaries), 0)
+	s.waitForHealth(status.Healthy)
+	damages, err = databases.FindDamage(s.ctx)
+	s.requireSuccess("check after the delete", err)
+	s.requireEqual("damaged databases after the delete", len(damages), 0)
+}
+
+// The restored log ends below the earlier owner's last commit, and a new owner may reuse the LSNs in between.
+func TestOwnerAndReaderFromBeforeALossSeeIt(t *testing.T) {
+	for name, hasNewOwner := range map[string]bool{"new owner": true, "no new owner": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				earlier, later := s.startOperator(), s.startOperator()
+				defer earlier.Close()
+				defer later.Close()
+				owner := s.requireOpen(earlier, "orders")
+				s.requireSuccess("commit before the snapshots", commitBlock(owner, 'a'))
+				restoreDisks := s.copyDisks(memberLetters)
+				for index := range byte(20) {
+					s.requireSuccess("commit after the snapshots", commitBlock(owner, 'b'+index))
+				}
+				reader, err := earlier.volumes.OpenReader(s.ctx, "orders")
+				s.requireSuccess("open a reader", err)
+				s.requireFirstByte(reader, 'u')
+				s.acceptRestoredDisks(memberLetters, restoreDisks)
+				s.requireHealth()
+
+				expected := byte('a')
+				if hasNewOwner {
+					expected = 'N'
+					successor := s.requireOpen(later, "orders")
+					s.requireEqual("the new epoch exceeds every earlier one", successor.GetStatus().Epoch > placement.GetLossRank(1), true)
+					s.requireSuccess("commit of the new owner", commitBlock(successor, expected))
+					s.requireSuccess("close", successor.Close(s.ctx))
+				}
+				s.requireError("commit of the earlier owner", commitBlock(owner, 'X'), quorum.ErrFailed)
+				_ = owner.Close(s.ctx) // It cannot write its memtable.
+				s.requireFirstByte(reader, expected)
+				s.requireSuccess("close the reader", reader.Close(s.ctx))
+			})
+		})
+	}
+}
+
+// loseLastCommits leaves shards on A and B that are ahead of the log.
+func (s *scenario) loseLastCommits() {
+	restoreDisks, unblock := s.copyDisks("CDE"), s.blockMessages(selectTypes("", &wire.ListLocks{}))
+	owner := s.openOn("CDE")
+	for value := range byte(30) {
+		s.requireSuccess("commit after the snapshots", owner.fillBlocks(0, 8, value))
+	}
+	s.requireSuccess("close", owner.closeSession())
+	s.acceptRestoredDisks("CDE", func() {
+		restoreDisks()
+		unblock()
+	})
+}
+
+func TestShardsAheadOfTheLogAreDamage(t *testing.T) {
+	for name, prepare := range map[string]func(*scenario){"earlier lock object": (*scenario).createStripes, "no lock object": func(*scenario) {}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				prepare(s)
+				s.loseLastCommits()
+				s.requireDamageUntilDelete()
+
+				s.databases = nil
+				s.model = s.addDatabase(s.model.name)
+				creator := s.openOn(memberLetters)
+				s.requireSuccess("fill the new database", creator.fillBlocks(0, 8, 'c'))
+				s.requireSuccess("close", creator.closeSession())
+				s.verifyOn(memberLetters, creator)
+			})
+		})
+	}
+}
+
+// The silent node could hold the only trace of lost commits. Only the first open after the loss needs it.
+func TestFirstOpenAfterALossNeedsEveryNodeThatIsUp(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		restoreDisks := s.copyDisks(memberLetters)
+		s.model, s.databases = s.addDatabase("lost"), nil
+		s.createStripes()
+		s.databases = nil
+		s.acceptRestoredDisks(memberLetters, restoreDisks)
+		s.requireHealth()
+		databases := s.startOperator()
+		defer databases.Close()
+		unblock := s.blockMessages(selectTypes("E", &wire.ListVersions{}))
+		_, err := databases.volumes.Open(s.ctx, "db", quorum.OpenOptions{})
+		s.requireError("first open beside a silent node", err, quorum.ErrUnavailable)
+		unblock()
+		s.requireSuccess("close", s.requireOpen(databases, "db").Close(s.ctx))
+		s.blockMessages(selectTypes("", &wire.ListVersions{}))
+		s.requireSuccess("close", s.requireOpen(databases, "db").Close(s.ctx))
+	})
+}
+
+func TestRefusedDeleteKeepsADatabaseWithABrokenLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		databases := s.startOperator()
+		defer databases.Close()
+		_, err := databases.CreateSnapshot(s.ctx, s.model.name, "nightly")
+		s.requireSuccess("create a snapshot", err)
+		s.loseLastCommits()
+		s.waitForDamage()
+		s.requireError("delete", databases.DeleteDatabase(s.ctx, s.model.name, false), catalog.ErrHasSnapshots)
+		_, err = databases.client.DescribeDatabase(s.ctx, s.model.name)
+		s.requireSuccess("describe the database after the refusal", err)
+		s.requireDamageUntilDelete()
+	})
+}
