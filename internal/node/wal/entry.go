@@ -19,7 +19,8 @@ import (
 // half of the identity. tag is 16 bits of the high half, and rejects most
 // invalid headers before their payload is read.
 //
-// An erased entry has erasedMark in the highest byte of size, and any payload.
+// An erased entry has erasedMark in the highest byte of size, and a payload of which at least one sector is zeroed.
+// The mark is ignored while the payload still matches checksum.
 const (
 	headerSize       = 16
 	erasedMarkOffset = 3

@@ -128,6 +128,26 @@ func TestBitFlipIsDetectedAndCostsOneBatch(t *testing.T) {
 	}
 }
 
+func TestCorruptByteIsNoErasureMark(t *testing.T) {
+	original := memdisk.New(memdisk.Options{})
+	log := openTable(t, original, Options{})
+	log.commitKeys(t, 3, 1200)
+	require.NoError(t, log.Close())
+	path, offset := log.getFileOffset(1)
+	for _, isPayloadCorrupt := range []bool{false, true} {
+		fileSystem, expected := original.Clone(), maps.Clone(log.versions)
+		file, err := fileSystem.OpenFile(path, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{erasedMark}, offset+erasedMarkOffset)
+		require.NoError(t, errors.Join(err, file.Close()))
+		if isPayloadCorrupt {
+			require.NoError(t, fileSystem.FlipBit(path, offset+headerSize+50))
+			delete(expected, 1)
+		}
+		openTable(t, fileSystem, Options{}).checkVersions(t, expected, isPayloadCorrupt)
+	}
+}
+
 func TestReadDetectsABitFlip(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	log := openTable(t, fileSystem, Options{})

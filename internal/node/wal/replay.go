@@ -49,13 +49,31 @@ func (s *scanner) findEntry(runNumber, position, limit uint64) (entryPosition ui
 		if data, err = s.readBytes(position, headerSize+uint64(h.size)); err != nil {
 			return 0, header{}, nil, err
 		}
+		payload := data[headerSize:]
+		if h.matchesPayload(payload) {
+			// No checksum covers the mark, so it may be corruption. If not, the entry is as harmless as before its erasure began.
+			h.isErased = false
+			return position, h, payload, nil
+		}
 		// Only its tag identifies an erased entry, so it must directly follow a valid one, and be known as durable.
 		isExpected := position <= s.log.end+h.getPaddingSize() && position+uint64(len(data)) <= s.durableEnd
-		if h.isErased && isExpected || !h.isErased && h.matchesPayload(data[headerSize:]) {
-			return position, h, data[headerSize:], nil
+		if h.isErased && isExpected && hasZeroedSector(payload, position+headerSize) {
+			return position, h, payload, nil
 		}
 	}
 	return 0, header{}, nil, nil
+}
+
+// hasZeroedSector reports whether the bytes that payload, which starts at position, has in any one sector are zeros.
+func hasZeroedSector(payload []byte, position uint64) bool {
+	for len(payload) > 0 {
+		size := min(alignUp(position+1, disk.MinSectorSize)-position, uint64(len(payload)))
+		if isZero(payload[:size]) {
+			return true
+		}
+		payload, position = payload[size:], position+size
+	}
+	return false
 }
 
 // replayRuns replays all runs and leaves l.end after the last valid entry.
@@ -109,7 +127,7 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 	}
 }
 
-// replayErasedEntry resumes an erasure that has ended between the mark and the payload.
+// replayErasedEntry resumes an erasure that has ended within the payload.
 func (l *Log) replayErasedEntry(location Location, payload []byte) error {
 	if l.Free(location); isZero(payload) {
 		return nil
