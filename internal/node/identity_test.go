@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"syscall"
 	"testing"
@@ -25,5 +26,31 @@ func TestRestartMakesTheEntriesOfAnInterruptedStartDurable(t *testing.T) {
 		require.NoError(t, claimDisk(fileSystem, expected, logger))
 		_, err := readFile(fileSystem.Crash(), identityPath, maxIdentitySize)
 		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestDirectoryWithoutValidIdentityStaysWithItsOwner(t *testing.T) {
+	owner, logger := identity{diskFormatVersion, "cluster", 1}, slog.New(slog.DiscardHandler)
+	for name, damage := range map[string]func(*memdisk.FileSystem) error{
+		"missing": func(fileSystem *memdisk.FileSystem) error { return fileSystem.RemoveFile(identityPath) },
+		"corrupt": func(fileSystem *memdisk.FileSystem) error { return fileSystem.FlipBit(identityPath, 36) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := memdisk.New(memdisk.Options{})
+			require.NoError(t, claimDisk(fileSystem, owner, logger))
+			require.NoError(t, errors.Join(fileSystem.CreateDirectory("locks"), damage(fileSystem)))
+			for _, other := range []identity{{diskFormatVersion, "other", 1}, {diskFormatVersion, "cluster", 2}} {
+				require.ErrorContains(t, claimDisk(fileSystem, other, logger), "belongs to another node or cluster")
+			}
+			require.NoError(t, claimDisk(fileSystem, owner, logger))
+			stored, err := readIdentity(fileSystem)
+			require.NoError(t, err)
+			require.Equal(t, &owner, stored)
+
+			// Release 0.2.0 has written no marker.
+			fileSystem = memdisk.New(memdisk.Options{})
+			require.NoError(t, errors.Join(writeIdentity(fileSystem, owner), fileSystem.CreateDirectory("locks"), damage(fileSystem)))
+			require.ErrorContains(t, claimDisk(fileSystem, owner, logger), "start the node on an empty directory")
+		})
 	}
 }
