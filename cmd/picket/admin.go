@@ -59,12 +59,16 @@ func (c *adminClient) collectStatus(ctx context.Context) (*status.Cluster, error
 func (c *adminClient) callLeader(ctx context.Context, request wire.Message) (*wire.Reply, error) {
 	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil; time.Sleep(leaderRetryInterval) {
 		errs := []error{fmt.Errorf("no monitor has led the cluster for %v", leaderTimeout)}
-		for _, endpoint := range c.settings.ListMonitorEndpoints() {
+		endpoints, rejectionCount := c.settings.ListMonitorEndpoints(), 0
+		for _, endpoint := range endpoints {
 			callContext, cancel := context.WithTimeout(ctx, monitorCallTimeout)
 			reply, err := transport.Call(callContext, c.network, endpoint, transport.ClassControl, request)
 			cancel()
 			isRefused := reply.Status != wire.StatusOK && reply.Status != wire.StatusNotLeader
-			if err == nil || isRefused || errors.Is(err, transport.ErrUntrusted) || errors.Is(err, transport.ErrIncompatible) {
+			if errors.Is(err, transport.ErrUntrusted) || errors.Is(err, transport.ErrIncompatible) {
+				rejectionCount++
+			}
+			if err == nil || isRefused || rejectionCount == len(endpoints) {
 				return &reply, err
 			}
 			errs = append(errs, fmt.Errorf("%s: %w", endpoint.Address, err))

@@ -22,7 +22,7 @@ import (
 type Options struct {
 	Network transport.Network
 	Clock   clock.Clock
-	// Seeds are the servers from which the first cluster map is fetched.
+	// Seeds are the servers from which the first cluster map is fetched, and a later one if no node of the map answers.
 	Seeds []transport.Endpoint
 	// Seed initializes the generator of delays and node ranks. It should differ between processes.
 	Seed uint64
@@ -51,9 +51,9 @@ type Client struct {
 	JitterMargins [transport.ClassCount]JitterMargin
 
 	view atomic.Pointer[View]
-	// firstMapLock is held by the caller that fetches the first view.
-	firstMapLock *semaphore.Weighted
-	readLatency  medianLatency
+	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.
+	seedLock    *semaphore.Weighted
+	readLatency medianLatency
 	// retryCount is the number of operations that pause between two attempts.
 	retryCount atomic.Int64
 
@@ -65,12 +65,14 @@ type Client struct {
 	random *rand.Rand
 	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
+	// unansweredRequestTime is zero if a server has returned a map since the last request to a node.
+	unansweredRequestTime time.Time
 }
 
 // NewClient returns a client that uses the network and the clock of options. It contacts no server yet.
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), firstMapLock: semaphore.NewWeighted(1)}
+	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), seedLock: semaphore.NewWeighted(1)}
 	c.StripeTransfers.listAnswering, c.CommitTransfers.listAnswering = c.listAnsweringNodes, c.listAnsweringNodes
 	c.RecoveryTransfers.listAnswering = c.listAnsweringNodes
 	if c.GenerateToken == nil {

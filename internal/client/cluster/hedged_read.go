@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ const (
 	medianStepDivisor    = 16
 	minMedianReadLatency = timing.ReadHedgeDelay / hedgeLatencyFactor
 )
+
+// ErrNoCopy reports that every node of a HedgedRead has answered, and that each copy is corrupt or missing.
+var ErrNoCopy = errors.New("no node has an intact copy")
 
 // medianLatency follows the median of its samples. An outlier moves it no further than any other sample.
 type medianLatency struct{ excess atomic.Int64 }
@@ -108,8 +112,11 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 	// If ctx has ended, some nodes may not have been asked.
 	hasOnlyFinalFailures := len(collector.Failures) == len(read.Nodes) &&
 		!slices.ContainsFunc(collector.Failures, func(failure fanout.Response) bool { return !isFinal(failure) })
-	err := &fanout.ShortfallError{RequiredCount: 1, Failures: collector.Failures}
-	if hasOnlyFinalFailures || isDecided() {
+	err := &fanout.ShortfallError{RequiredCount: 1, SpareCount: len(read.Nodes) - 1, Failures: collector.Failures}
+	switch {
+	case hasOnlyFinalFailures:
+		return permanentError{fmt.Errorf("%w: %w", ErrNoCopy, err)}
+	case isDecided():
 		return permanentError{err}
 	}
 	return err

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -33,15 +35,23 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	if collector.AwaitSuccesses(ctx, 1) == nil {
 		return c.view.Load().Map, nil
 	}
-	cause := context.Cause(ctx)
+	cause, untrustedCount := context.Cause(ctx), 0
 	for _, failure := range collector.Failures {
-		if errors.Is(failure.Err, transport.ErrUntrusted) {
+		if !errors.Is(failure.Err, transport.ErrUntrusted) {
+			cause = cmp.Or(cause, failure.Err)
+		} else if untrustedCount++; 2*untrustedCount > len(c.Seeds) {
 			return nil, failure.Err
-		} else if cause == nil {
-			cause = failure.Err
 		}
 	}
 	return nil, fmt.Errorf("%w: none of the %d configured servers returned the cluster map: %w", ErrUnavailable, len(c.Seeds), cause)
+}
+
+// tryReplaceView reports whether the seeds have a newer map than view.
+func (c *Client) tryReplaceView(ctx context.Context, view *View) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.FirstAttemptTimeout)
+	defer cancel()
+	_, err := c.FetchMap(ctx)
+	return err == nil && c.view.Load() != view
 }
 
 // receiveWithin waits up to timeout for one more response.
@@ -59,10 +69,10 @@ func (c *Client) EnsureMap(ctx context.Context) error {
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
-	if err := c.firstMapLock.Acquire(waitCtx, 1); err != nil {
+	if err := c.seedLock.Acquire(waitCtx, 1); err != nil {
 		return fmt.Errorf("%w: waiting for the cluster map from the %d configured servers: %w", ErrUnavailable, len(c.Seeds), err)
 	}
-	defer c.firstMapLock.Release(1)
+	defer c.seedLock.Release(1)
 	if c.view.Load() != nil {
 		return nil
 	}
@@ -92,14 +102,35 @@ func (b *mapRequestBackoff) admitRequest(now time.Time) bool {
 // requestMap fetches, in the background, the newer map that node has announced.
 func (c *Client) requestMap(node placement.NodeID) { c.sendMapRequest(node, &c.newerMapBackoff) }
 
-// RequestMapFromAnyNode finds a newer map even if all of a group's known members are gone.
+// RequestMapFromAnyNode finds a newer map even if all of a group's known members, or all known nodes, are gone.
 func (c *Client) RequestMapFromAnyNode() {
 	c.sendMapRequest(placement.NodeID(c.GenerateRandom()%uint64(len(c.view.Load().Nodes))+1), &c.anyNodeBackoff)
+	if c.isSeedRequestDue() && c.seedLock.TryAcquire(1) {
+		c.StartBackground(func() {
+			defer c.seedLock.Release(1)
+			defer panics.Recover(func(err error) { c.Logger.Error("cannot fetch the cluster map", "error", err) })
+			_, _ = c.FetchMap(c.ctx) // An operation that still needs a newer map asks again.
+		})
+	}
+}
+
+// isSeedRequestDue reports, once in each timing.FirstAttemptTimeout, that the map requests of that period have had no answer.
+func (c *Client) isSeedRequestDue() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unansweredRequestTime.IsZero() || time.Since(c.unansweredRequestTime) < timing.FirstAttemptTimeout {
+		return false
+	}
+	c.unansweredRequestTime = time.Now()
+	return true
 }
 
 func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackoff) {
 	c.mutex.Lock()
 	isAdmitted := backoff.admitRequest(time.Now())
+	if isAdmitted && c.unansweredRequestTime.IsZero() {
+		c.unansweredRequestTime = time.Now()
+	}
 	c.mutex.Unlock()
 	if !isAdmitted {
 		return

@@ -27,10 +27,9 @@ var ErrUnavailable = errors.New("cluster is unavailable")
 // MarkPermanent wraps the error of an attempt, so that RetryOperation returns err at once.
 func MarkPermanent(err error) error { return permanentError{err} }
 
-// IsRejected reports whether err would recur on every attempt.
+// IsRejected reports whether err would recur on every attempt. One member's conflict proves that the owner has a clone.
 func IsRejected(err error) bool {
-	return errors.Is(err, transport.ErrUntrusted) || errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.StatusInvalid) ||
-		errors.Is(err, wire.StatusConflict)
+	return fanout.IsRejection(err) || errors.Is(err, wire.StatusConflict)
 }
 
 // RetryOperation calls attempt with the current view until it succeeds or timing.OperationTimeout passes.
@@ -48,6 +47,9 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 		cancelAttempt()
 		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent {
 			return permanent.error
+		}
+		if errors.Is(err, transport.ErrUntrusted) && c.tryReplaceView(ctx, view) {
+			continue // Other nodes may have taken over the addresses in view.
 		}
 		if err == nil || IsRejected(err) {
 			return err

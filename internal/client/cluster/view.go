@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -68,6 +69,7 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.unansweredRequestTime = time.Time{}
 	previous := c.view.Load()
 	if previous == nil {
 		previous = &View{superseded: make(chan struct{})}

@@ -2,16 +2,18 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Suspend follows the commit at lsn, which has failed with cause but may be stored. It returns that commit's error.
 // Until Resume, the lease is neither valid nor renewed, so an owner that has become idle keeps no other from opening the database.
 func (l *Lease) Suspend(lsn uint64, cause error) error {
 	err := fmt.Errorf("%w: LSN %d: %w", ErrUnknownOutcome, lsn, cause)
-	if cluster.IsRejected(cause) || l.GetFailure() != nil {
+	if errors.Is(cause, wire.StatusConflict) || l.GetFailure() != nil {
 		return l.RecordFailure(err)
 	}
 	// The operations that get this error have committed nothing, so it must not wrap ErrUnknownOutcome.

@@ -37,7 +37,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 		}
 		isSuperseded = isSuperseded || part.writer.lease.GetEpoch() != part.epoch
 	}
-	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount}
+	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount, SpareCount: len(r.copies) - r.group.CountMajority()}
 	rejectionCount := 0
 	for _, c := range r.copies {
 		if c.err == nil || c.state == copyAcknowledged {
@@ -48,7 +48,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 			rejectionCount++
 		}
 	}
-	if len(r.copies)-rejectionCount < r.group.CountMajority() || r.start.Add(elapsed).After(r.deadline) {
+	if rejectionCount > shortfall.SpareCount || r.start.Add(elapsed).After(r.deadline) {
 		return shortfall
 	}
 	if isSuperseded {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/activity"
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
@@ -29,6 +30,8 @@ var (
 	// ErrUnavailable reports that there is no reachable majority or no valid
 	// lease. Nothing was committed, and a later call may succeed.
 	ErrUnavailable = cluster.ErrUnavailable
+	// ErrNoCopy reports that every holder has answered, and has a corrupt copy or none.
+	ErrNoCopy = cluster.ErrNoCopy
 	// ErrFailed reports a session that has ended. Every later call on it fails too. A commit that gets this error may be stored.
 	ErrFailed = lease.ErrFailed
 	// ErrTakenOver accompanies ErrFailed if another owner has got the database.
@@ -36,6 +39,9 @@ var (
 	// ErrUnknownOutcome reports a commit that may be stored. Later calls give ErrUnavailable until SettleCommit succeeds.
 	ErrUnknownOutcome = lease.ErrUnknownOutcome
 )
+
+// seedCountBeforeMonitors spares the monitors the requests of a starting fleet, and still reaches them in time if no configured node exists any more.
+const seedCountBeforeMonitors = 5
 
 // Options configure a Client.
 type Options = cluster.Options
@@ -110,7 +116,7 @@ func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThr
 	}
 	seeds := configuration.ListNodeEndpoints()
 	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-	seeds = append(seeds, configuration.ListMonitorEndpoints()...)
+	seeds = slices.Insert(seeds, min(len(seeds), seedCountBeforeMonitors), configuration.ListMonitorEndpoints()...)
 	client := NewClient(Options{
 		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: readKernelRandom(), GenerateToken: readKernelRandom,
 		Host: host, ProcessID: os.Getpid(), Logger: logger,

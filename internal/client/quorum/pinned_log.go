@@ -258,7 +258,7 @@ func (p *pinnedLog) ReadBlocks(ctx context.Context, read BlockRead, verify func(
 // ReadChunk returns the verified content of a chunk.
 func (p *pinnedLog) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
 	payload, err := logreader.ReadPinnedChunk(ctx, p.client, p.findAddress(new(p.getLog()), id.LSN), id)
-	if errors.Is(err, wire.StatusNotFound) && !errors.Is(err, ErrUnavailable) {
+	if errors.Is(err, ErrNoCopy) && errors.Is(err, wire.StatusNotFound) {
 		err = fmt.Errorf("%w: %w", ErrPinLost, err)
 	}
 	return payload, err

@@ -45,7 +45,10 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 		}
 		return nil
 	}
-	err := error(&fanout.ShortfallError{SuccessCount: a.countCopies(), RequiredCount: placement.ReplicaCount, Failures: a.collector.Failures})
+	err := error(&fanout.ShortfallError{
+		SuccessCount: a.countCopies(), RequiredCount: placement.ReplicaCount,
+		SpareCount: len(a.group.Members) - placement.ReplicaCount, Failures: a.collector.Failures,
+	})
 	isPending := a.collector.CountPending() > 0
 	switch {
 	case a.hasCorrectableFailure():

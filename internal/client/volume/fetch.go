@@ -184,5 +184,5 @@ func (f *fetch) isSuperseded(err error) bool {
 
 // isCorruptEverywhere reports whether err means that every copy is bad, and not that the good ones are unreachable.
 func isCorruptEverywhere(err error) bool {
-	return errors.Is(err, wire.StatusCorrupt) && !errors.Is(err, quorum.ErrUnavailable)
+	return errors.Is(err, quorum.ErrNoCopy) && errors.Is(err, wire.StatusCorrupt)
 }

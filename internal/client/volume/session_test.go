@@ -38,6 +38,8 @@ type modelCluster struct {
 	checkPart func(deltas []byte) error
 	// replyLatency delays the replies to ReadBlocks.
 	replyLatency time.Duration
+	// readError, if set, is the result of ReadBlocks.
+	readError error
 
 	epoch      uint64
 	checkpoint wire.Checkpoint
@@ -223,7 +225,7 @@ func (s *modelSession) ReadBlocks(_ context.Context, read quorum.BlockRead, veri
 				replies = append(replies, replica.readBlocks(read))
 			}
 		}
-		return nil
+		return s.readError
 	})
 	if err != nil {
 		return err
@@ -236,7 +238,7 @@ func (s *modelSession) ReadBlocks(_ context.Context, read quorum.BlockRead, veri
 		}
 		s.update(func() { s.callCounts["ReportCorruption"]++ })
 	}
-	return wire.StatusCorrupt
+	return errors.Join(quorum.ErrNoCopy, wire.StatusCorrupt)
 }
 
 func (r *modelReplica) readBlocks(read quorum.BlockRead) *wire.BlockRange {

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -219,6 +220,17 @@ func TestReadSkipsCorruptReplicas(t *testing.T) {
 			t.Errorf("error is %v, expected ErrCorrupt for block 17 in stripe 1", err)
 		}
 		checkCalls(t, cluster, map[string]int{"ReadBlocks": 1, "ReportCorruption": replicaCount})
+	})
+}
+
+func TestOneCorruptCopyBesideLostPinsIsNoCorruption(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		commitBytes(t, v, generateBytes(1, stripeSize), 0)
+		closeVolume(t, v)
+		cluster.update(func() { cluster.readError = errors.Join(quorum.ErrPinLost, wire.StatusPinLost, wire.StatusCorrupt) })
+		if _, err := takeOverVolume(t, cluster).ReadAt(make([]byte, 1), 0); !errors.Is(err, quorum.ErrPinLost) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("error is %v, expected ErrPinLost without ErrCorrupt", err)
+		}
 	})
 }
 

@@ -80,14 +80,24 @@ func (c *Collector) recordResponse(response Response) {
 }
 
 // AwaitSuccesses waits until requiredCount requests have succeeded. It returns
-// an error as soon as that is impossible, or when ctx ends.
+// an error once that is impossible, or when ctx ends.
 func (c *Collector) AwaitSuccesses(ctx context.Context, requiredCount int) error {
 	for len(c.Successes) < requiredCount {
 		if len(c.Successes)+c.pendingCount < requiredCount || c.ReceiveResponse(ctx) != nil {
-			return &ShortfallError{len(c.Successes), requiredCount, c.Failures}
+			return c.describeShortfall(ctx, requiredCount)
 		}
 	}
 	return nil
+}
+
+// describeShortfall first waits for the responses that decide whether rejections have caused the shortfall.
+func (c *Collector) describeShortfall(ctx context.Context, requiredCount int) error {
+	spareCount := max(len(c.Successes)+len(c.Failures)+c.pendingCount-requiredCount, 0)
+	c.AwaitCondition(ctx, func() bool {
+		count := countFailures(c.Failures, IsRejection)
+		return ctx.Err() != nil || count == 0 || count > spareCount || count+c.pendingCount <= spareCount
+	})
+	return &ShortfallError{len(c.Successes), requiredCount, spareCount, c.Failures}
 }
 
 // AwaitAll waits until every request has a response or ctx ends.

@@ -61,6 +61,8 @@ const (
 	Hold
 	// Expedite delivers the message after the minimum delay, whatever the later filters and the conditions.
 	Expedite
+	// Distrust is Reset with the error of a handshake that has rejected a certificate.
+	Distrust
 )
 
 // Filter decides on each message when it is sent. It must not call the Network.
@@ -119,8 +121,8 @@ func (n *Network) GetTrace() (callCount int, hash uint64) {
 }
 
 // transmitLocked passes message through the filters and the conditions. It
-// schedules deliver, or reset, or neither.
-func (n *Network) transmitLocked(message *Message, encoding []byte, deliver, reset func()) {
+// schedules deliver, or fail, or neither.
+func (n *Network) transmitLocked(message *Message, encoding []byte, deliver func(), fail func(error)) {
 	var event [16]byte
 	binary.LittleEndian.PutUint64(event[:], uint64(time.Now().UnixNano()))
 	binary.LittleEndian.PutUint64(event[8:], xxh3.HashSeed(encoding, xxh3.HashString(message.Server)))
@@ -139,8 +141,10 @@ func (n *Network) transmitLocked(message *Message, encoding []byte, deliver, res
 	case action == Expedite:
 		time.AfterFunc(delayUnit, deliver)
 	case action == Drop || action == Hold || n.random.Float64() < n.conditions.LossRate:
+	case action == Distrust:
+		time.AfterFunc(connectionErrorDelay+n.drawDelayLocked(), func() { fail(transport.ErrUntrusted) })
 	case action == Reset || n.random.Float64() < n.conditions.ResetRate:
-		time.AfterFunc(connectionErrorDelay+n.drawDelayLocked(), reset)
+		time.AfterFunc(connectionErrorDelay+n.drawDelayLocked(), func() { fail(ErrReset) })
 	default:
 		time.AfterFunc(n.drawDelayLocked(), deliver)
 		if message.Reply == nil && n.random.Float64() < n.conditions.DuplicationRate {

@@ -104,7 +104,7 @@ func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, de
 			p.transmitMessage(c, message, encoding, deliver)
 		}()
 	default:
-		p.network.transmitLocked(message, encoding, deliver, c.resetConnection)
+		p.network.transmitLocked(message, encoding, deliver, c.failCall)
 	}
 }
 
@@ -126,9 +126,11 @@ func (p *Process) Send(endpoint transport.Endpoint, class transport.TrafficClass
 	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
 }
 
-func (c *call) resetConnection() {
+func (c *call) resetConnection() { c.failCall(ErrReset) }
+
+func (c *call) failCall(err error) {
 	c.timeout.Stop()
-	c.completeCall(nil, ErrReset)
+	c.completeCall(nil, err)
 }
 
 func (c *call) completeCall(reply *wire.Reply, err error) {
