@@ -73,7 +73,7 @@ func TestRegressionRejectedCommitIsSettled(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				owner := s.openOn(memberLetters)
 				trust := s.distrustMembers(owner.client, members)
-				s.failCommit(owner, "BCDE", 1)
+				s.failCommit(owner, memberLetters, 1)
 				trust()
 				s.requireSettlement(owner, false)
 				owner.requireCommit(1, "after the outage")

@@ -12,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/sqlitefile"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 )
 
 // exportPassCount covers downloading and reading back.
@@ -23,7 +24,11 @@ func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path str
 	if err := cmp.Or(source.validateNames(), checkDestination(path, overwrites)); err != nil {
 		return transfer, err
 	}
-	file, err := createPendingFile(path)
+	absolutePath, err := paths.MakeAbsolute(path)
+	if err != nil {
+		return transfer, err
+	}
+	file, err := createPendingFile(absolutePath)
 	if err != nil {
 		return transfer, err
 	}
@@ -53,7 +58,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path str
 	if err := file.publishContent(overwrites); err != nil {
 		return transfer, err
 	}
-	return transfer, durable.SyncDirectory(filepath.Dir(path))
+	return transfer, durable.SyncDirectory(filepath.Dir(absolutePath))
 }
 
 func checkDestination(path string, overwrites bool) error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -51,7 +51,7 @@ type Cluster struct {
 
 // New returns the cluster in directory, which need not exist.
 func New(directory string) (*Cluster, error) {
-	path, err := filepath.Abs(directory)
+	path, err := paths.MakeAbsolute(directory)
 	return &Cluster{directory: deployment.Directory(path)}, err
 }
 

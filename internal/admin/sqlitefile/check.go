@@ -11,9 +11,11 @@ import (
 	"io"
 	"math/bits"
 	"net/url"
-	"path/filepath"
+	"strings"
 
 	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 )
 
 // The database header, from https://www.sqlite.org/fileformat2.html.
@@ -70,17 +72,26 @@ func validateHeader(content *io.SectionReader) error {
 
 // CheckIntegrity runs PRAGMA quick_check.
 func (s *Snapshot) CheckIntegrity(ctx context.Context) error {
-	result, err := s.runQuery(ctx, "mode=ro&immutable=1&_ignore_check_constraints=1", "PRAGMA quick_check(1)")
+	const parameters = "mode=ro&immutable=1&_ignore_check_constraints=1"
+	// SQLite reads any valid schema without the application, so only a later SQLITE_ERROR can mean that something of it is missing.
+	_, err := s.runQuery(ctx, parameters, "SELECT count(*) FROM sqlite_schema")
+	isSchemaValid, result := err == nil, ""
+	if isSchemaValid {
+		result, err = s.runQuery(ctx, parameters, "PRAGMA quick_check(1)")
+	}
 	sqliteError, _ := errors.AsType[sqlite3.Error](err)
 	switch {
-	case sqliteError.Code == sqlite3.ErrError:
+	case sqliteError.Code == sqlite3.ErrError && isSchemaValid:
 		return fmt.Errorf("%w: %w", ErrUnchecked, err)
-	case sqliteError.Code == sqlite3.ErrCorrupt || sqliteError.Code == sqlite3.ErrNotADB:
+	case sqliteError.Code == sqlite3.ErrError || sqliteError.Code == sqlite3.ErrCorrupt || sqliteError.Code == sqlite3.ErrNotADB:
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err == nil && result != "ok":
-		return fmt.Errorf("%w: PRAGMA quick_check reports %q", ErrCorrupt, result)
+	case err != nil || result == "ok":
+		return err
+	case strings.HasPrefix(result, "unable to validate the inverted index") && strings.HasSuffix(result, "SQL logic error"):
+		// A full-text table reports the lack of its functions as a row. The pages of the file are checked before it.
+		return fmt.Errorf("%w: %s", ErrUnchecked, result)
 	}
-	return err
+	return fmt.Errorf("%w: PRAGMA quick_check reports %q", ErrCorrupt, result)
 }
 
 // recoverDatabase rolls back the hot journal of the scratch copy, and moves its WAL into the main file.
@@ -102,7 +113,7 @@ func (s *Snapshot) runQuery(ctx context.Context, parameters, query string) (stri
 
 // queryDatabase returns the first column of the first row.
 func queryDatabase(ctx context.Context, path, parameters, query string) (result string, err error) {
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = paths.MakeAbsolute(path); err != nil {
 		return "", err
 	}
 	database, err := sql.Open("sqlite3", (&url.URL{Scheme: "file", Path: path, RawQuery: parameters}).String())

@@ -36,6 +36,10 @@ func OpenSnapshot(ctx context.Context, path, scratchDirectory string) (*Snapshot
 }
 
 func (s *Snapshot) prepareContent(ctx context.Context, scratchDirectory string) error {
+	// SQLite would discard the WAL, and so yield an empty database.
+	if state := s.source.initialState; state.main.size == 0 && state.walHeader != "" {
+		return errors.Join(fmt.Errorf("the file is truncated: it has 0 bytes, but its %s file is not empty", walSuffix), s.CheckUnmodified())
+	}
 	if suffixes := s.source.listRecoverySuffixes(); len(suffixes) > 0 {
 		if err := s.recoverCopy(ctx, scratchDirectory, suffixes); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 )
 
 // PathHolder is a configuration with fields that name files or directories.
@@ -39,7 +40,7 @@ func Load[T any](path string) (*T, error) {
 }
 
 func decodeFile(path string, value any) error {
-	path, err := filepath.Abs(path)
+	path, err := paths.MakeAbsolute(path)
 	if err != nil {
 		return err
 	}
