@@ -194,7 +194,7 @@ An earlier owner last renewed before the fence, so one lease covers its deadline
 Delaying the drop was not built, because it would also delay erasures and drains. A deadline is valid for one process only, so the epoch is not stored.
 A node that has restarted since the fence, or has the epoch only from a transfer, keeps nothing after the drop, like a node that missed the fence.
 
-A delayed heartbeat still registers its process until the running one reports again. It can also still record an old disk if the map has no record after its map version.
+The monitors now [ignore such a heartbeat](bug-restart-voids-watermark.md) altogether.
 
 ## Not covered
 

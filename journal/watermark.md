@@ -26,7 +26,7 @@ writes. One restored disk and two stopped nodes would then lose a commit, where 
 Both are a *watermark*. It proves a group's copy under three conditions, each of which has a mutation:
 
 1. Both logs have reached its position.
-2. It is from the previous registered process. The map has the versions of the last two registrations. Boot IDs would not do, because a delayed heartbeat can register a dead process again.
+2. It is from the previous registered process. The map has the versions of the last two registrations. Boot IDs would not do, because a process that has never voted can be registered again. [Such a process](bug-restart-voids-watermark.md) does not break the chain.
    Restored monitors can have forgotten a process. A comparison with the sources' maps did not suffice for that, and [was replaced](purge-and-watermark-review.md#restored-monitors).
 3. The group's last catch-up is not older than the unbroken chain of proofs. Otherwise a second restart would make an old disk valid: the first process on it writes a correct watermark without ever voting.
 

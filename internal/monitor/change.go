@@ -84,6 +84,9 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
+			if isFromReplacedProcess(editor.GetMap().GetNode(request.Report.Node), &request.Report) {
+				continue
+			}
 			if isNewProcess := c.applyHeartbeat(editor, request, command.processes); c.recordOldDisk(editor, request) || isNewProcess {
 				bootedNodes[request.Report.Node] = true
 			}
@@ -126,7 +129,7 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 	isNewProcess := !row.IsInitialized || row.BootID != heartbeat.Report.BootID
 	if isNewProcess {
 		if row.Predecessor = (placement.Registration{}); processes.confirmsLatestProcess(&row) {
-			row.Predecessor = placement.Registration{BootID: row.BootID, BootVersion: row.BootVersion}
+			row.Predecessor = row.GetRegistration()
 		}
 		row.BootVersion = c.base.Version + 1
 	}

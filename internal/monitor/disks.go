@@ -104,11 +104,8 @@ func (m *Monitor) saveDiskRecords(ctx context.Context, registry *diskRegistry) e
 }
 
 // hasUnrecordedOldDisk reports whether the sender of heartbeat has found its disk old, and row does not say so.
-//
-// A heartbeat with a MapVersion below row.OldDisk.Version may be a delayed one of an earlier process. A running
-// process repeats HasOldDisk with a later MapVersion, and is no catch-up source until row has its BootID.
 func hasUnrecordedOldDisk(row *placement.Node, heartbeat *wire.Heartbeat) bool {
-	return heartbeat.HasOldDisk && row.OldDisk.BootID != heartbeat.Report.BootID && heartbeat.Report.MapVersion >= row.OldDisk.Version
+	return heartbeat.HasOldDisk && row.OldDisk.BootID != heartbeat.Report.BootID
 }
 
 // recordOldDisk puts the finding of heartbeat into the sender's row, and reports whether that is new.

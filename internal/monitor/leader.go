@@ -100,8 +100,10 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 		return false, errMapObsolete
 	}
 	row := l.current.GetNode(report.Node)
-	// Two processes would register in turn, and every registration suspends the node's votes.
-	if row != nil && row.IsUp && row.Address != heartbeat.Address && l.detector.measureSilence(row.ID, now) < l.detector.timeouts.Down {
+	if isFromReplacedProcess(row, report) {
+		return false, nil
+	}
+	if l.isFromSecondProcess(row, heartbeat, now) {
 		return false, fmt.Errorf("%w: another process runs as %s, at %s", wire.StatusDenied, row.ID.GetName(), row.Address)
 	}
 	if !report.IsInitialized {

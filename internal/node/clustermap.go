@@ -42,6 +42,9 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		if err := n.openShards(clusterMap.Layout); err != nil {
 			return err
 		}
+		if self := clusterMap.GetNode(n.options.ID); self != nil {
+			n.extendWatermark(self)
+		}
 		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 		recovered := n.startShardRecovery()
 		n.clusterMap.Store(clusterMap)
@@ -63,7 +66,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 func (n *Node) initializeDisk() error {
 	clusterMap := n.clusterMap.Load()
 	self := clusterMap.GetNode(n.options.ID)
-	if self == nil {
+	if self == nil || n.awaitsPredecessor(self) {
 		return nil
 	}
 	var sequence wal.Sequence
@@ -94,8 +97,13 @@ func (n *Node) installMap(update *placement.Update) error {
 	if err != nil {
 		return err
 	}
+	self := clusterMap.GetNode(n.options.ID)
+	if err := n.prepareRegistration(self); err != nil {
+		n.options.OnFatalError(err)
+		return err
+	}
 	n.clusterMap.Store(clusterMap)
-	if self := clusterMap.GetNode(n.options.ID); self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
+	if self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
 		n.beginWatermark(self)
 		n.isRegistered.Store(true)
 	}

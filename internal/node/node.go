@@ -101,6 +101,8 @@ type Node struct {
 
 	// storedWatermark is the one that the disk held at the start.
 	storedWatermark catchup.Watermark
+	// hasWatermark is set once this process has written options.WatermarkMemory.
+	hasWatermark atomic.Bool
 
 	// isInitialized is wire.NodeReport.IsInitialized.
 	isInitialized atomic.Bool

@@ -49,20 +49,22 @@ func (c *logCopier) omitReplicated(ctx context.Context, database *logstore.Datab
 	}
 	missingCount := omitEntries()
 	for _, id := range catchup.ListOtherMembers(c.row, c.node.options.ID) {
-		member := c.node.clusterMap.Load().GetNode(id)
-		endpoint := transport.GetNodeEndpoint(member)
-		if missingCount == 0 || slices.Contains(c.sources, endpoint) {
+		isMember := func(source transport.Endpoint) bool { return source.ServerName == transport.GetNodeName(id) }
+		if missingCount == 0 || slices.ContainsFunc(c.sources, isMember) {
 			continue
 		}
 		var startupTimeout time.Duration
 		if missingCount >= minAwaitedRecordCount && c.isUrgent() {
 			startupTimeout = servertiming.MemberStartupTimeout - time.Since(c.node.startTime)
 		}
-		if !member.IsUp && startupTimeout <= 0 {
+		if !c.node.clusterMap.Load().GetNode(id).IsUp && startupTimeout <= 0 {
 			continue
 		}
-		source := c.createSource(endpoint, database.GetName())
-		if headers, err := awaitHeaders(ctx, source, servertiming.MinHeaderTimeout+headerTimeoutFactor*readDuration, startupTimeout); err == nil {
+		// The member may be registered during the wait.
+		getSource := func() commitlog.Source {
+			return c.createSource(transport.GetNodeEndpoint(c.node.clusterMap.Load().GetNode(id)), database.GetName())
+		}
+		if headers, err := awaitHeaders(ctx, getSource, servertiming.MinHeaderTimeout+headerTimeoutFactor*readDuration, startupTimeout); err == nil {
 			furtherLogs = append(furtherLogs, headers)
 			missingCount = omitEntries()
 		}
@@ -70,10 +72,10 @@ func (c *logCopier) omitReplicated(ctx context.Context, database *logstore.Datab
 }
 
 // awaitHeaders limits each attempt to timeout, and repeats a failed one until startupTimeout has passed.
-func awaitHeaders(ctx context.Context, source commitlog.Source, timeout, startupTimeout time.Duration) (wire.LogPage, error) {
+func awaitHeaders(ctx context.Context, getSource func() commitlog.Source, timeout, startupTimeout time.Duration) (wire.LogPage, error) {
 	for deadline := time.Now().Add(startupTimeout); ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, max(timeout, time.Until(deadline)))
-		headers, err := commitlog.ReadHeaders(attemptCtx, source, 1)
+		headers, err := commitlog.ReadHeaders(attemptCtx, getSource(), 1)
 		if cancel(); err == nil || !time.Now().Before(deadline) || clock.Sleep(ctx, servertiming.MemberStartupPollInterval) != nil {
 			return headers, err
 		}

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
@@ -17,7 +19,7 @@ import (
 // An orderly stop writes the file at watermarkPath, after the last acknowledgement. It holds a catchup.Watermark in the layout of codec.EncodeFile.
 const (
 	watermarkPath          = "watermark"
-	watermarkFormatVersion = 1
+	watermarkFormatVersion = 2
 )
 
 // WatermarkMemory is the catchup.Watermark of a running process. It belongs in memory that outlives the
@@ -26,41 +28,71 @@ type WatermarkMemory struct {
 	// bootVersion is 0 while the other fields are invalid.
 	bootVersion, bootID, firstVersion atomic.Uint64
 	commitLog, chunkLog               wal.PositionMirror
+	successors                        [catchup.MaxSuccessorCount]atomic.Uint64
 }
 
 // Clone returns a copy that later flushes do not change.
 func (m *WatermarkMemory) Clone() *WatermarkMemory {
 	clone := new(WatermarkMemory)
-	clone.bootVersion.Store(m.bootVersion.Load())
-	clone.bootID.Store(m.bootID.Load())
-	clone.firstVersion.Store(m.firstVersion.Load())
-	clone.commitLog.SetPosition(m.commitLog.GetPosition())
-	clone.chunkLog.SetPosition(m.chunkLog.GetPosition())
+	clone.setWatermark(m.getWatermark())
 	return clone
 }
 
 func (m *WatermarkMemory) getWatermark() catchup.Watermark {
-	return catchup.Watermark{
+	watermark := catchup.Watermark{
 		Registration: placement.Registration{BootID: m.bootID.Load(), BootVersion: m.bootVersion.Load()}, FirstVersion: m.firstVersion.Load(),
 		Position: wire.DiskPosition{wire.LogPosition(m.commitLog.GetPosition()), wire.LogPosition(m.chunkLog.GetPosition())},
+	}
+	for index := range m.successors {
+		watermark.Successors[index] = m.successors[index].Load()
+	}
+	return watermark
+}
+
+// setWatermark orders its stores so that a crash between two leaves no false proof.
+func (m *WatermarkMemory) setWatermark(watermark catchup.Watermark) {
+	if m.firstVersion.Load() != watermark.FirstVersion {
+		m.bootVersion.Store(0)
+	}
+	m.firstVersion.Store(watermark.FirstVersion)
+	m.commitLog.SetPosition(wal.Position(watermark.Position[0]))
+	m.chunkLog.SetPosition(wal.Position(watermark.Position[1]))
+	m.bootID.Store(watermark.Registration.BootID)
+	m.bootVersion.Store(watermark.Registration.BootVersion)
+	for index, bootID := range slices.Backward(watermark.Successors[:]) {
+		m.successors[index].Store(bootID)
+	}
+}
+
+// listWatermarks returns those in the memory and on the disk.
+func (n *Node) listWatermarks() []catchup.Watermark {
+	return []catchup.Watermark{n.options.WatermarkMemory.getWatermark(), n.storedWatermark}
+}
+
+// extendWatermark keeps the proof valid if the monitors register this process after that of self, and it ends before it learns of that.
+func (n *Node) extendWatermark(self *placement.Node) {
+	for _, watermark := range n.listWatermarks() {
+		if watermark.AddSuccessor(self, n.bootID) {
+			n.options.WatermarkMemory.setWatermark(watermark)
+			n.hasWatermark.Store(true)
+			return
+		}
 	}
 }
 
 // beginWatermark replaces the previous process's watermark with that of this one, which self has just registered and which has not voted yet.
 func (n *Node) beginWatermark(self *placement.Node) {
-	memory := n.options.WatermarkMemory
+	memory, position := n.options.WatermarkMemory, n.getDiskRecord().Position
 	var storedGeneration uint64
 	for _, index := range n.locks.ListGroups() {
 		storedGeneration = max(storedGeneration, n.locks.GetCatchUpGeneration(index))
 	}
-	firstVersion := catchup.FindFirstVersion(self, n.getDiskRecord().Position, storedGeneration, memory.getWatermark(), n.storedWatermark)
-	memory.bootVersion.Store(0)
-	memory.bootID.Store(self.BootID)
-	memory.firstVersion.Store(firstVersion)
+	firstVersion := catchup.FindFirstVersion(self, position, storedGeneration, n.listWatermarks()...)
+	memory.setWatermark(catchup.Watermark{Registration: self.GetRegistration(), FirstVersion: firstVersion, Position: position})
 	commitLog, chunkLog := n.locks.GetLogs()
 	commitLog.SetMirror(&memory.commitLog)
 	chunkLog.SetMirror(&memory.chunkLog)
-	memory.bootVersion.Store(self.BootVersion)
+	n.hasWatermark.Store(true)
 	n.options.Logger.Info("the monitors have registered this process", "is_disk_proven", firstVersion < self.BootVersion)
 }
 
@@ -71,6 +103,11 @@ func (n *Node) hasProvenCopy(clusterMap *placement.Map, row *placement.Group) bo
 	return n.locks.GetCatchUpGeneration(row.Index) >= requiredGeneration
 }
 
+type format1Watermark struct{ *catchup.Watermark }
+
+// CodeFields implements codec.Value.
+func (w format1Watermark) CodeFields(c *codec.Codec) { w.CodeFormat1Fields(c) }
+
 // readWatermarkFile returns the zero value if there is no file.
 func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark, err error) {
 	content, err := readFile(fileSystem, watermarkPath, disk.Alignment)
@@ -80,7 +117,12 @@ func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark,
 	case err != nil:
 		return watermark, err
 	}
-	if err := codec.DecodeFile(content, watermarkFormatVersion, &watermark); err != nil {
+	if bytes.HasPrefix(content, []byte{1}) {
+		err = codec.DecodeFile(content, 1, format1Watermark{&watermark})
+	} else {
+		err = codec.DecodeFile(content, watermarkFormatVersion, &watermark)
+	}
+	if err != nil {
 		return catchup.Watermark{}, fmt.Errorf("decode %s: %w", watermarkPath, err)
 	}
 	return watermark, nil
@@ -88,7 +130,7 @@ func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark,
 
 // saveWatermark lets the watermark survive a reboot. The logs must be closed.
 func (n *Node) saveWatermark() {
-	if !n.isRegistered.Load() {
+	if !n.hasWatermark.Load() {
 		return
 	}
 	content := codec.EncodeFile(watermarkFormatVersion, new(n.options.WatermarkMemory.getWatermark()))

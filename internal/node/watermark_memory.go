@@ -47,12 +47,23 @@ func mapWatermarkMemory(memoryDirectory, dataDirectory string, owner identity) (
 		_, err = file.WriteAt([]byte(dataDirectory), watermarkMemorySize)
 	}
 	if err == nil {
-		mapping, err = unix.Mmap(int(file.Fd()), 0, int(watermarkMemorySize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		mapping, err = mapWatermarkMemoryFile(file.Name())
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("lock and map %s: %w", file.Name(), err), file.Close())
 	}
 	return (*WatermarkMemory)(unsafe.Pointer(&mapping[0])), func() error { return errors.Join(unix.Munmap(mapping), file.Close()) }, nil
+}
+
+// mapWatermarkMemoryFile opens path again, because a mapping keeps the lock of its descriptor,
+// and the kernel can free the mappings of a killed process after its successor has started.
+func mapWatermarkMemoryFile(path string) ([]byte, error) {
+	file, err := openWatermarkMemoryFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(watermarkMemorySize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return mapping, errors.Join(err, file.Close())
 }
 
 // openWatermarkMemoryFile accepts only a regular file of this user, because every user can write to the directory.

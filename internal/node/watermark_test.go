@@ -3,14 +3,49 @@ package node
 import (
 	"os"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-func TestWatermarkMemoryOutlivesItsMapping(t *testing.T) {
+func createMemoryDirectory(t *testing.T) string {
 	memoryDirectory, err := os.MkdirTemp(sharedMemoryDirectory, "picket-test-") //nolint:usetesting // The directory must be on a tmpfs.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(memoryDirectory)) })
+	return memoryDirectory
+}
+
+func TestMappingOfAnEndedProcessHoldsNoLock(t *testing.T) {
+	memoryDirectory, dataDirectory, owner := createMemoryDirectory(t), t.TempDir(), identity{diskFormatVersion, "cluster", 1}
+	memory, unmap, err := mapWatermarkMemory(memoryDirectory, dataDirectory, owner)
+	require.NoError(t, err)
+	duplicate, err := unix.MremapPtr(unsafe.Pointer(memory), 0, nil, uintptr(watermarkMemorySize), unix.MREMAP_MAYMOVE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.MunmapPtr(duplicate, uintptr(watermarkMemorySize))) }()
+	require.NoError(t, unmap())
+	_, unmap, err = mapWatermarkMemory(memoryDirectory, dataDirectory, owner)
+	require.NoError(t, err)
+	require.NoError(t, unmap())
+}
+
+func TestWatermarkFileOfVersion1IsRead(t *testing.T) {
+	expected := catchup.Watermark{Registration: placement.Registration{BootID: 3, BootVersion: 9}, FirstVersion: 5, Position: wire.DiskPosition{{Incarnation: 9, End: 64}}}
+	fileSystem := memdisk.New(memdisk.Options{})
+	require.NoError(t, replaceFile(fileSystem, watermarkPath, codec.AppendChecksum([]byte{1, 3, 9, 5, 9, 64, 0, 0})))
+	actual, err := readWatermarkFile(fileSystem)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestWatermarkMemoryOutlivesItsMapping(t *testing.T) {
+	memoryDirectory := createMemoryDirectory(t)
 	dataDirectory, otherDirectory, owner := t.TempDir(), t.TempDir(), identity{diskFormatVersion, "cluster", 1}
 	swapVersion := func(directory string, version uint64) uint64 {
 		memory, unmap, err := mapWatermarkMemory(memoryDirectory, directory, owner)

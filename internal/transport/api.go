@@ -47,14 +47,16 @@ const (
 type Endpoint struct {
 	Address    string
 	ServerName string
+	// Registration, if set, is the only process of a node whose replies count; see EnforceRegistration.
+	Registration placement.Registration
 }
 
 // GetNodeName returns the server name that only the certificate of node id has.
 func GetNodeName(id placement.NodeID) string { return fmt.Sprintf("node-%d.picket", id) }
 
-// GetNodeEndpoint returns the endpoint of node.
+// GetNodeEndpoint returns the endpoint of the registered process of node.
 func GetNodeEndpoint(node *placement.Node) Endpoint {
-	return Endpoint{Address: node.Address, ServerName: GetNodeName(node.ID)}
+	return Endpoint{Address: node.Address, ServerName: GetNodeName(node.ID), Registration: node.GetRegistration()}
 }
 
 // Completion receives the outcome of a request.

@@ -68,7 +68,7 @@ func (c *Client) readReplies(endpoints []Endpoint, class TrafficClass, signal Si
 	r := &c.replyReader
 	defer r.returnStreams()
 	for _, endpoint := range endpoints {
-		if connection := c.findConnection(connectionKey{endpoint, class}); connection == nil || !r.borrowStream(&connection.stream) {
+		if connection := c.findConnection(newConnectionKey(endpoint, class)); connection == nil || !r.borrowStream(&connection.stream) {
 			return
 		}
 	}

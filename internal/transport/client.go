@@ -59,6 +59,11 @@ type connectionKey struct {
 	class TrafficClass
 }
 
+// newConnectionKey omits the registration, because callers with different map versions share a connection.
+func newConnectionKey(endpoint Endpoint, class TrafficClass) connectionKey {
+	return connectionKey{Endpoint{Address: endpoint.Address, ServerName: endpoint.ServerName}, class}
+}
+
 // NewClient returns a client that authenticates with tlsConfig. It contacts nobody yet.
 func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	if options.Revocations == nil {
@@ -86,10 +91,10 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 // Send implements Network. It fails with wire.StatusOverloaded while too much
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
 func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) {
-	key := connectionKey{endpoint, class}
+	key := newConnectionKey(endpoint, class)
 	connection, err := c.getConnection(key)
 	if err == nil {
-		err = connection.startCall(request, completion)
+		err = connection.startCall(endpoint.Registration, request, completion)
 	}
 	if err != nil {
 		completion.Complete(nil, c.describeError(key, err))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -23,8 +24,9 @@ const (
 var errConnectionClosed = errors.New("connection closed by the server")
 
 type pendingCall struct {
-	completion Completion
-	startTime  time.Time
+	completion   Completion
+	startTime    time.Time
+	registration placement.Registration
 }
 
 // clientConnection matches the replies on one connection to their requests.
@@ -54,7 +56,7 @@ func newClientConnection(client *Client, key connectionKey) *clientConnection {
 }
 
 // startCall calls completion later if, and only if, it returns nil.
-func (c *clientConnection) startCall(request wire.Message, completion Completion) error {
+func (c *clientConnection) startCall(registration placement.Registration, request wire.Message, completion Completion) error {
 	if queuedSize := c.queuedSize.Load(); queuedSize >= c.client.classes[c.key.class].maxQueuedSize {
 		return fmt.Errorf("%w: %d bytes are waiting to be sent", wire.StatusOverloaded, queuedSize)
 	}
@@ -63,7 +65,7 @@ func (c *clientConnection) startCall(request wire.Message, completion Completion
 	if err != nil {
 		return err
 	}
-	if err := c.addCall(requestID, pendingCall{completion, time.Now()}); err != nil {
+	if err := c.addCall(requestID, pendingCall{completion, time.Now(), registration}); err != nil {
 		c.buffers.putBuffer(buffer)
 		return err
 	}
@@ -148,8 +150,11 @@ func (c *clientConnection) handleFrame(received frame) error {
 	delete(c.calls, received.requestID)
 	c.callsMutex.Unlock()
 	if isPending {
+		err := EnforceRegistration(call.registration, &c.reply)
 		call.completion.Complete(&c.reply, nil)
-	} else if announcement, isAnnouncement := c.reply.Body.(*wire.Revocations); isAnnouncement {
+		return err
+	}
+	if announcement, isAnnouncement := c.reply.Body.(*wire.Revocations); isAnnouncement {
 		return c.client.options.Revocations.Merge(announcement.Encoded)
 	}
 	return nil

@@ -113,6 +113,10 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 	if p.ctx.Err() != nil {
 		return
 	}
+	if errors.Is(err, node.ErrReplaced) && h.getProcess() != p {
+		p.killProcess()
+		return
+	}
 	if !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}

@@ -40,7 +40,7 @@ const (
 )
 
 // Registration identifies one registration of a node's process. Restored monitors
-// use a version again, and a delayed heartbeat can register a boot ID again.
+// use a version again, and a process that has never learned of its registration can get another.
 type Registration struct {
 	BootID, BootVersion uint64
 }
@@ -76,6 +76,9 @@ type Node struct {
 	HostLabel string
 	MachineID uint64
 }
+
+// GetRegistration returns that of the node's registered process.
+func (n *Node) GetRegistration() Registration { return Registration{n.BootID, n.BootVersion} }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
 func (n *Node) CodeFields(c *codec.Codec) {

@@ -21,6 +21,10 @@ const (
 	FollowerHeartbeatInterval = 10 * time.Second
 	// HeartbeatTimeout is the wait before a node tries the next monitor. Two silent monitors do not make it count as down.
 	HeartbeatTimeout = time.Second
+	// SecondProcessDelay is the wait of a new process whose predecessor may still run. That one sends a heartbeat meanwhile, and the
+	// leader takes it as proof of life if it arrives more than MaxHeartbeatTransitTime after the new process's start.
+	SecondProcessDelay      = 2 * HeartbeatInterval
+	MaxHeartbeatTransitTime = HeartbeatInterval / 2
 	// TickInterval is the period of a monitor's leadership and timeout checks, and is below HeartbeatInterval.
 	TickInterval = 100 * time.Millisecond
 	// These are the defaults of monitor.Timeouts.

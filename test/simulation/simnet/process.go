@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -34,6 +35,8 @@ type Process struct {
 	isCrashed bool
 	// resumed is not nil while the process is paused.
 	resumed chan struct{}
+	// connected is the argument of KeepConnection, or nil.
+	connected *Process
 }
 
 var _ transport.Network = (*Process)(nil)
@@ -50,6 +53,13 @@ func (p *Process) Serve(handler transport.Handler) {
 	if !p.isCrashed {
 		p.handler, p.network.listeners[p.host] = handler, p
 	}
+}
+
+// KeepConnection sends the requests for the host of server to that process, whichever serves the address, until the transport would dial again.
+func (p *Process) KeepConnection(server *Process) {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	p.connected = server
 }
 
 // Crash makes every further call from or to the process fail. Messages that it has sent still arrive.
@@ -109,18 +119,19 @@ func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, de
 }
 
 type call struct {
-	client      *Process
-	class       transport.TrafficClass
-	encoding    []byte
-	message     Message
-	completion  transport.Completion
-	timeout     *time.Timer
-	isCompleted atomic.Bool
+	client       *Process
+	class        transport.TrafficClass
+	encoding     []byte
+	message      Message
+	completion   transport.Completion
+	timeout      *time.Timer
+	isCompleted  atomic.Bool
+	registration placement.Registration
 }
 
 // Send implements transport.Network.
 func (p *Process) Send(endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
-	c := &call{client: p, class: class, completion: completion, encoding: encodeMessage(&wire.Request{Body: request})}
+	c := &call{client: p, class: class, completion: completion, encoding: encodeMessage(&wire.Request{Body: request}), registration: endpoint.Registration}
 	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
 	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, ErrTimeout) })
 	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
@@ -137,6 +148,9 @@ func (c *call) completeCall(reply *wire.Reply, err error) {
 	if !c.client.WaitUntilResumed() {
 		reply, err = nil, ErrReset
 	}
+	if reply != nil && transport.EnforceRegistration(c.registration, reply) != nil {
+		c.client.KeepConnection(nil)
+	}
 	if !c.isCompleted.Swap(true) {
 		c.completion.Complete(reply, err)
 	}
@@ -150,6 +164,9 @@ func (c *call) deliverRequest() {
 	network.mutex.Lock()
 	network.callCount++
 	server := network.listeners[c.message.Server]
+	if connected := c.client.connected; connected != nil && connected.host == c.message.Server {
+		server = connected
+	}
 	network.mutex.Unlock()
 	if server == nil || !server.WaitUntilResumed() {
 		time.AfterFunc(connectionErrorDelay, c.resetConnection)

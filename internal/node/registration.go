@@ -1,0 +1,40 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
+)
+
+// ErrReplaced is the fatal error of a process whose registration has ended.
+var ErrReplaced = errors.New("the monitors have replaced this process")
+
+// awaitsPredecessor reports whether the process of self may be running, and has had no time to show that to the monitors.
+// A process that a watermark names has ended, because it has released the memory or written the file.
+func (n *Node) awaitsPredecessor(self *placement.Node) bool {
+	namesPredecessor := func(watermark catchup.Watermark) bool { return watermark.NamesProcess(self.BootID) }
+	return self.IsUp && time.Since(n.startTime) < servertiming.SecondProcessDelay && !slices.ContainsFunc(n.listWatermarks(), namesPredecessor)
+}
+
+// prepareRegistration must succeed before the node installs a map with the row self, which may be nil.
+// The monitors register a process only if its heartbeat has a map with the current registration. A process
+// that has been registered never installs another's, so its votes cannot count again after a successor's.
+func (n *Node) prepareRegistration(self *placement.Node) error {
+	switch {
+	case self == nil:
+	case n.isRegistered.Load():
+		if self.GetRegistration() != n.options.WatermarkMemory.getWatermark().Registration {
+			return fmt.Errorf("%w: map version %d has registered process %016x as %s, at %s", ErrReplaced, self.BootVersion, self.BootID, self.ID.GetName(), self.Address)
+		}
+	case self.BootID != n.bootID:
+		n.extendWatermark(self)
+		channels.Notify(n.heartbeatRequest)
+	}
+	return nil
+}
