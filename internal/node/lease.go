@@ -61,9 +61,8 @@ func (v *voter) findOrCreateLease() (*lease, error) {
 }
 
 func (l *lease) getState(now time.Duration) *wire.LockState {
-	state := &wire.LockState{Name: l.database.GetName(), RenewalCount: l.GetRenewalCount()}
-	state.Lock, state.Checkpoint, state.Last = l.database.GetState()
-	state.RemainingLease = l.GetRemaining(state.Lock, now)
+	state := new(l.database.GetLockState())
+	state.RenewalCount, state.RemainingLease = l.GetRenewalCount(), l.GetRemaining(state.Lock, now)
 	return state
 }
 

@@ -51,7 +51,7 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 // mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position.
 func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wire.LockState {
 	if group != placement.HomeGroup {
-		state = wire.LockState{Name: state.Name, Last: state.Last}
+		state = wire.LockState{Name: state.Name, Last: state.Last, LastEpoch: state.LastEpoch}
 	}
 	return commitlog.MergeStates(merged, state)
 }

@@ -30,12 +30,22 @@ type Reader struct {
 	verifiedLossCount uint32
 }
 
-// OpenReader returns a reader of an existing database. It holds nothing on the nodes until BeginRead.
+// OpenReader returns a reader of an existing database.
 func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
-	if _, err := c.DescribeDatabase(ctx, name); err != nil {
+	state, err := c.DescribeDatabase(ctx, name)
+	mayBeDiscarded := errors.Is(err, ErrNotFound) && state.Last.LSN > state.Checkpoint.LSN
+	if err != nil && !mayBeDiscarded {
 		return nil, err
 	}
-	return &Reader{lease: c.leases.NewLease(name, false), loader: c.logLoader, pinnedLog: pinnedLog{client: c.cluster, name: name}}, nil
+	r := &Reader{lease: c.leases.NewLease(name, false), loader: c.logLoader, pinnedLog: pinnedLog{client: c.cluster, name: name}}
+	if mayBeDiscarded {
+		// Only a minority may have the deletion.
+		if _, err := r.BeginRead(ctx); err != nil {
+			return nil, err
+		}
+		r.EndRead()
+	}
+	return r, nil
 }
 
 // GetName returns the database name.

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -49,13 +50,20 @@ func (d *Database) GetLock() wire.Lock {
 // GetState returns one snapshot of the lock, the checkpoint, and the position of
 // the highest record or else of the checkpoint. The caller must not modify ShardVersions.
 func (d *Database) GetState() (lock wire.Lock, checkpoint wire.Checkpoint, last wire.Position) {
+	state := d.GetLockState()
+	return state.Lock, state.Checkpoint, state.Last
+}
+
+// GetLockState is GetState for a reply. It sets only the stored fields.
+func (d *Database) GetLockState() wire.LockState {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	last = d.checkpoint.Position
+	state := wire.LockState{Name: d.name, Lock: d.lock, Checkpoint: d.checkpoint, Last: d.checkpoint.Position, LastEpoch: math.MaxUint64}
 	if len(d.records) > 0 {
-		last = d.records[len(d.records)-1].getHeader().Record.Position
+		last := d.records[len(d.records)-1].getHeader()
+		state.Last, state.LastEpoch = last.Record.Position, last.Epoch
 	}
-	return d.lock, d.checkpoint, last
+	return state
 }
 
 // HasData reports whether the database has a record or a chunk.

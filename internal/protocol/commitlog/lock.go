@@ -27,6 +27,7 @@ func MergeLocks(left, right wire.Lock) wire.Lock {
 }
 
 // MergeStates returns the most recent lock, checkpoint and position of two members' states.
+// Of two records at one LSN, it chooses the one that a takeover would.
 func MergeStates(left, right wire.LockState) wire.LockState {
 	left.Name = cmp.Or(left.Name, right.Name)
 	left.Lock = MergeLocks(left.Lock, right.Lock)
@@ -37,8 +38,8 @@ func MergeStates(left, right wire.LockState) wire.LockState {
 	if right.Checkpoint.LSN > left.Checkpoint.LSN {
 		left.Checkpoint = right.Checkpoint
 	}
-	if right.Last.LSN > left.Last.LSN {
-		left.Last = right.Last
+	if right.Last.LSN > left.Last.LSN || right.Last.LSN == left.Last.LSN && right.LastEpoch > left.LastEpoch {
+		left.Last, left.LastEpoch = right.Last, right.LastEpoch
 	}
 	return left
 }

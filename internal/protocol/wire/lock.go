@@ -53,6 +53,8 @@ type LockState struct {
 	Checkpoint Checkpoint
 	// Last is the position of the member's highest record, or that of Checkpoint if it has none.
 	Last Position
+	// LastEpoch is the epoch under which the member accepted the record at Last. A checkpoint is final, and has the highest value.
+	LastEpoch uint64
 	// RemainingLease is 0 if the member would grant a new epoch.
 	RemainingLease time.Duration
 	// RenewalCount counts the renewals that this process of the member has accepted.
@@ -70,6 +72,9 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.RemainingLease)
 	codec.CodeInteger(c, &l.RenewalCount)
 	l.Floors.CodeFields(c)
+	if c.HasVersion(version3) {
+		codec.CodeInteger(c, &l.LastEpoch)
+	}
 }
 
 // GetType implements Message.
