@@ -38,7 +38,7 @@ Python's arguments, and any key with a leading underscore, which the Go drivers 
 After a failed `.open` the shell opens a temporary database and exits with 0. A README command with `ATTACH` would fail properly, but scripts that
 use `.open` would still lose their rows. The extension therefore fails that second open, in a program called `sqlite3`.
 The first version reacted only to a failed `xOpen`. The test with nodes of an older release showed that the open can also fail later, when SQLite reads the header.
-The rule is now: an attempt to open a Picket database has left the shell without a connection.
+The rule is now: an attempt to open a Picket database, outside a statement, has not reached the automatic extension.
 
 ## sqlite3_serialize
 

@@ -1,9 +1,11 @@
-// Finds the function of SQLite's interface that has led to a call. Nothing else reveals it.
+// Finds the copy of SQLite, and the function of its interface, that have led to a call.
+#define _GNU_SOURCE
 #include "caller.h"
 
-#include <stdbool.h>
-#include <stddef.h>
+#include <dlfcn.h>
+#include <stdatomic.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <unwind.h>
 
 enum { MAX_FRAME_COUNT = 48 };
@@ -30,4 +32,41 @@ const void *picket_find_caller(abi_function function) {
         _Unwind_Backtrace(visit_frame, &search);
     }
     return (const void *)search.caller;
+}
+
+typedef struct sqlite_copy {
+    const abi_function *slots;
+    const void *object_base; // Of the shared object or the program that contains it.
+    const struct sqlite_copy *next;
+} sqlite_copy;
+
+static const sqlite_copy *_Atomic newest_copy;
+
+static const void *find_object_base(const void *address) {
+    Dl_info location;
+    return dladdr(address, &location) != 0 ? location.dli_fbase : NULL;
+}
+
+bool picket_add_copy(const abi_function *slots) {
+    for (const sqlite_copy *copy = newest_copy; copy != NULL; copy = copy->next) {
+        if (copy->slots == slots) {
+            return true;
+        }
+    }
+    sqlite_copy *copy = malloc(sizeof *copy);
+    if (copy != NULL) {
+        *copy = (sqlite_copy){slots, find_object_base(slots), newest_copy};
+        while (!atomic_compare_exchange_weak(&newest_copy, &copy->next, copy)) {
+        }
+    }
+    return copy != NULL;
+}
+
+const abi_function *picket_find_copy(const void *code) {
+    const sqlite_copy *copy = newest_copy;
+    const void *object_base = copy->next != NULL ? find_object_base(code) : NULL;
+    while (copy->next != NULL && copy->object_base != object_base) {
+        copy = copy->next;
+    }
+    return copy->slots;
 }

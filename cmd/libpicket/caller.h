@@ -1,10 +1,23 @@
 #ifndef PICKET_CALLER_H
 #define PICKET_CALLER_H
 
+#include <stdbool.h>
+
 #include "abi.h"
+
+#pragma GCC visibility push(hidden)
 
 // Returns an address in the code that has called function, if this thread is within such a call,
 // and otherwise NULL. It needs the unwind tables of the frames in between.
-const void *picket_find_caller(abi_function function) __attribute__((visibility("hidden")));
+const void *picket_find_caller(abi_function function);
+
+// Records a copy of SQLite for picket_find_copy. It fails without memory.
+bool picket_add_copy(const abi_function *slots);
+
+// Returns the slots of the SQLite that contains code. A callback of SQLite passes its return
+// address, because it would need the slots to read its user data.
+const abi_function *picket_find_copy(const void *code);
+
+#pragma GCC visibility pop
 
 #endif

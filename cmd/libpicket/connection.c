@@ -3,9 +3,12 @@
 #include "connection.h"
 
 #include <errno.h>
+#include <stdatomic.h>
 #include <stdlib.h>
 #include <string.h>
 
+#include "caller.h"
+#include "connector.h"
 #include "register.h"
 
 typedef void sql_function(void *context, int argument_count, void **arguments);
@@ -15,24 +18,26 @@ typedef int create_function_routine(sqlite3 *, const char *name, int argument_co
 typedef void result_text_routine(void *context, const char *text, int size, void (*free)(void *));
 typedef int compileoption_used_routine(const char *option);
 
-static result_text_routine *_Atomic result_text;
-
 // The SQL function picket_last_error() explains a failed open, which leaves no connection to ask.
 static void get_last_error(void *context, int argument_count, void **arguments) {
-    result_text(context, picket_copy_last_error(), -1, free);
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    ((result_text_routine *)slots[SLOT_result_text])(context, picket_copy_last_error(), -1, free);
 }
 
-static _Atomic int connection_count; // Of those with the functions, which in the shell are all.
+// In the shell, this lasts from the start of an open of a Picket database until its success.
+static _Atomic bool has_attempted_open;
 
-// SQLite calls this destructor of the function when its connection closes.
-static void remove_connection(void *user_data) {
-    connection_count--;
-    picket_has_attempted_open = false;
+static void record_shell_open(void) {
+    const abi_function *slots = picket_find_copy(NULL);
+    if (picket_find_caller(slots[SLOT_step]) == NULL) { // A failed ATTACH keeps its connection.
+        has_attempted_open = true;
+    }
 }
+
+// SQLite calls this destructor of the function when its connection closes, as at each .open.
+static void remove_connection(void *user_data) { has_attempted_open = false; }
 
 void picket_add_functions(sqlite3 *connection, const abi_function *slots) {
-    result_text = (result_text_routine *)slots[SLOT_result_text];
-    connection_count++;
     // This fails for a second load from SQL, when the function exists already.
     ((create_function_routine *)slots[SLOT_create_function_v2])(connection, "picket_last_error", 0,
                                                                 ABI_UTF8, NULL, get_last_error,
@@ -41,10 +46,15 @@ void picket_add_functions(sqlite3 *connection, const abi_function *slots) {
 
 static bool is_shell(void) { return strcmp(program_invocation_short_name, "sqlite3") == 0; }
 
+__attribute__((constructor)) static void watch_shell_opens(void) {
+    if (is_shell()) {
+        picket_notify_open = record_shell_open;
+    }
+}
+
 // After a failed .open, the sqlite3 shell continues with a temporary database and exits with 0,
 // even under -bail. If that second open fails too, it exits with 1 or fails every statement.
 static int refuse_shell_fallback(const abi_routines *sqlite, char **message) {
-    picket_has_attempted_open = false;
     char *cause = picket_copy_last_error();
     *message = sqlite->mprintf(
         "picket: a temporary database cannot replace one that has failed to open: %s", cause);
@@ -98,12 +108,12 @@ int picket_prepare_connection(sqlite3 *connection, char **message, const abi_fun
     const char *name = sqlite.db_filename(connection, "main");
     bool has_name = name != NULL && name[0] != '\0';
     if (is_shell()) {
-        // .open closes the previous connection first, so an attempt since then has failed.
-        if (!has_name && connection_count == 0 && picket_has_attempted_open) {
+        if (atomic_exchange(&has_attempted_open, false) && !has_name) {
             return refuse_shell_fallback(&sqlite, message);
         }
         picket_add_functions(connection, slots);
     }
+    picket_watch_rollbacks(connection, slots);
     if (vfs == sqlite.vfs_find("picket")) {
         if (picket_take_pending_name() && !has_name) {
             *message = sqlite.mprintf("picket: the name is that of a shared in-memory database");

@@ -4,6 +4,7 @@
 
 #include "caller.h"
 #include "connection.h"
+#include "connector.h"
 #include "register.h"
 #include "runtime.h"
 
@@ -19,7 +20,7 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
     abi_routines routines = {ABI_ROUTINES(LOAD_FIELD)};
     routines.serialize = slots[SLOT_serialize];
     routines.find_caller = picket_find_caller;
-    const char *failure = picket_start_runtime();
+    const char *failure = picket_add_copy(slots) ? picket_start_runtime() : "out of memory";
     if (failure != NULL) {
         *message = routines.mprintf("picket: %s", failure);
         return ABI_ERROR;
@@ -36,5 +37,6 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
     }
     picket_refuse_literal_uris(&routines);
     picket_add_functions(connection, slots);
+    picket_watch_loader(connection, slots);
     return ABI_OK_LOAD_PERMANENTLY;
 }

@@ -93,7 +93,7 @@ func TestReaderNoticesReplacedOptionsOfVirtualTables(t *testing.T) {
 	})
 	t.Run("R*Tree", func(t *testing.T) {
 		reader := cluster.StartClient(harness.Extension, "boxes?mode=ro")
-		for _, initialPageSize := range []string{"1024", "4096"} { // It sets the size of a node.
+		for _, initialPageSize := range []string{"512", "4096"} { // It sets the size of a node.
 			importStatements(t, cluster, "boxes", "PRAGMA page_size="+initialPageSize, "CREATE VIRTUAL TABLE box USING rtree(id, low, high)",
 				"INSERT INTO box VALUES ("+initialPageSize+", 0, 1)", "PRAGMA page_size=8192", "VACUUM")
 			reader.ExpectOutput("SELECT id FROM box WHERE low < 5", initialPageSize)

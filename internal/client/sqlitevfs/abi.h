@@ -77,11 +77,18 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
+    SLOT_errcode = 52,
     SLOT_exec = 55,
+    SLOT_finalize = 57,
     SLOT_free = 58,
+    SLOT_get_autocommit = 60,
     SLOT_libversion_number = 67,
     SLOT_mprintf = 69,
+    SLOT_reset = 77,
     SLOT_result_text = 85,
+    SLOT_rollback_hook = 90,
+    SLOT_step = 94,
+    SLOT_blob_close = 122,
     SLOT_file_control = 127,
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
@@ -92,6 +99,7 @@ enum {
     SLOT_db_release_memory = 182,
     SLOT_uri_parameter = 189,
     SLOT_auto_extension = 192,
+    SLOT_load_extension = 196,
     SLOT_uri_key = 245,
     SLOT_filename_journal = 247,
     SLOT_database_file_object = 251,

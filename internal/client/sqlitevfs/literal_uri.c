@@ -29,7 +29,7 @@ static int open_unless_uri(const char *path, int flags, int mode) {
     }
     literal_uri_count++;
     picket_set_thread_error(NULL, 0);
-    picket_has_attempted_open = true;
+    picket_notify_open();
     errno = EPROTONOSUPPORT;
     return -1;
 }

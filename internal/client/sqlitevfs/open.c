@@ -8,7 +8,9 @@
 #include "glue.h"
 #include "register.h"
 
-_Atomic bool picket_has_attempted_open;
+static void ignore_open(void) {}
+
+void (*picket_notify_open)(void) = ignore_open;
 
 typedef struct {
     abi_file base;
@@ -84,7 +86,7 @@ static const abi_io_methods methods = {
 const int picket_pending_file_size = sizeof(pending_file);
 
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags) {
-    picket_has_attempted_open = true;
+    picket_notify_open();
     picket_take_pending_name();
     picket_reserve_standard_descriptors();
     picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};

@@ -13,6 +13,7 @@
 static __thread bool has_pending_name; // From xFullPathname until xOpen.
 
 static int refuse_name(abi_vfs *base, const char *cause) {
+    picket_notify_open();
     picket_log((picket_vfs *)base, ABI_CANTOPEN, cause);
     picket_set_thread_error(cause, strlen(cause) + 1);
     return ABI_CANTOPEN;

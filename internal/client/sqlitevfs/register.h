@@ -21,8 +21,8 @@ int picket_register_vfs(const abi_routines *routines);
 // Makes the local VFS of the SQLite that provides routines refuse a path that contains vfs=picket.
 void picket_refuse_literal_uris(const abi_routines *routines);
 
-// Set by each attempt to open a Picket database. Its reader clears it.
-extern _Atomic bool picket_has_attempted_open __attribute__((visibility("hidden")));
+// Is called at each attempt to open a Picket database.
+extern void (*picket_notify_open)(void) __attribute__((visibility("hidden")));
 
 // Reports whether this thread has called xFullPathname since its last xOpen or call of this.
 bool picket_take_pending_name(void) __attribute__((visibility("hidden")));

@@ -1,0 +1,73 @@
+package sqlite_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// Each script writes to the database "refused", whose commits fail as in an outage.
+func TestConnectorsReportEveryFailedCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{
+		Path: "internal/client/volume/transaction.go", Function: "Commit",
+		Statement: `if name := t.committer.name; name[0] == 'r' { return fmt.Errorf("commit to %q: %w", name, quorum.ErrUnavailable) }`,
+	})
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		for _, name := range []string{"refused", "accepted"} {
+			creator := openConnection(t, cluster, name+mode+"?_journal_mode="+mode)
+			creator.executeStatements(createItems, "INSERT INTO item VALUES (1, 'old')")
+			creator.close()
+		}
+		t.Run("Python", func(t *testing.T) {
+			runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode))
+		})
+		t.Run("Node.js", func(t *testing.T) {
+			modulePath := getSourcePath("examples/node/node_modules/better-sqlite3")
+			if _, err := os.Stat(modulePath); err != nil {
+				harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
+			}
+			command := cluster.NewCommand(harness.RequireTool(t, "node"), getSourcePath("test/sqlite/testdata/commits.js"), modulePath, extensionPath, mode)
+			command.Env = append(command.Env, "SQLITE_USE_URI=1")
+			runCommand(t, command)
+		})
+		expectStored(cluster, "refused"+mode, "SELECT * FROM item", "1|old")
+	})
+}
+
+func TestShellStoresNothingAfterAFailedOpen(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runShell := func(lines ...string) (string, error) {
+		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+		shell.Stdin = strings.NewReader(".load " + harness.BuildExtension(t) + "\n" + strings.Join(lines, "\n") + "\n" + createItems + ";\nSELECT 'created';\n")
+		output, err := shell.Output()
+		return string(output), err
+	}
+	output, err := runShell(".connection 1", ".open file:missing?vfs=picket&mode=rw")
+	require.Error(t, err)
+	require.Empty(t, output)
+
+	for _, statement := range []string{"SELECT 1 WHERE 0;", "ATTACH 'file:attached?vfs=picket' AS other;", "ATTACH 'file:missing?vfs=picket&mode=rw' AS other;"} {
+		output, _ = runShell(".open file:orders?vfs=picket", statement, ".connection 1") // The failed ATTACH sets the exit status.
+		require.Equal(t, "created\n", output, statement)
+	}
+
+	var violation error
+	if _, err = runShell(".bail on", ".open file:orders?vfs=picket&mode=readwrite"); err == nil {
+		violation = errors.New("the shell has exited with 0, and the table is in memory")
+	}
+	knownbug.ExpectFailure(t, "the shell continues after a URI that SQLite rejects", violation)
+}
+
+func TestLastErrorWithTwoCopiesOfSQLite(t *testing.T) {
+	t.Parallel()
+	runCommand(t, harness.NewCommand(t, compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/copies.c")), harness.BuildExtension(t)))
+}
