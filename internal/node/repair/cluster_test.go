@@ -15,6 +15,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -40,6 +41,7 @@ type testCluster struct {
 type testNode struct {
 	*repair.Repairer
 	store            *shardstore.Store
+	hints            *hintstore.Store
 	fileSystem       *memdisk.FileSystem
 	isUnreachable    atomic.Bool
 	hasLongLists     atomic.Bool
@@ -57,6 +59,8 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 		c.requireSuccess(err)
 		options.NodeID, options.Store, options.Network, options.GetMap = id, node.store, testNetwork{c, id}, c.clusterMap.Load
 		options.Layout, options.Hints = testLayout, hintstore.New(node.fileSystem, testLayout)
+		node.hints = options.Hints
+		c.requireSuccess(node.hints.Load("hints", wal.Options{SegmentSize: 256 << 10}))
 		options.IsServingCommits = node.isServingCommits.Load
 		node.Repairer, c.nodes[id] = repair.New(options), node
 	}
@@ -70,7 +74,7 @@ func startCluster(t *testing.T, options repair.Options) *testCluster {
 		cancel()
 		goroutines.Wait()
 		for _, node := range c.nodes {
-			c.requireSuccess(node.store.Close())
+			c.requireSuccess(errors.Join(node.store.Close(), node.hints.Close()))
 		}
 	})
 	synctest.Wait() // The first round determines the groups in which a node counts as restarted.
@@ -121,6 +125,8 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass,
 		}
 	case *wire.ReadChanges:
 		reply = wire.NewReply(node.store.ReadChanges(request))
+	case *wire.ReadHint:
+		reply = wire.NewReply(node.hints.ReadHint(request))
 	case *wire.Probe:
 		if state := c.homeState.Load(); state != nil {
 			reply = wire.NewReply(new(*state), nil)

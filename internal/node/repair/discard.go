@@ -15,7 +15,7 @@ import (
 )
 
 // discardUnneededVersion empties a damaged replica that is ahead of peerVersion, the highest
-// of its peers, if no checkpoint or bulk load needs more than that. Such a version, of a batch that reached one
+// that its peers have intact, if no checkpoint or bulk load needs more than that. Such a version, of a batch that reached one
 // replica, can be neither patched nor copied. The commit log still has its changes.
 //
 // An owner's next batch resolves that state at less cost, so the database must have none.

@@ -47,8 +47,7 @@ func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *group
 	for _, answer := range append([]listing{own}, inventory.listings...) {
 		for _, state := range answer.shards {
 			key := shardstore.GetKey(&state)
-			isIntact := answer.list.IsInspected &&
-				!slices.ContainsFunc(answer.list.DamagedShards, func(damaged wire.ShardState) bool { return shardstore.GetKey(&damaged) == key })
+			isIntact := answer.isIntact(key)
 			if state.BlockCount == 0 || isIntact && answer.node == own.node {
 				obsoleteVersions[key] = max(obsoleteVersions[key], state.AppliedLSN)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -25,6 +26,10 @@ type listing struct {
 	hints      []wire.HintRange
 	// list is the peer's whole answer, for all groups.
 	list *wire.ShardList
+}
+
+func (l *listing) isIntact(key shardstore.Key) bool {
+	return l.list.IsInspected && !slices.ContainsFunc(l.list.DamagedShards, func(damaged wire.ShardState) bool { return shardstore.GetKey(&damaged) == key })
 }
 
 // groupInventory is what the peers of a group have answered, in node order.
@@ -157,6 +162,11 @@ func (r *Repairer) fetchList(ctx context.Context, node *placement.Node, request 
 func (s *groupInventory) isComplete() bool {
 	hasOldMap := func(answer listing) bool { return answer.mapVersion < s.group.Generation }
 	return len(s.listings) == len(s.peers) && !slices.ContainsFunc(s.listings, hasOldMap)
+}
+
+// hasAllHints reports whether every peer has answered, and had read its hints by then.
+func (s *groupInventory) hasAllHints() bool {
+	return s.isComplete() && !slices.ContainsFunc(s.listings, func(answer listing) bool { return !answer.list.IsInspected })
 }
 
 // listUnreachableMembers returns the other members that are up and have not answered.

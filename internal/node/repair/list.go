@@ -10,7 +10,7 @@ import (
 
 // ListShards returns the answer to a wire.ListShards.
 func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
-	list := &wire.ShardList{IsInspected: r.isInspected.Load(), Shards: r.store.ListShards(groups)}
+	list := &wire.ShardList{IsInspected: r.isInspected.Load() && r.options.Hints.IsLoaded(), Shards: r.store.ListShards(groups)}
 	for _, group := range groups {
 		list.Hints = append(list.Hints, r.options.Hints.ListRanges(group)...)
 		for _, key := range r.store.ListDamagedShards(group) {

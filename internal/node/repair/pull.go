@@ -33,7 +33,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 		}
 		// A version that only one replica has may not be checkpointed. Its lost block must then not
 		// replace the older copies, from which the commit log may still build it.
-		err := r.catchUp(ctx, t.key, source.node, isIncomplete && source.version == t.version)
+		err := r.catchUp(ctx, t.key, source.node, t.acceptsLostBlocks && isIncomplete && source.version == t.version)
 		if errors.Is(err, errLostBlock) && source.version == t.version {
 			// A replica that has accepted the lost block can no longer build it from the hints.
 			hintErr := r.rebuildFromHints(ctx, t)
@@ -44,10 +44,11 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	if !r.isBehind(t) {
 		failures = nil
 	}
-	if err := r.patchShard(ctx, t); err != nil {
-		return errors.Join(failures, err, r.discardUnneededVersion(ctx, t.key, t.version))
+	err := r.patchShard(ctx, t)
+	if state, _ := r.store.GetState(t.key); err != nil && state.AppliedLSN > t.version {
+		err = errors.Join(err, r.discardUnneededVersion(ctx, t.key, t.getIntactVersion()))
 	}
-	return failures
+	return errors.Join(failures, err)
 }
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -24,6 +25,8 @@ type task struct {
 	// blockCount is the largest size of the database that a peer has listed.
 	blockCount uint64
 	hints      hintSources
+	// acceptsLostBlocks permits a copy of a block that the peers have lost, if no hint restores it.
+	acceptsLostBlocks bool
 	// hasExcessiveHints puts the task at the front of its queue.
 	hasExcessiveHints bool
 }
@@ -31,6 +34,16 @@ type task struct {
 type source struct {
 	node    *placement.Node
 	version uint64
+	// isIntact says that the peer has inspected the replica, and knows of no damage.
+	isIntact bool
+}
+
+// getIntactVersion returns the highest version that a peer has listed as intact.
+func (t *task) getIntactVersion() uint64 {
+	if index := slices.IndexFunc(t.sources, func(s source) bool { return s.isIntact }); index >= 0 {
+		return t.sources[index].version
+	}
+	return 0
 }
 
 // taskQueue holds the tasks of the latest round that have not started.

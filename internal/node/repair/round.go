@@ -33,8 +33,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		r.dropObsoleteHints(clusterMap, inventory)
 		r.noteObsoleteCandidates(inventory, own)
 		if isHolder(inventory.group, r.options.NodeID) {
-			hints := r.collectHints(clusterMap.GetNode(r.options.NodeID), inventory)
-			held, differences = append(held, inventory), append(differences, r.compareShards(inventory, own, hints))
+			held, differences = append(held, inventory), append(differences, r.planRepairs(clusterMap.GetNode(r.options.NodeID), inventory, own))
 		} else {
 			compactions, unhinted := r.planHintCompactions(inventory, own)
 			tasks = append(tasks, compactions...)
@@ -63,6 +62,18 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	return interval
 }
 
+// planRepairs is compareShards for a group in which self is a holder.
+func (r *Repairer) planRepairs(self *placement.Node, inventory *groupInventory, own []wire.ShardState) []task {
+	hasAllHints := r.options.Hints.IsLoaded() && inventory.hasAllHints()
+	tasks := r.compareShards(inventory, own, r.collectHints(self, inventory))
+	for index := range tasks {
+		// A lost block replaces the replica's older one, from which the hint of a silent peer could build it.
+		state, _ := r.store.GetState(tasks[index].key)
+		tasks[index].acceptsLostBlocks = hasAllHints || state.AppliedLSN == 0
+	}
+	return tasks
+}
+
 // compareShards returns a task for each shard that is damaged, that has hints, or that a peer has
 // at a higher version or epoch.
 func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardState, hints map[shardstore.Key]hintSources) []task {
@@ -87,7 +98,7 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 			if t := tasks[key]; t != nil {
 				t.version, t.epoch = max(t.version, state.AppliedLSN), max(t.epoch, state.Epoch)
 				t.maxWrittenLSN = max(t.maxWrittenLSN, state.MaxWrittenLSN)
-				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN}), max(t.blockCount, state.BlockCount)
+				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN, answer.isIntact(key)}), max(t.blockCount, state.BlockCount)
 			}
 		}
 	}

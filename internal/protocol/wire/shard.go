@@ -174,7 +174,7 @@ type ShardList struct {
 	Shards []ShardState
 	// DamagedShards repeats those of Shards that are known to have lost blocks.
 	DamagedShards []ShardState
-	// IsInspected is false until the process has checked its shard files.
+	// IsInspected is false until the process has checked its shard files and read its hints.
 	IsInspected bool
 	Hints       []HintRange
 }
