@@ -32,6 +32,9 @@ new file name, because a damaged inode can also refuse its removal.
 Other places that were checked and changed: the merge of run files, padding blocks, the copy of a frozen window, the size check, the blocks that are saved for a pin, the shared scrub,
 and the image at a start, where a failed read also emptied the replica. A drop of a shard already needed the answers of three replicas or of a home majority.
 
+The logs had the same mistake: a failed read of an entry counted as a wrong checksum. A compaction then replaced a commit record or a chunk by a lost marker, a read dropped a hint,
+and a start dropped a shard's unfolded deltas. An unreadable record or chunk now counts as no copy, so repair replaces it, but later reads try it again and a compaction waits for it.
+
 ## Options that were not built
 
 - Copying into a second replica beside the unreadable one would save the transfers that only verify. It needs two headers for one shard.
@@ -42,8 +45,10 @@ and the image at a start, where a failed read also emptied the replica. A drop o
 - Replacing an unreadable file transfers the shard three times.
 - A node does not start while an image file is unreadable: without it, the node cannot tell which frozen files are in use. The error names the file, and removing it lets the node copy that shard.
 - A block that is unreadable on every current replica stops the copying of its shard, and a checkpoint that needs its content, until a disk returns it.
+- An unreadable record or chunk that no other member has delays the compaction of its log and the catch-ups of its group, until it is readable or trimmed, or its node stops.
 
 ## Tests
 
 `TestFailedReadDestroysNothing` fails each open, read and size check of a start, two reads and a fold in turn. `TestShortageReportsNoDamage`, `TestBadSectorFailsFoldsUntilPatched`,
-`TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutReadablePeers` cover the rest.
+`TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutReadablePeers` cover the other files.
+`TestFailedReadsKeepRecordAndChunk` and `TestFailedReadKeepsHint` cover the logs.

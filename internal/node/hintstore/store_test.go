@@ -2,6 +2,7 @@ package hintstore
 
 import (
 	"bytes"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,4 +69,18 @@ func TestOnlyCompleteBatchesAreListed(t *testing.T) {
 		store.DropHints(0, func(shardstore.Key) uint64 { return 3 })
 		require.Equal(t, 1, store.GetUsage(0)[shardstore.Key{Name: "db"}].BatchCount)
 	})
+}
+
+func TestFailedReadKeepsHint(t *testing.T) {
+	fileSystem, expected := memdisk.New(memdisk.Options{}), createHint("db", 2, 0, true)
+	require.NoError(t, loadStore(t, fileSystem).WriteHint(expected))
+	fileSystem = fileSystem.Crash()
+	store, request := loadStore(t, fileSystem), &wire.ReadHint{Name: "db", Version: 1}
+	fileSystem.SetFaultHook(func(memdisk.Operation) error { return syscall.EIO })
+	_, err := store.ReadHint(request)
+	fileSystem.SetFaultHook(nil)
+	require.ErrorIs(t, err, syscall.EIO)
+	actual, err := store.ReadHint(request)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

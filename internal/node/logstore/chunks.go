@@ -16,8 +16,8 @@ type indexedChunk struct {
 	location wal.Location
 	// sequence is that of the chunk log.
 	sequence wal.Sequence
-	// isLost says that the payload is corrupt. The entry stays live, since a catch-up must not conclude that the chunk was never committed.
-	isLost bool
+	// The entry of a lost payload stays live, since a catch-up must not conclude that the chunk was never committed.
+	payloadCondition
 }
 
 // PutChunk stores a chunk and blocks until it is durable. It ignores a chunk that the checkpoint has passed.
@@ -98,30 +98,30 @@ func (d *Database) readChunkEntry(id wire.ChunkID) ([]byte, wal.Location, error)
 		d.mutex.Lock()
 		chunk, isStored := d.chunks[id]
 		d.mutex.Unlock()
-		if chunk.isLost {
+		if chunk.isCorrupt() {
 			return nil, chunk.location, wire.StatusCorrupt
 		} else if !isStored {
 			return nil, wal.Location{}, wire.StatusNotFound
 		}
 		data, err := d.store.chunkLog.Read(chunk.location)
-		if errors.Is(err, wal.ErrCorrupt) {
-			d.markCorruptChunk(id, chunk.location, err)
-		}
-		if !errors.Is(err, wal.ErrReleased) {
+		if d.noteChunkRead(id, chunk.location, err); !errors.Is(err, wal.ErrReleased) {
 			return data, chunk.location, walwire.WrapError(err)
 		}
 	}
 }
 
-func (d *Database) markCorruptChunk(id wire.ChunkID, location wal.Location, cause error) {
+func (d *Database) noteChunkRead(id wire.ChunkID, location wal.Location, readErr error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if chunk := d.chunks[id]; chunk.location == location && !chunk.isLost {
-		chunk.isLost = true
-		d.chunks[id] = chunk
-		d.store.corruptEntryCount.Add(1)
-		d.store.logger.Error("chunk is corrupt", "database", d.name, "lsn", id.LSN, "error", cause)
+	chunk, isStored := d.chunks[id]
+	if !isStored || chunk.location != location {
+		return
 	}
+	if chunk.noteRead(readErr) {
+		d.store.corruptEntryCount.Add(1)
+		d.store.logger.Error("chunk is corrupt or unreadable", "database", d.name, "lsn", id.LSN, "error", readErr)
+	}
+	d.chunks[id] = chunk
 }
 
 // ListCorruptChunks returns the chunks that ReadLog lists but ReadChunk cannot return.

@@ -40,9 +40,8 @@ func (s *Store) compactCommitSegment(segment uint64) error {
 	for data, err := range s.commitLog.ReadUncachedEntries(locations) {
 		move := moves[0]
 		moves = moves[1:]
-		if errors.Is(err, wal.ErrCorrupt) {
-			move.database.markRecordLost(move.lsn, move.location, err)
-		} else if err != nil && !errors.Is(err, wal.ErrReleased) {
+		move.database.noteRecordRead(move.lsn, move.location, err)
+		if err != nil && !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, wal.ErrReleased) {
 			return err
 		}
 		if err := move.database.copyRecord(move, data); err != nil {
@@ -119,7 +118,7 @@ func (d *Database) copyRecord(move recordMove, data []byte) error {
 	if record == nil {
 		return nil
 	}
-	if record.isLost {
+	if record.isCorrupt() {
 		// The header stays: a member must never deny a record that it has acknowledged.
 		data = codec.AppendValue(nil, &entry{kind: kindLostRecord, group: d.group, name: d.name, logEntry: record.getHeader()})
 	}
@@ -174,7 +173,7 @@ func (d *Database) copyChunk(id wire.ChunkID) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.chunks[id].location == oldLocation {
-		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence, isLost: isLost}, log.FreeAndErase)
+		d.setChunkLocked(id, indexedChunk{location: location, sequence: sequence, payloadCondition: payloadCondition{isLost: isLost}}, log.FreeAndErase)
 	} else {
 		log.FreeAndErase(location)
 	}

@@ -28,8 +28,7 @@ type indexedRecord struct {
 	location wal.Location
 	next     placement.LogGroup
 	exists   bool
-	// isLost says that the payload is corrupt on this disk.
-	isLost bool
+	payloadCondition
 }
 
 func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) indexedRecord {
@@ -193,7 +192,7 @@ func (d *Database) snapshotPage(firstLSN, lastLSN uint64, omitsPayloads bool, ls
 		if omitsPayloads {
 			continue
 		}
-		if record.isLost {
+		if record.isCorrupt() {
 			return nil, nil, 0, fmt.Errorf("%w: the payload of record %d is lost", wire.StatusCorrupt, record.lsn)
 		}
 		locations = append(locations, record.location)
@@ -209,10 +208,7 @@ func (d *Database) readPayloads(entries []wire.LogEntry, locations []wal.Locatio
 	index := 0
 	for data, err := range d.store.commitLog.ReadEntries(locations) {
 		record := &entries[index].Record
-		if errors.Is(err, wal.ErrCorrupt) {
-			d.markRecordLost(record.LSN, locations[index], err)
-		}
-		if err != nil {
+		if d.noteRecordRead(record.LSN, locations[index], err); err != nil {
 			return err
 		}
 		e, err := decodeEntry(data)
@@ -226,12 +222,11 @@ func (d *Database) readPayloads(entries []wire.LogEntry, locations []wal.Locatio
 	return nil
 }
 
-func (d *Database) markRecordLost(lsn uint64, location wal.Location, cause error) {
+func (d *Database) noteRecordRead(lsn uint64, location wal.Location, readErr error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if record := d.findStoredRecordLocked(lsn, location); record != nil && !record.isLost {
-		record.isLost = true
+	if record := d.findStoredRecordLocked(lsn, location); record != nil && record.noteRead(readErr) {
 		d.store.corruptEntryCount.Add(1)
-		d.store.logger.Error("record is corrupt", "database", d.name, "lsn", lsn, "error", cause)
+		d.store.logger.Error("record is corrupt or unreadable", "database", d.name, "lsn", lsn, "error", readErr)
 	}
 }

@@ -84,7 +84,7 @@ func (r *replayer) applyChunkEntry(location wal.Location, data []byte) error {
 	case e.kind == kindLostChunk && database.hasIntactChunkLocked(e.chunkID):
 		r.addDeadLocation(location) // Compaction has raced with the replacement.
 	default:
-		database.setChunkLocked(e.chunkID, indexedChunk{location: location, isLost: e.kind == kindLostChunk}, r.addDeadLocation)
+		database.setChunkLocked(e.chunkID, indexedChunk{location: location, payloadCondition: payloadCondition{isLost: e.kind == kindLostChunk}}, r.addDeadLocation)
 	}
 	return nil
 }

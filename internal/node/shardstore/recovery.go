@@ -94,10 +94,10 @@ func (s *Store) reloadParts(shard *shard) error {
 	return nil
 }
 
-// restoreParts fails unless the shard has every unfolded part in memory afterwards.
+// restoreParts fails unless the shard has every unfolded part in memory afterwards. It wraps wal.ErrCorrupt if the log lacks one.
 func (s *Store) restoreParts(shard *shard) error {
 	if expectedCount := shard.header.Serial - shard.header.FoldedSerial; uint64(len(shard.parts)) != expectedCount {
-		return fmt.Errorf("the log has %d of %d unfolded parts", len(shard.parts), expectedCount)
+		return fmt.Errorf("%w: the log has %d of %d unfolded parts", wal.ErrCorrupt, len(shard.parts), expectedCount)
 	}
 	return s.reloadParts(shard)
 }
@@ -124,7 +124,9 @@ func (s *Store) reconcileShards() error {
 			}
 			continue
 		}
-		if cause := s.restoreParts(shard); cause != nil {
+		if cause := s.restoreParts(shard); cause != nil && !errors.Is(cause, wal.ErrCorrupt) {
+			return fmt.Errorf("reload the unfolded parts of %v: %w", shard.key, cause)
+		} else if cause != nil {
 			state.AppliedLSN = state.FoldedVersion
 			if err := s.lowerVersion(shard, state, cause); err != nil {
 				return err

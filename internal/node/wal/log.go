@@ -32,8 +32,10 @@ var (
 	ErrFull = errors.New("log cannot grow")
 	// ErrEntryTooLarge reports an entry above MaxEntrySize.
 	ErrEntryTooLarge = errors.New("log entry is too large")
-	// ErrCorrupt reports an entry that the disk does not return intact.
-	ErrCorrupt = errors.New("log entry is unreadable")
+	// ErrCorrupt reports an entry that the disk returns with a wrong checksum.
+	ErrCorrupt = errors.New("log entry is corrupt")
+	// ErrUnreadable reports a failed read. The entry may be intact.
+	ErrUnreadable = errors.New("log entry is unreadable")
 )
 
 // Options configures a Log.

@@ -50,7 +50,7 @@ func readExtents(extents []extent) error {
 }
 
 // Read returns the entry at location, flushed or not. The error wraps
-// ErrCorrupt if the disk fails to return it intact. If the entry has been freed, it
+// ErrCorrupt or ErrUnreadable if the disk fails to return it intact. If the entry has been freed, it
 // may wrap ErrReleased.
 func (l *Log) Read(location Location) ([]byte, error) {
 	data, err := l.readBytes(location, headerSize+uint64(location.Size))
@@ -170,7 +170,7 @@ func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
 		return nil, err
 	}
 	if readErr != nil {
-		return nil, fmt.Errorf("%w: read entry %+v of log %s: %w", ErrCorrupt, location, l.pool.directory, readErr)
+		return nil, fmt.Errorf("%w: read entry %+v of log %s: %w", ErrUnreadable, location, l.pool.directory, readErr)
 	}
 	return data, nil
 }
