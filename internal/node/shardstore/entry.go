@@ -10,10 +10,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// An entry has a manifest, and the later version, only if its shard has run files, has taken part in a fork, or is being replaced.
+// An entry has a manifest, and version 2, only if its shard has run files, has taken part in a fork, or is being replaced.
+// Version 3 has the fields of version 2. It stops a release that would delete a shard file with a random generation as invalid.
 const (
-	entryFormatVersion         = 1
-	manifestEntryFormatVersion = 2
+	entryFormatVersion           = 1
+	manifestEntryFormatVersion   = 2
+	generationEntryFormatVersion = 3
 )
 
 // header is the durable state of a replica.
@@ -25,8 +27,7 @@ type header struct {
 	FoldedSerial uint64
 	// FoldedVersion is the version that the files hold without those runs.
 	FoldedVersion uint64
-	// FileGeneration is the minimum generation of the file; a lower one reveals a stale copy.
-	// It starts like Serial, above that of a dropped replica's file.
+	// FileGeneration identifies the content of the file; see fileFormatVersion.
 	FileGeneration uint64
 	// FileExtent is the end of the slots in the file. If it is 0, there is no file.
 	FileExtent slot
@@ -53,11 +54,13 @@ type entry struct {
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
-	if !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0 {
+	if e.FileGeneration >= minRandomGeneration {
+		formatVersion = generationEntryFormatVersion
+	} else if !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0 {
 		formatVersion = manifestEntryFormatVersion
 	}
-	if codec.CodeInteger(c, &formatVersion); formatVersion != entryFormatVersion && formatVersion != manifestEntryFormatVersion {
-		c.Reject("shard log entry has format version %d, expected %d or %d", formatVersion, entryFormatVersion, manifestEntryFormatVersion)
+	if codec.CodeInteger(c, &formatVersion); formatVersion < entryFormatVersion || formatVersion > generationEntryFormatVersion {
+		c.Reject("shard log entry has format version %d, expected %d to %d", formatVersion, entryFormatVersion, generationEntryFormatVersion)
 	}
 	codec.CodeString(c, &e.Name)
 	codec.CodeInteger(c, &e.Shard)
@@ -71,7 +74,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &e.FileGeneration)
 	codec.CodeInteger(c, &e.FileExtent)
 	codec.CodeBool(c, &e.IsDropped)
-	if formatVersion == manifestEntryFormatVersion {
+	if formatVersion >= manifestEntryFormatVersion {
 		e.RunFiles.CodeFields(c)
 		codec.CodeInteger(c, &e.FileID)
 		codeImageReference(c, &e.Image)

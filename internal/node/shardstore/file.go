@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,20 +19,26 @@ import (
 // Layout of a shard file, little-endian, in pages of one block:
 //
 //	file:        header page | window...
-//	header:      format version (8 bytes) | generation (8) | checksum (8)
+//	header:      format version (8 bytes) | generation (8) | base generation (8) | checksum (8)
 //	window:      table page | windowSize blocks, by slot
 //	table entry: block checksum (8 bytes) | stamp (6) | entry checksum (2)
 //
 // The header's checksum is the XXH3 of the file's path and the preceding fields.
 // An entry's is the low half of the CRC-32 of its preceding fields. The stamp is
 // an upper bound of the LSN that last changed the block.
+//
+// Each write of the file draws a random generation, which the log then records. The base is the generation that the
+// log had before, so the file of an interrupted write is valid too. Any other is stale, or from another history of the node.
+// Version 1 has no base, and counts its generations, which are all below minRandomGeneration.
 const (
-	fileFormatVersion = 1
-	blockSize         = placement.BlockSize
-	fileHeaderSize    = 24
-	tableEntrySize    = 16
-	windowSize        = blockSize / tableEntrySize
-	maxStamp          = 1<<48 - 1
+	countedFileFormatVersion = 1
+	fileFormatVersion        = 2
+	minRandomGeneration      = 1 << 63
+	blockSize                = placement.BlockSize
+	fileHeaderSize           = 32
+	tableEntrySize           = 16
+	windowSize               = blockSize / tableEntrySize
+	maxStamp                 = 1<<48 - 1
 )
 
 // errInvalidFile reports a shard file or run file that is missing, stale or not identifiable.
@@ -79,9 +86,17 @@ func (h *header) getOwnFileName(key Key) string {
 	return fmt.Sprintf("%s.%x", getFileName(key), h.FileID)
 }
 
-func encodeFileHeader(path string, generation uint64) []byte {
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, fileHeaderSize), fileFormatVersion)
-	data = binary.LittleEndian.AppendUint64(data, generation)
+// createGeneration returns a number that no other call returns, in any process.
+func (s *Store) createGeneration() uint64 {
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, s.generationCount.Add(1)), s.options.Seed) | minRandomGeneration
+}
+
+// encodeFileHeader takes the fields that precede the checksum.
+func encodeFileHeader(path string, fields ...uint64) []byte {
+	data := make([]byte, 0, fileHeaderSize)
+	for _, field := range fields {
+		data = binary.LittleEndian.AppendUint64(data, field)
+	}
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)^xxh3.HashString(path))
 }
 
@@ -89,7 +104,8 @@ func encodeFileHeader(path string, generation uint64) []byte {
 // path, which detects a file that was deleted or replaced meanwhile.
 type shardFile struct {
 	disk.File
-	path       string
+	path string
+	// generation is that of the log until a write replaces it. The file may have an unflushed successor.
 	generation uint64
 	// isCachedOnly makes reads fail instead of waiting for the disk.
 	isCachedOnly bool
@@ -108,7 +124,7 @@ func (s *Store) openFile(shard *shard, expected *header, flags disk.OpenFlags) (
 	if expected.Image != nil {
 		file.frozen = &imageReader{store: s, shard: shard, image: expected.Image, flags: flags}
 	}
-	err = file.verifyHeader(expected.FileGeneration)
+	file.generation, err = expected.FileGeneration, file.verifyHeader(expected.FileGeneration)
 	for level, reference := range expected.RunFiles {
 		if err == nil && reference.ID != 0 {
 			file.runFiles[level], err = s.openRunFile(shard, level, reference, flags)
@@ -131,18 +147,18 @@ func (s *Store) openExistingFile(path string, flags disk.OpenFlags) (*shardFile,
 	return &shardFile{File: file, path: path}, nil
 }
 
-// verifyHeader reads f.generation.
-func (f *shardFile) verifyHeader(minGeneration uint64) error {
+// verifyHeader fails unless the file has the generation that the log has recorded, or a successor.
+func (f *shardFile) verifyHeader(expected uint64) error {
 	data := make([]byte, fileHeaderSize)
 	if err := f.readPadded(data, 0); err != nil {
 		return err
 	}
-	f.generation = binary.LittleEndian.Uint64(data[8:])
-	if string(data) != string(encodeFileHeader(f.path, f.generation)) || f.generation < minGeneration {
-		return fmt.Errorf("%w: %s has header %x, expected format version %d and generation %d",
-			errInvalidFile, f.path, data, fileFormatVersion, minGeneration)
+	generation, base := binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])
+	if (generation == expected || base == expected) && bytes.Equal(data, encodeFileHeader(f.path, fileFormatVersion, generation, base)) ||
+		generation >= expected && bytes.HasPrefix(data, encodeFileHeader(f.path, countedFileFormatVersion, generation)) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: %s has header %x, expected generation %#x", errInvalidFile, f.path, data, expected)
 }
 
 // createFile replaces whatever an interrupted write or removal has left at path.

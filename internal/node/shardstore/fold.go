@@ -157,7 +157,6 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	if err := s.noteTruncation(shard, file, state.getOwnExtent()); err != nil {
 		return err
 	}
-	openedGeneration := file.generation
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
 	if err := s.executePlan(buffer, state, end, plan, pace); err != nil {
@@ -172,10 +171,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 			return err
 		}
 	}
-	// Only a generation that this call wrote is known to be flushed. A killed process may have written openedGeneration.
-	if file.generation != openedGeneration {
-		state.FileGeneration = file.generation
-	}
+	state.FileGeneration = file.generation
 	if state.Image != nil {
 		state.Image = state.Image.keepWindows(new(big.Int).Not(&buffer.copiedWindows))
 	}
@@ -241,9 +237,10 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 	if !isModified {
 		return nil
 	}
-	w.file.generation++
+	base := w.file.generation
+	w.file.generation = s.createGeneration()
 	w.shard.mutex.Lock() // A reader must not see half of the header.
-	_, err := w.file.WriteAt(encodeFileHeader(w.file.path, w.file.generation), 0)
+	_, err := w.file.WriteAt(encodeFileHeader(w.file.path, fileFormatVersion, w.file.generation, base), 0)
 	w.shard.mutex.Unlock()
 	if err != nil {
 		return err

@@ -189,10 +189,10 @@ func (s *Store) freezeFile(shard *shard) error {
 // commitImage commits next, whose image has all its windows, with a new and empty shard file.
 // If isLogged, the entry may be durable in spite of an error. The caller holds fileLock and writeLock.
 func (s *Store) commitImage(shard *shard, next header) (isLogged bool, err error) {
-	next.FileID = s.createFileID(&shard.header)
+	next.FileID, next.FileGeneration = s.createFileID(&shard.header), s.createGeneration()
 	name := next.getOwnFileName(shard.key)
 	if next.FileExtent > 0 {
-		err = s.writeSmallFile(name, encodeFileHeader(s.getPath(name), next.FileGeneration))
+		err = s.writeSmallFile(name, encodeFileHeader(s.getPath(name), fileFormatVersion, next.FileGeneration, next.FileGeneration))
 	}
 	if err == nil {
 		err = s.writeImage(shard.key, next.Image, next.FileID)

@@ -71,7 +71,7 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 		shard := newShard(key, s.options.Layout)
 		if s.log != nil { // During the replay the header comes from an entry.
 			end := uint64(s.log.GetEnd())
-			shard.header.Serial, shard.header.FoldedSerial, shard.header.FileGeneration = end, end, end
+			shard.header.Serial, shard.header.FoldedSerial = end, end
 		}
 		s.groups[group][key] = shard
 	}

@@ -19,6 +19,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ var ErrRecovering = fmt.Errorf("%w: it is replaying its shard log", wire.StatusN
 type Options struct {
 	Layout placement.Layout
 	Logger *slog.Logger
+	// Seed determines the generations of files. It must differ between processes, restarts included. The default is random.
+	Seed uint64
 	// OnFatalError is called when a flush fails. The node must then stop.
 	OnFatalError func(error)
 	// SegmentSize is the size of a log file in bytes, or 0 for the default.
@@ -85,6 +88,9 @@ type Store struct {
 	pins             pinTable
 	references       *fileReferences
 	droppedFences    droppedFences
+
+	// generationCount counts the calls of createGeneration.
+	generationCount atomic.Uint64
 
 	diskCapacity int64
 	memoryBudget atomic.Int64
@@ -187,6 +193,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	if o.MemoryBudget == 0 && o.SegmentSize != 0 {
 		o.MemoryBudget = min(computeMemoryBudget(int64(diskCapacity), 0), 4*o.SegmentSize)
 	}
+	o.Seed = cmp.Or(o.Seed, rand.Uint64())
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
