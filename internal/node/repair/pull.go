@@ -79,17 +79,15 @@ func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, key 
 		return err
 	}
 	defer finish()
-	isComplete := false
 	storePage := func(page *wire.ChangePage) error {
 		if !acceptsLostBlocks {
 			if err := checkNoLostBlock(page); err != nil {
 				return err
 			}
 		}
-		isComplete = page.IsLastPage
 		return transfer.ApplyPage(page)
 	}
-	for !isComplete {
+	for !transfer.IsComplete() {
 		storesParts := r.options.CoreCount < wholePageCoreCount && r.options.IsServingCommits()
 		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), storesParts, storePage); err != nil {
 			return err

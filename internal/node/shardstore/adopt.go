@@ -47,7 +47,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 	if err := f.copyShard(); err != nil {
 		return err
 	}
-	t.source, t.request.Since, t.relative = new(peer.State), 0, new(f.sourceState)
+	t.source, t.baseVersion, t.request.Since, t.relative = new(peer.State), 0, 0, new(f.sourceState)
 	return f.continueStream(func(shard *shard) error {
 		shard.stream = stream{transfer: t}
 		return nil

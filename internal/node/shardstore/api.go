@@ -61,4 +61,5 @@ type Receiver interface {
 	AdoptRelative(*wire.RelativeList) error
 	GetRequest() *wire.ReadChanges
 	ApplyPage(*wire.ChangePage) error
+	IsComplete() bool
 }

@@ -94,7 +94,7 @@ func transferFrom(source *shardstore.Store, transfer shardstore.Receiver, pageCo
 		if err != nil {
 			return false, err
 		}
-		isDone = page.IsLastPage
+		isDone = transfer.IsComplete()
 	}
 	return isDone, nil
 }

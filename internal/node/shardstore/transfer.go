@@ -27,7 +27,11 @@ func (s *Store) GetState(key Key) (state wire.ShardState, refusedTarget uint64) 
 type Transfer struct {
 	store   *Store
 	request wire.ReadChanges
-	// source is the peer's state in the first page. Blocks that the peer changes
+	// baseVersion is the replica's version at the start.
+	baseVersion uint64
+	// startsPass says that the next page is the first of a further pass.
+	startsPass, isComplete bool
+	// source is the peer's state in the first page of the pass. Blocks that the peer changes
 	// later are either copied or not, so they only raise MaxWrittenLSN.
 	source *wire.ShardState
 	// relative, unless it is nil, is the state of the shard with whose blocks AdoptRelative has filled the replica.
@@ -39,7 +43,7 @@ type Transfer struct {
 // StartTransfer begins a transfer at the replica's current version.
 func (s *Store) StartTransfer(key Key) Receiver {
 	state, _ := s.GetState(key)
-	return &Transfer{store: s, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.AppliedLSN}}
+	return &Transfer{store: s, baseVersion: state.AppliedLSN, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.AppliedLSN}}
 }
 
 // GetRequest returns the request for the next page.
@@ -51,8 +55,12 @@ func (t *Transfer) GetRequest() *wire.ReadChanges {
 	return &request
 }
 
-// ApplyPage durably applies the answer to GetRequest. The last page sets the
-// replica's version. It wraps wire.StatusShardAhead if the peer has nothing newer.
+// IsComplete reports whether the replica has the peer's version.
+func (t *Transfer) IsComplete() bool { return t.isComplete }
+
+// ApplyPage durably applies the answer to GetRequest. It wraps wire.StatusShardAhead if the peer has nothing newer.
+// The last page sets the replica's version, unless the peer's shard has shrunk since the first. The pages then lack
+// the end of the first page's version, so a further pass copies the changes since that version.
 func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 	s := t.store
 	shard, err := s.lockForPeer(Key{t.request.Name, t.request.Shard}, page)
@@ -70,13 +78,13 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 	if err != nil {
 		return err
 	}
-	if t.source == nil {
-		source := page.State
-		t.source = &source
+	if t.source == nil || t.startsPass {
+		t.source, t.startsPass = new(page.State), false
 	}
+	isLast := page.IsLastPage && shard.countSlots(page.State.BlockCount) >= shard.countSlots(t.source.BlockCount)
 	next := shard.header
 	next.Epoch, next.MaxWrittenLSN = max(next.Epoch, page.State.Epoch), max(next.MaxWrittenLSN, page.State.MaxWrittenLSN)
-	if page.IsLastPage {
+	if isLast {
 		next.AppliedLSN, next.BlockCount = t.source.AppliedLSN, t.source.BlockCount
 	}
 	if added != nil {
@@ -88,7 +96,7 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 			}
 		}
 	}
-	if page.IsLastPage && t.request.Since > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
+	if isLast && t.baseVersion > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
 		next.Replacement = replacementWritten
 	}
 	if added != nil || next != shard.header {
@@ -97,6 +105,9 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		}
 	}
 	shard.stream, t.request.FirstBlock = stream{transfer: t}, page.NextBlock
+	if t.isComplete = isLast; page.IsLastPage && !isLast {
+		t.request.Since, t.request.FirstBlock, t.relative, t.startsPass = t.source.AppliedLSN, 0, nil, true
+	}
 	return nil
 }
 
@@ -105,8 +116,8 @@ func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
 	switch {
 	case page.State.AppliedLSN <= version:
 		return fmt.Errorf("%w: %v has version %d, and the peer %d", wire.StatusShardAhead, shard.key, version, page.State.AppliedLSN)
-	case version < t.request.Since || t.source != nil && shard.stream.transfer != t:
-		return fmt.Errorf("%w: %v changed during a transfer since version %d", wire.StatusOutOfSequence, shard.key, t.request.Since)
+	case version < t.baseVersion || t.source != nil && shard.stream.transfer != t:
+		return fmt.Errorf("%w: %v changed during a transfer since version %d", wire.StatusOutOfSequence, shard.key, t.baseVersion)
 	case t.source != nil && page.State.AppliedLSN < t.source.AppliedLSN:
 		return fmt.Errorf("%w: the peer's version of %v fell from %d to %d", wire.StatusOutOfSequence, shard.key, t.source.AppliedLSN, page.State.AppliedLSN)
 	case !page.IsLastPage && page.NextBlock <= t.request.FirstBlock:

@@ -73,6 +73,26 @@ func TestTransferDoesNotSkipLostBlocksOfSource(t *testing.T) {
 	require.ErrorIs(t, r.patchFrom(peer), wire.StatusCorrupt)
 }
 
+func TestTransferFromShrinkingSourceEndsAtCompleteVersion(t *testing.T) {
+	for _, blockCounts := range [][]int{{40}, {0}, {40, 120}} {
+		peer, history := createReplica(t, 120)
+		r := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions)
+		transfer := r.StartTransfer(testKey)
+		for _, blockCount := range blockCounts {
+			_, err := transferFrom(peer.Store, transfer, 1)
+			require.NoError(t, err)
+			history.Commit(blockCount)
+			require.NoError(t, history.WriteBatch(peer.Store, history.GetLSN()-1))
+			_, err = transferFrom(peer.Store, transfer, 1)
+			require.NoError(t, err)
+		}
+		_, err := transferFrom(peer.Store, transfer, 100)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, r.getState().AppliedLSN, uint64(2))
+		r.requireLostBlocks(history)
+	}
+}
+
 func TestDropShardIsDurable(t *testing.T) {
 	r, history := createReplica(t, 48)
 	commitToAll(t, history, 12, r)

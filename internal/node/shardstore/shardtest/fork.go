@@ -40,7 +40,8 @@ func (h *History) CopyReplica(source, destination shardstore.Interface) (size in
 	if receiver.CanAdoptRelative() {
 		err = receiver.AdoptRelative(source.ListRelatives(h.Key))
 	}
-	for page := (&wire.ChangePage{}); err == nil && !page.IsLastPage; {
+	for err == nil && !receiver.IsComplete() {
+		var page *wire.ChangePage
 		if page, err = source.ReadChanges(receiver.GetRequest()); err == nil {
 			size, err = size+len(page.Deltas), receiver.ApplyPage(page)
 		}
