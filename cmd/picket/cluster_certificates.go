@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -68,10 +69,11 @@ A server that is down receives the revocation from the others when it returns.`,
 
 // publishRevocations sends request to every server, and prints which of them have confirmed it.
 func publishRevocations(command *cobra.Command, settings *config.Client, request *wire.Revocations) error {
-	endpoints, err := listServerEndpoints(command.Context(), settings)
+	clusterMap, err := fetchClusterMap(command.Context(), settings)
 	if err != nil {
 		return err
 	}
+	endpoints := listServerEndpoints(settings, clusterMap)
 	tlsConfig, err := settings.LoadTLS()
 	if err != nil {
 		return err
@@ -89,9 +91,17 @@ func publishRevocations(command *cobra.Command, settings *config.Client, request
 		})
 	}
 	calls.Wait()
+	hasConfirmed := map[transport.Endpoint]bool{}
+	for index, endpoint := range endpoints {
+		hasConfirmed[endpoint] = errs[index] == nil
+	}
 	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 	if len(errs) == len(endpoints) {
 		return fmt.Errorf("no server has confirmed the revocation, so repeat the command when one is reachable:\n%w", errors.Join(errs...))
+	}
+	if !isRevocationEnforced(settings, clusterMap, hasConfirmed) {
+		return fmt.Errorf("only %d of %d servers have stored the revocation, so the others could still serve the key. "+
+			"Repeat the command when a majority of the monitors, or of each group, is reachable:\n%w", len(endpoints)-len(errs), len(endpoints), errors.Join(errs...))
 	}
 	command.Printf("%d of %d servers have stored the revocation and enforce it.\n", len(endpoints)-len(errs), len(endpoints))
 	if len(errs) > 0 {
@@ -100,21 +110,45 @@ func publishRevocations(command *cobra.Command, settings *config.Client, request
 	return nil
 }
 
-// listServerEndpoints returns the monitors and the nodes of the cluster map, or without a map those of settings.
-func listServerEndpoints(ctx context.Context, settings *config.Client) ([]transport.Endpoint, error) {
+// isRevocationEnforced reports whether the servers that have not confirmed are too few to serve a database. A restarted node
+// needs a majority of the monitors, and every transaction a majority of a group. clusterMap may be nil.
+func isRevocationEnforced(settings *config.Client, clusterMap *placement.Map, hasConfirmed map[transport.Endpoint]bool) bool {
+	hasUnconfirmedMajority := func(endpoints []transport.Endpoint) bool {
+		count := len(endpoints)
+		return count == 0 || 2*len(slices.DeleteFunc(endpoints, func(endpoint transport.Endpoint) bool { return hasConfirmed[endpoint] })) > count
+	}
+	return !hasUnconfirmedMajority(settings.ListMonitorEndpoints()) || clusterMap != nil && !slices.ContainsFunc(clusterMap.Groups, func(group *placement.Group) bool {
+		var endpoints []transport.Endpoint
+		for _, member := range group.Members {
+			endpoints = append(endpoints, transport.GetNodeEndpoint(clusterMap.GetNode(member.Node)))
+		}
+		return hasUnconfirmedMajority(endpoints)
+	})
+}
+
+// fetchClusterMap returns nil if no server has a map.
+func fetchClusterMap(ctx context.Context, settings *config.Client) (clusterMap *placement.Map, err error) {
 	network, err := settings.NewNetwork()
 	if err != nil {
 		return nil, err
 	}
 	defer network.Close()
-	nodes := settings.ListNodeEndpoints()
 	if cluster, err := status.Collect(ctx, network, settings); err == nil {
-		nodes = nil
-		for _, node := range cluster.Map.Nodes {
-			if node.Address != "" {
-				nodes = append(nodes, transport.GetNodeEndpoint(&node))
-			}
+		clusterMap = cluster.Map
+	}
+	return clusterMap, nil
+}
+
+// listServerEndpoints returns the monitors and the nodes of clusterMap, or without a map those of settings.
+func listServerEndpoints(settings *config.Client, clusterMap *placement.Map) []transport.Endpoint {
+	endpoints := settings.ListMonitorEndpoints()
+	if clusterMap == nil {
+		return append(endpoints, settings.ListNodeEndpoints()...)
+	}
+	for _, node := range clusterMap.Nodes {
+		if node.Address != "" {
+			endpoints = append(endpoints, transport.GetNodeEndpoint(&node))
 		}
 	}
-	return append(settings.ListMonitorEndpoints(), nodes...), nil
+	return endpoints
 }

@@ -247,3 +247,30 @@ func awaitMonitorQuorum(t *testing.T, cluster *harness.Cluster) {
 		})
 	}
 }
+
+func TestRevocationCoversEarlierPermissionsOfName(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var configPaths []string
+	for _, flags := range [][]string{{"--prefix", "tenants/"}, {"--prefix", "tenants/", "--read-only"}} {
+		runClusterCommand(cluster, append([]string{"add-client", "reports"}, flags...)...)
+		configPaths = append(configPaths, copyCredentials(t, cluster, "reports"))
+		require.NoError(t, os.Remove(filepath.Join(cluster.Directory, "reports.json")))
+	}
+	runClusterCommand(cluster, "revoke", "reports")
+	for _, configPath := range configPaths {
+		expectRefused(t, cluster.ConnectNetwork(configPath), listEndpoints(cluster)...)
+	}
+	connectToServers(t, cluster, copyCredentials(t, cluster, "reports"))
+}
+
+func TestRevokeFailsWhileOtherServersCouldServeTheKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--groups", "4")
+	for _, server := range slices.Concat(cluster.ListMonitors()[1:], cluster.ListNodes()[3:]) {
+		server.Kill()
+	}
+	require.Contains(t, runClusterCommand(cluster, "revoke", "client"), "4 of 8 servers")
+	cluster.GetNode(2).Kill()
+	expectPicketError(t, cluster, "only 3 of 8 servers", "cluster", "revoke", "--dir", cluster.Directory, "client")
+}

@@ -155,6 +155,9 @@ func (d Directory) AddClient(name string, peer transport.Peer) error {
 	if d.HasConfig(name) {
 		return fmt.Errorf("%s already exists", d.GetConfigPath(name))
 	}
+	if previous, err := d.resolveCredentials(name).LoadPeer(); err == nil && previous.Name == "" {
+		return fmt.Errorf(`%s has a certificate of release 0.1.0, which no command could revoke after its replacement: run "picket cluster revoke %[1]s" first`, name)
+	}
 	authority, admin, err := d.loadIssuer()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +22,7 @@ import (
 //
 //	revoked picket://client?name=shop expiring-by 2032-01-05T14:00:00Z signature MEUCIQ...
 //
-// All certificates have one lifetime, so the line covers every certificate that the identity had
+// All certificates have one lifetime, so the line covers every certificate that the name had
 // received by then. A list of serial numbers would miss those that a renewal has replaced.
 // The signature is the authority's, in base64, of the text before it. Release 0.1.0 wrote none.
 const (
@@ -29,7 +31,7 @@ const (
 	signatureSeparator = " signature "
 )
 
-// revocation covers the certificates of identity, a URI, that expire by expiry.
+// revocation covers the certificates with the holder of identity, a URI, that expire by expiry.
 type revocation struct {
 	identity  string
 	expiry    time.Time
@@ -55,7 +57,20 @@ func parseRevocation(line string) (parsed revocation, err error) {
 	return parsed, nil
 }
 
-// Revocations maps an identity's URI to its latest revocation.
+// getHolder returns the same text for all identities of one client or admin, whose name may be added again with other permissions.
+func getHolder(identity string) string {
+	uri, err := url.Parse(identity)
+	if err != nil {
+		return identity
+	}
+	peer, err := transport.ParsePeer(&x509.Certificate{URIs: []*url.URL{uri}})
+	if err != nil || peer.Role.IsServer() {
+		return identity
+	}
+	return cmp.Or(peer.Name, identity)
+}
+
+// Revocations maps each result of getHolder to its latest revocation.
 type Revocations map[string]revocation
 
 // ParseRevocations returns the revocations among the lines of content. It verifies no signature.
@@ -70,7 +85,7 @@ func ParseRevocations(content []byte) (Revocations, error) {
 			return nil, err
 		}
 		if revocations.isExtendedBy(parsed) {
-			revocations[parsed.identity] = parsed
+			revocations[getHolder(parsed.identity)] = parsed
 		}
 	}
 	return revocations, nil
@@ -78,14 +93,14 @@ func ParseRevocations(content []byte) (Revocations, error) {
 
 // isExtendedBy reports whether candidate covers further certificates, or adds a missing signature.
 func (r Revocations) isExtendedBy(candidate revocation) bool {
-	known := r[candidate.identity]
+	known := r[getHolder(candidate.identity)]
 	return candidate.expiry.After(known.expiry) || candidate.expiry.Equal(known.expiry) && len(known.signature) == 0
 }
 
 // encodeLines returns the signed revocations of the identities that includesIdentity accepts, in a fixed order.
 func (r Revocations) encodeLines(includesIdentity func(string) bool) (encoded []byte) {
-	for _, identity := range slices.Sorted(maps.Keys(r)) {
-		if entry := r[identity]; len(entry.signature) > 0 && includesIdentity(identity) {
+	for _, holder := range slices.Sorted(maps.Keys(r)) {
+		if entry := r[holder]; len(entry.signature) > 0 && includesIdentity(entry.identity) {
 			encoded = fmt.Appendf(encoded, "%s%s%s\n", entry.formatStatement(), signatureSeparator, base64.StdEncoding.EncodeToString(entry.signature))
 		}
 	}
@@ -98,7 +113,7 @@ func (r Revocations) Encode() []byte { return r.encodeLines(func(string) bool { 
 // CheckCertificate returns an error if certificate is revoked.
 func (r Revocations) CheckCertificate(certificate *x509.Certificate) error {
 	for _, identity := range certificate.URIs {
-		if !certificate.NotAfter.After(r[identity.String()].expiry) {
+		if !certificate.NotAfter.After(r[getHolder(identity.String())].expiry) {
 			return fmt.Errorf("the certificate of %s that expires at %s is revoked", identity, certificate.NotAfter.Format(time.RFC3339))
 		}
 	}
@@ -119,7 +134,7 @@ func (r Revocations) GetMonitorCommonName(name string) string {
 // GetRevocations returns the authority's revocations, which the caller must not change.
 func (a *Authority) GetRevocations() Revocations { return a.revocations }
 
-// RevokeCertificates revokes every certificate that has been issued for the identity of latest, the newest known one,
+// RevokeCertificates revokes every certificate that has been issued for the holder of latest, the newest known one,
 // or with keepsLatest those before it. The files that Save and SaveCertificate write afterwards contain the revocation.
 func (a *Authority) RevokeCertificates(latest *x509.Certificate, keepsLatest bool) error {
 	peer, err := transport.ParsePeer(latest)
@@ -134,16 +149,16 @@ func (a *Authority) RevokeCertificates(latest *x509.Certificate, keepsLatest boo
 		added.expiry = latest.NotAfter.Add(-time.Second)
 	}
 	if a.revocations.isExtendedBy(added) {
-		a.revocations[added.identity] = added
+		a.revocations[getHolder(added.identity)] = added
 	}
-	for identity, entry := range a.revocations {
+	for holder, entry := range a.revocations {
 		if len(entry.signature) > 0 {
 			continue
 		}
 		if entry.signature, err = crypto.SignMessage(a.signer.PrivateKey.(crypto.Signer), rand.Reader, entry.formatStatement(), crypto.SHA256); err != nil {
-			return fmt.Errorf("sign the revocation of %s: %w", identity, err)
+			return fmt.Errorf("sign the revocation of %s: %w", entry.identity, err)
 		}
-		a.revocations[identity] = entry
+		a.revocations[holder] = entry
 	}
 	var content []byte
 	for block, rest := pem.Decode(a.pair.Certificate); block != nil; block, rest = pem.Decode(rest) {
@@ -155,7 +170,7 @@ func (a *Authority) RevokeCertificates(latest *x509.Certificate, keepsLatest boo
 
 // selectExpiry returns the expiry of a new certificate for peer. It is after previous, and no revocation covers it.
 func (a *Authority) selectExpiry(peer transport.Peer, previous time.Time) time.Time {
-	revoked := a.revocations[peer.GetURI().String()].expiry
+	revoked := a.revocations[getHolder(peer.GetURI().String())].expiry
 	regular := time.Now().Add(certificateLifetime).Truncate(time.Second)
 	return slices.MaxFunc([]time.Time{regular, previous.Add(time.Second), revoked.Add(time.Second)}, time.Time.Compare)
 }

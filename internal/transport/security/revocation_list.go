@@ -95,11 +95,11 @@ func (l *RevocationList) Merge(encoded []byte) error {
 		return err
 	}
 	known := l.GetRevocations()
-	for identity, entry := range received {
+	for holder, entry := range received {
 		if !known.isExtendedBy(entry) {
-			delete(received, identity)
+			delete(received, holder)
 		} else if err := l.authority.CheckSignature(x509.ECDSAWithSHA256, entry.formatStatement(), entry.signature); err != nil {
-			return fmt.Errorf("the cluster's authority has not signed the revocation of %.400q: %w", identity, err)
+			return fmt.Errorf("the cluster's authority has not signed the revocation of %.400q: %w", entry.identity, err)
 		}
 	}
 	if len(received) == 0 {
@@ -115,9 +115,9 @@ func (l *RevocationList) addVerified(verified Revocations) (subscribers []func()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	merged := maps.Clone(l.revocations)
-	for identity, entry := range verified {
+	for holder, entry := range verified {
 		if merged.isExtendedBy(entry) {
-			merged[identity] = entry
+			merged[holder] = entry
 		}
 	}
 	l.replaceLocked(merged)
