@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -129,4 +130,21 @@ func TestLargeFramesAboveTheMemoryLimitWaitAndComplete(t *testing.T) {
 	for _, peer := range peers {
 		peer.requireReply(1, wire.StatusInvalid)
 	}
+}
+
+func TestUnauthenticatedConnectionsLeaveMostDescriptors(t *testing.T) {
+	const descriptorLimit = 512
+	var original unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	f := newFixture(t)
+	listener, endpoint := f.openListener()
+	f.serveListener(deadlineFreeListener{listener}, f.createTLS(nodePeer), echoHandler)
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original))
+	oldest := f.wrapSocket(net.Dial("tcp", endpoint.Address))
+	for range descriptorLimit / 4 {
+		f.wrapSocket(net.Dial("tcp", endpoint.Address))
+	}
+	_, err := oldest.socket.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -56,7 +56,7 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 		logger:      cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		logLimiter:  rate.NewLimiter(1, 10),
 		revocations: noRevocations{},
-		handshakes:  newEvictionSet[handshakeSource, net.Conn](maxHandshakeCount),
+		handshakes:  newEvictionSet[handshakeSource, net.Conn](getHandshakeLimit()),
 		frameBudget: newFrameBudget(),
 	}
 	s.tlsConfig.GetConfigForClient = s.recordClientHello

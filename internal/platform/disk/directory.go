@@ -9,10 +9,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+)
+
+const (
+	// After descriptorTimeout, a restart is the better way to get descriptors.
+	descriptorTimeout    = time.Minute
+	descriptorRetryDelay = 10 * time.Millisecond
 )
 
 // ErrLocked reports a directory that another Directory has open.
@@ -79,13 +86,22 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	if flags&OpenDirect != 0 {
 		mode |= unix.O_DIRECT | unix.O_DSYNC
 	}
-	descriptor, err := openDescriptor(d.resolvePath(path), mode)
-	if errors.Is(err, unix.EINVAL) {
-		// The file system has no direct I/O. O_DSYNC alone is as durable.
-		if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil {
-			// A write that failed in an earlier process can leave clean pages in the cache that the disk does not have.
-			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // It is only a hint.
+	var descriptor int
+	open := func() (err error) {
+		descriptor, err = openDescriptor(d.resolvePath(path), mode)
+		if errors.Is(err, unix.EINVAL) {
+			// The file system has no direct I/O. O_DSYNC alone is as durable.
+			if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil {
+				// A write that failed in an earlier process can leave clean pages in the cache that the disk does not have.
+				_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // It is only a hint.
+			}
 		}
+		return err
+	}
+	err := open()
+	// A reader fails at once, because another replica can serve it.
+	if isDescriptorShortage(err) && flags&(OpenCreate|OpenDirect) != 0 {
+		err = retryWithoutDescriptor(open)
 	}
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.resolvePath(path), Err: err}
@@ -117,6 +133,19 @@ func retryInterrupted(call func() error) error {
 	}
 }
 
+func isDescriptorShortage(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
+// retryWithoutDescriptor repeats call while it finds no free descriptor, because its failure would stop the node.
+func retryWithoutDescriptor(call func() error) error {
+	for deadline := time.Now().Add(descriptorTimeout); ; time.Sleep(descriptorRetryDelay) {
+		if err := call(); !isDescriptorShortage(err) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // RemoveFile implements FileSystem.
 func (d *Directory) RemoveFile(path string) error { return os.Remove(d.resolvePath(path)) }
 
@@ -143,7 +172,7 @@ func (d *Directory) ListDirectory(path string) ([]string, error) {
 
 // SyncDirectory implements FileSystem.
 func (d *Directory) SyncDirectory(path string) error {
-	return durable.SyncDirectory(d.resolvePath(path))
+	return retryWithoutDescriptor(func() error { return durable.SyncDirectory(d.resolvePath(path)) })
 }
 
 // GetSpace implements FileSystem.
