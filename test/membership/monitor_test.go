@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
@@ -32,11 +33,9 @@ func TestEveryMonitorIsReplaced(t *testing.T) {
 	workload.stopAndVerify()
 }
 
-func TestMonitorMovesToANewAddress(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, "--nodes", "3")
-	cluster.Stop()
-	cluster.GetMonitor(1).Wipe()
+// moveMonitor changes the host of monitor-1 in every configuration.
+func moveMonitor(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
 	oldHost, _, err := net.SplitHostPort(cluster.LoadClientConfig().Monitors[1])
 	require.NoError(t, err)
 	newHost := fmt.Sprintf("127.0.%d.%d", 1+rand.N(255), 1+rand.N(254))
@@ -47,10 +46,34 @@ func TestMonitorMovesToANewAddress(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), oldHost+":", newHost+":")), 0o644))
 	}
-	cluster.Start()
-	// The quorum now needs the new member, and must not count its predecessor.
-	cluster.GetMonitor(0).Kill()
-	cluster.MustRunPicket("node", "drain", "node-0", "--cancel")
+}
+
+func TestMonitorMovesToANewAddress(t *testing.T) {
+	t.Parallel()
+	for _, hasFailedStart := range []bool{false, true} {
+		t.Run(fmt.Sprint("failed start ", hasFailedStart), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, "--nodes", "3")
+			cluster.Stop()
+			cluster.GetMonitor(1).Wipe()
+			moveMonitor(t, cluster)
+			if hasFailedStart {
+				settings, err := config.Load[config.Monitor](cluster.GetMonitor(1).GetPath(".json"))
+				require.NoError(t, err)
+				listener, err := net.Listen("tcp", settings.GetSelf().PeerAddress)
+				require.NoError(t, err)
+				expectFailure(t, cluster, 1, "address already in use", "cluster", "up", "--detach", "--dir", cluster.Directory)
+				require.NoError(t, listener.Close())
+				cluster.Stop()
+				cluster.GetMonitor(1).Wipe()
+				moveMonitor(t, cluster)
+			}
+			cluster.Start()
+			// The quorum now needs the new member, and must not count its predecessor.
+			cluster.GetMonitor(0).Kill()
+			cluster.MustRunPicket("node", "drain", "node-0", "--cancel")
+		})
+	}
 }
 
 func TestClientsWorkWithEveryMonitorDown(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -46,7 +47,8 @@ type differenceWriter struct {
 
 func (w differenceWriter) copyDifferences(ctx context.Context, source *volume.Volume, progress *Progress) error {
 	size := source.GetSize()
-	if err := w.transaction.Truncate(size); err != nil {
+	// A cut within a block would read that block, which may be lost.
+	if err := w.transaction.Truncate(size - size%placement.BlockSize); err != nil {
 		return err
 	}
 	workers, workerCtx := errgroup.WithContext(ctx)
@@ -69,7 +71,9 @@ func (w differenceWriter) copyRange(ctx context.Context, source *volume.Volume, 
 		return err
 	}
 	currentSize, err := readUpToEnd(w.database, current[:size], offset)
-	if err != nil {
+	if errors.Is(err, volume.ErrCorrupt) {
+		currentSize, err = 0, nil // The whole range is written, which needs none of its old blocks.
+	} else if err != nil {
 		return err
 	}
 	if err := w.lock.Acquire(ctx, 1); err != nil {
@@ -77,7 +81,7 @@ func (w differenceWriter) copyRange(ctx context.Context, source *volume.Volume, 
 	}
 	defer w.lock.Release(1)
 	for start := 0; start < size && err == nil; start += placement.BlockSize {
-		if end := min(start+placement.BlockSize, size); end > currentSize || !bytes.Equal(restored[start:end], current[start:end]) {
+		if end := min(start+placement.BlockSize, size); end > currentSize || end-start < placement.BlockSize || !bytes.Equal(restored[start:end], current[start:end]) {
 			_, err = w.transaction.WriteAt(restored[start:end], offset+int64(start))
 		}
 	}

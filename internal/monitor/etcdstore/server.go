@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -49,10 +51,12 @@ type Options struct {
 
 // Store is one etcd member. It implements monitor.MapStore; LoadMap and SaveMap must not run concurrently.
 type Store struct {
-	etcd     *embed.Etcd
-	client   *clientv3.Client
-	logger   *slog.Logger
-	logLevel zap.AtomicLevel
+	// peerCount is the number of monitors that the cluster is meant to have.
+	peerCount int
+	etcd      *embed.Etcd
+	client    *clientv3.Client
+	logger    *slog.Logger
+	logLevel  zap.AtomicLevel
 	// wholeMapSize and updateSize are the bytes of the first stored entry and of those after it.
 	wholeMapSize, updateSize int
 }
@@ -98,7 +102,7 @@ func Start(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
 	}
-	return &Store{etcd: etcd, client: v3client.New(etcd.Server), logger: options.Logger, logLevel: logLevel}, nil
+	return &Store{etcd: etcd, client: v3client.New(etcd.Server), logger: options.Logger, logLevel: logLevel, peerCount: len(options.Peers)}, nil
 }
 
 // newEtcdLogger forwards etcd's errors to logger. Its warnings repeat for as long as a peer is down.
@@ -162,13 +166,18 @@ func (s *Store) HasLeader() bool { return s.etcd.Server.Leader() != 0 }
 // Raft is not safe if a member forgets its votes.
 func (s *Store) AdmitPeer(ctx context.Context, peer wire.MonitorPeer) ([]wire.MonitorPeer, error) {
 	peerURL := getPeerURL(peer.PeerAddress)
-	peers, isMember := []wire.MonitorPeer{peer}, false
-	for _, member := range s.etcd.Server.Cluster().Members() {
-		hasSameAddress := member.PeerURLs[0] == peerURL.String()
+	peers, isMember, members := []wire.MonitorPeer{peer}, false, s.etcd.Server.Cluster().Members()
+	isPredecessor := func(member *membership.Member) bool {
+		return member.PeerURLs[0] == peerURL.String() || member.Name == peer.Name
+	}
+	// A predecessor that was admitted at another address and has never started has no name.
+	hasUnnamedPredecessor := len(members) >= s.peerCount && !slices.ContainsFunc(members, isPredecessor)
+	for _, member := range members {
+		hasStarted := len(member.ClientURLs) > 0
 		switch {
-		case hasSameAddress && len(member.ClientURLs) == 0:
+		case member.PeerURLs[0] == peerURL.String() && !hasStarted:
 			isMember = true
-		case hasSameAddress || member.Name == peer.Name:
+		case isPredecessor(member) || hasUnnamedPredecessor && !hasStarted:
 			if member.ID == s.etcd.Server.MemberID() {
 				return nil, fmt.Errorf("%w: monitor %s at %s is running", wire.StatusInvalid, member.Name, member.PeerURLs[0])
 			}
