@@ -86,7 +86,7 @@ func TestWriteToTwoDatabasesIsRefused(t *testing.T) {
 
 func checkTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setups [2]databaseSetup, lockingMode string) {
 	c := openTwoDatabases(t, cluster, name, setups)
-	c.executeStatements("PRAGMA locking_mode=" + lockingMode)
+	c.executeStatements("PRAGMA locking_mode="+lockingMode, "PRAGMA other.locking_mode="+lockingMode)
 	previousLSN := c.getLSN()
 	for _, rowCount := range []int{1, 100} {
 		c.executeStatements("BEGIN", insertItems("item", rowCount, 1000), insertItems("entry", rowCount, 1000))
@@ -161,15 +161,14 @@ func TestTwoDatabasesReportFailureOfDeferredCommit(t *testing.T) {
 	})
 }
 
-// SQLite keeps the WAL index to itself, so the first commit cannot be revoked in place.
-func TestTwoDatabasesWithPrivateIndexFail(t *testing.T) {
+func TestTwoDatabasesInExclusiveModeSurviveRefusal(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	c := openConnection(t, cluster, "orders")
 	c.executeStatements("PRAGMA locking_mode=exclusive", "PRAGMA journal_mode=wal", formatAttach(cluster, "other"), "PRAGMA other.journal_mode=wal",
 		createOtherItems, "BEGIN IMMEDIATE", createItems, "COMMIT", "BEGIN", insertItems("item", 1, 1), insertItems("entry", 1, 1))
 	c.expectError("COMMIT", sqlite3.ErrIoErr)
-	c.expectError(countItems, sqlite3.ErrIoErr)
+	c.expectOutput(countItems, "0")
 	c.close()
 	expectStored(cluster, "orders", countItems, "0")
 }

@@ -71,7 +71,7 @@ func TestSerializeWithEachPageSize(t *testing.T) {
 		for _, pageSize := range []string{"1024", "65536"} {
 			owner.executeStatements("PRAGMA journal_mode=DELETE", "PRAGMA page_size="+pageSize, "VACUUM", "PRAGMA journal_mode="+mode)
 			cluster.MustRunPicket("snapshot", "create", mode, pageSize)
-			for _, parameters := range []string{"mode=ro", "mode=ro&immutable=1", "snapshot=" + pageSize} {
+			for _, parameters := range []string{"mode=ro", "immutable=1&snapshot=" + pageSize, "snapshot=" + pageSize} {
 				reader := startCConnection(t, cluster, programPath, mode, parameters)
 				require.Equal(t, pageSize, reader.runCommand("PRAGMA page_size"), parameters)
 				require.Equal(t, "100|ok", reader.checkImage(), parameters)

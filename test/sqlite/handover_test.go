@@ -90,12 +90,10 @@ func TestHandover(t *testing.T) {
 		first.expectOutput(t, "")
 		first.expectCode(t, sqlclient.CodeBusy, countItems)
 
-		if mode.lockingMode == "normal" || mode.journalMode != "wal" {
-			second.expectOutput(t, "", "BEGIN", insertItem)
-			startProcess("&lock_timeout=1500ms").expectCode(t, sqlclient.CodeBusy, countItems)
-			second.expectOutput(t, "", "COMMIT", insertItem)
-			rowCount += 2
-		}
+		second.expectOutput(t, "", "BEGIN", insertItem)
+		startProcess("&lock_timeout=1500ms").expectCode(t, sqlclient.CodeBusy, countItems)
+		second.expectOutput(t, "", "COMMIT", insertItem)
+		rowCount += 2
 
 		third.expectOutput(t, fmt.Sprint(rowCount), countItems)
 		third.expectOutput(t, "ok", "PRAGMA integrity_check")

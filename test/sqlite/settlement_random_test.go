@@ -157,17 +157,12 @@ func (s *statementSequence) incrementCounter(connection, index int, fault commit
 	}
 }
 
-// requireRecovery requires that the connection works, waits for another's lock, or reports that a pool must replace it.
+// requireRecovery requires that the connection works, or waits for another's lock.
 func (s *statementSequence) requireRecovery(connection int) {
 	s.endTransaction(connection)
-	time.Sleep(rollbackInterval)
-	if s.readCounters(connection) != sqlclient.CodeIOError {
-		return
+	if s.readCounters(connection) == sqlclient.CodeIOError {
+		s.reportFailure("rows or SQLITE_BUSY")
 	}
-	if _, code := s.executeStatements(connection, "PRAGMA picket_check_connection"); code == 0 {
-		s.reportFailure("SQLITE_IOERR")
-	}
-	s.closeConnection(connection)
 }
 
 func (s *statementSequence) runRandomStep(random *rand.Rand) {

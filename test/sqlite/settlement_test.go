@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -65,7 +64,7 @@ type settlementCase struct {
 	failedTransaction
 	database, journalMode string
 	isExclusive           bool
-	// settings selects the journal mode and the locking mode, in an order that decides whether the WAL index is shared.
+	// settings selects the journal mode and the locking mode, in an order that decides when the exclusive lock is taken.
 	settings []string
 	// startsWithWriter selects the connection that settles the commit.
 	startsWithWriter     bool
@@ -117,12 +116,6 @@ func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
 	}
 	if c.isExclusive {
 		connections = connections[:1]
-	}
-	if c.isExclusive && isStored && c.name != truncationName {
-		for _, statement := range []string{c.query, "CREATE TABLE later(value)", c.query, "PRAGMA picket_check_connection"} {
-			c.writer.expectCode(t, sqlclient.CodeIOError, statement)
-		}
-		c.writer.expectOutput(t, "")
 	}
 	for _, connection := range connections {
 		connection.expectOutput(t, expected, c.query)
@@ -181,9 +174,6 @@ func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 	}
 }
 
-// For rollbackInterval after a failed commit, the VFS takes a call in exclusive mode for part of its rollback.
-const rollbackInterval = 50 * time.Millisecond
-
 // failCommits leaves each case's record on no node, or with isStored on two nodes that are part of every later majority.
 func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.MessageProxy, isStored bool) {
 	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) { c.prepareCommit(t) })
@@ -198,7 +188,6 @@ func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.Messa
 		cause, _ := c.writer("PRAGMA picket_last_error")
 		assert.Contains(t, cause, "is unknown")
 	})
-	time.Sleep(rollbackInterval)
 	refuseRequests(proxies[:3], false, false)
 	refuseRequests(proxies[3:], false, true)
 }

@@ -82,7 +82,7 @@ func TestCorruptSpillFileGivesAnIOError(t *testing.T) {
 			_, err := writer.Execute("COMMIT")
 			require.Error(t, err, "the transaction must have ended")
 			expected := fmt.Sprintf("%d|0", test.rowCount)
-			if name == "wal" || name == "exclusive-journal" { // These keep the corrupt file until the close.
+			if name == "wal" { // This keeps the corrupt file until the close.
 				_, err = writer.Execute(sumVersions)
 				require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err))
 				writer.MustClose()

@@ -13,6 +13,7 @@ enum {
     ABI_NOTFOUND = 12,
     ABI_FULL = 13,
     ABI_CANTOPEN = 14,
+    ABI_AUTH = 23,
     ABI_WARNING = 28,
     ABI_OK_LOAD_PERMANENTLY = 256,
     ABI_IOERR_READ = ABI_IOERR | 1 << 8,
@@ -175,6 +176,7 @@ struct abi_vfs {
     X(char *, mprintf, (const char *, ...))                                                        \
     X(int, libversion_number, (void))                                                              \
     X(int, exec, (sqlite3 *, const char *, abi_row_callback, void *, char **))                     \
+    X(int, compileoption_used, (const char *))                                                     \
     X(void, free, (void *))                                                                        \
     X(int, file_control, (sqlite3 *, const char *, int, void *))                                   \
     X(abi_vfs *, vfs_find, (const char *))                                                         \

@@ -4,14 +4,13 @@
 #include "glue.h"
 
 enum {
-    FIRST_ATTACHED_INDEX = 2, // After main and temp.
     // https://www.sqlite.org/fileformat2.html#the_rollback_journal
     JOURNAL_PAGE_SIZE_OFFSET = 24,
     JOURNAL_HEADER_SIZE = 28,
     FIRST_WAL_BYTE = 0x37,
 };
 
-static const char *get_schema(picket_file *file, int index) {
+const char *picket_get_schema(picket_file *file, int index) {
     return file->connection == NULL ? NULL : file->vfs->sqlite.db_name(*file->connection, index);
 }
 
@@ -19,6 +18,23 @@ static void *get_schema_pointer(picket_file *file, const char *schema, int opcod
     void *result = NULL;
     file->vfs->sqlite.file_control(*file->connection, schema, opcode, &result);
     return result;
+}
+
+// Returns the name under which file's connection has it, or NULL.
+const char *picket_find_schema(picket_file *file) {
+    const char *schema;
+    for (int index = 0; (schema = picket_get_schema(file, index)) != NULL; index++) {
+        if (get_schema_pointer(file, schema, PICKET_FCNTL_FILE) == file) {
+            break;
+        }
+    }
+    return schema;
+}
+
+// Reports whether file is attached to a main database that is not on Picket.
+bool picket_has_foreign_main(picket_file *file) {
+    return picket_get_schema(file, 0) != NULL &&
+           get_schema_pointer(file, "main", PICKET_FCNTL_FILE) == NULL;
 }
 
 // It is false for a temporary or in-memory database, which does not outlive a crash.
@@ -45,11 +61,11 @@ static bool has_rollback_header(abi_file *journal) {
 // Advances writer, initially zero, to the next persistent database on which file's connection has
 // a write transaction. It finds none on a connection without attached databases.
 bool picket_find_next_writer(picket_file *file, picket_writer *writer) {
-    if (get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
         return false;
     }
     const char *schema;
-    while ((schema = get_schema(file, writer->next_index++)) != NULL) {
+    while ((schema = picket_get_schema(file, writer->next_index++)) != NULL) {
         if (file->vfs->sqlite.txn_state(*file->connection, schema) == ABI_TXN_WRITE &&
             is_persistent(file, schema)) {
             writer->file = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
@@ -112,8 +128,6 @@ void picket_revoke_deferred_commits(picket_file *file) {
             continue;
         }
         (void)CALL_FILE(writer.file, OP_REVOKE_COMMIT);
-        // With a private WAL index, SQLite would go on reading the revoked pages from its cache.
-        file->vfs->sqlite.db_release_memory(*file->connection);
     }
 }
 
@@ -121,7 +135,8 @@ void picket_revoke_deferred_commits(picket_file *file) {
 int picket_check_connection(picket_file *file) {
     int code = ABI_OK;
     const char *schema;
-    for (int index = 0; code == ABI_OK && (schema = get_schema(file, index)) != NULL; index++) {
+    for (int index = 0; code == ABI_OK && (schema = picket_get_schema(file, index)) != NULL;
+         index++) {
         picket_file *database = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
         if (database != NULL) {
             code = CALL_FILE(database, OP_CHECK_FAILURE);

@@ -117,8 +117,7 @@ void picket_finish_call(picket_request *request) { wait_for_completion(request, 
 // Reports whether the glue may answer a call from the state in shared.h.
 bool picket_may_bypass_go(const picket_file *file) {
     return !picket_is_inherited(file->vfs) && !file->state->needs_go &&
-           picket_is_current(file->state) &&
-           (file->wal == NULL || !file->wal->state->is_unconfirmed);
+           picket_is_current(file->state);
 }
 
 // Is picket_may_bypass_go for a call that needs the lease.

@@ -122,7 +122,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		defer f.endUnlockedRead()
 		setOutput(r, f.getSize())
 		if f.wal != nil && f.wal.state.is_backfilling {
-			return f.checkFailure() // A checkpoint never waits for the cluster.
+			return f.database.GetFailure() // A checkpoint never waits for the cluster.
 		}
 		return f.continueTransaction()
 	}),
@@ -139,7 +139,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.discardTransaction()
 		return nil
 	}),
-	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.checkFailure() }),
+	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.database.GetFailure() }),
 	C.OP_CHECK_LEASE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
 		f.hasLocked = true
 		f.database.awaitHandover()
@@ -149,8 +149,8 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.isCacheStale = true
 		return nil
 	}),
-	C.OP_CONTINUE_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.continueTransaction() }),
-	C.OP_END_TRANSACTION:      handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
+	C.OP_REFUSE_LOCKING_MODE: handleFile(C.ABI_IOERR_LOCK, func(*file, *request) error { return errLockingMode }),
+	C.OP_END_TRANSACTION:     handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.reportReads()
 		return nil
@@ -215,6 +215,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 			if r.call.argument&C.ABI_SHM_EXCLUSIVE == 0 {
 				f.endRead()
 			}
+			f.hasOutage = false
 			return f.wal.unlockIndex(slots)
 		}
 		return f.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)

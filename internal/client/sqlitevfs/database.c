@@ -58,19 +58,6 @@ int picket_check_synced(abi_file *database) {
     return CALL_FILE(file, OP_CHECK_SYNCED);
 }
 
-void picket_publish_journal(abi_file *database, bool has_header) {
-    if (picket_is_database(database)) {
-        picket_database_state *state = ((picket_file *)database)->state->database;
-        __atomic_store_n(&state->has_journal, has_header, __ATOMIC_RELAXED);
-    }
-}
-
-static void set_exclusive(picket_file *file, bool is_exclusive) {
-    __atomic_fetch_add(&file->state->database->exclusive_count, is_exclusive - file->is_exclusive,
-                       __ATOMIC_RELAXED);
-    file->is_exclusive = is_exclusive;
-}
-
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     if (picket_is_forked(file->vfs)) {
@@ -79,8 +66,8 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
+    file->is_exclusive = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
-    set_exclusive(file, false);
     picket_end_serialization(file);
     picket_finish_scan_report(file);
     void *queue = file->state->queue;
@@ -154,13 +141,8 @@ static int handle_pragma(picket_file *file, char **arguments) {
         int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
-    if (strcasecmp(name, "locking_mode") == 0 && value != NULL &&
-        strcasecmp(value, file->is_exclusive ? "normal" : "exclusive") == 0) {
-        if (file->state->is_reader) {
-            value[0] = '?'; // In exclusive mode, the first transaction would never end.
-        } else {
-            set_exclusive(file, !file->is_exclusive);
-        }
+    if (strcasecmp(name, "locking_mode") == 0) {
+        return picket_handle_locking_mode(file, arguments);
     }
     if (strcasecmp(name, "page_count") == 0) {
         return picket_prepare_serialization(file);
@@ -213,11 +195,10 @@ static int confirm_commit(picket_file *file) {
     bool is_deferred = file->is_deferred, has_writes = file->has_writes;
     file->has_writes = file->is_deferred = file->is_undoable = false;
     if (file->wal != NULL) {
-        if (file->wal->needs_second_half || file->state->needs_go) {
-            return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = file->wal->needs_second_half);
-        }
-        file->wal->state->is_unconfirmed = false;
-        return ABI_OK;
+        return file->wal->needs_second_half || file->state->needs_go
+                   ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT,
+                               .argument = file->wal->needs_second_half)
+                   : ABI_OK;
     }
     return is_deferred || has_writes ? CALL_FILE(file, OP_CONFIRM_COMMIT, .argument = is_deferred)
                                      : ABI_OK;
@@ -244,7 +225,7 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         *(picket_file **)argument = file;
         return ABI_OK;
     case ABI_FCNTL_LOCKSTATE:
-        *(int *)argument = file->state->level;
+        *(int *)argument = file->held_level;
         return ABI_OK;
     case ABI_FCNTL_CHUNK_SIZE: // A volume allocates no space in advance.
         return ABI_OK;
@@ -261,7 +242,10 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
         file->connection = argument;
-        return ABI_OK;
+        // SQLite ignores an error here, and the first transaction repeats it.
+        return picket_has_foreign_main(file) ? picket_reset_locking_mode(file) : ABI_OK;
+    case PICKET_FCNTL_RESET_LOCKING_MODE:
+        return picket_reset_locking_mode(file);
     case ABI_FCNTL_VFSNAME:
         *(char **)argument = file->vfs->sqlite.mprintf("%s", file->vfs->base.zName);
         return ABI_OK;

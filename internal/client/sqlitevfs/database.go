@@ -193,9 +193,6 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 		return err
 	}
 	err := transaction.Commit()
-	if d.getStatus().Load()&statusHandover != 0 {
-		d.handover.hasCommitted.Store(true)
-	}
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
 		d.unsettledCommit = &unknownCommit{}
 		d.getStatus().Or(statusUnsettled)

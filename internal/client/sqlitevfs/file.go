@@ -5,20 +5,16 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
-
-// rollbackInterval covers the time from a failed call to the first call of SQLite's rollback.
-const rollbackInterval = 50 * time.Millisecond
 
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
-	errRecentOutage = errors.New("the cluster was unavailable a moment ago")
+	errRecentOutage = errors.New("the cluster was unavailable earlier in the transaction")
+	errLockingMode  = errors.New("an unqualified PRAGMA locking_mode=EXCLUSIVE could not be applied to this attached database: run PRAGMA locking_mode=NORMAL, and then name each schema")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
 	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
@@ -48,19 +44,20 @@ type file struct {
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool
-	// ownCommit is the connection's commit with an unknown outcome, until its next transaction starts.
-	ownCommit *unknownCommit
+	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction.
+	hasOutage bool
+	// hasUnknownCommit lasts from the connection's commit with an unknown outcome to its next transaction.
+	hasUnknownCommit bool
 
-	lastError     error
-	lastErrorTime time.Time
+	lastError error
 
 	readFailureCount uint64
 }
 
-// checkLease fails at once for the rollback that follows an ErrUnavailable,
-// which would otherwise wait for the cluster a second time. A cluster that is only full still serves reads.
+// checkLease fails at once for the rest of a transaction that has met an outage, above all for its rollback, which would
+// otherwise wait for the cluster again.
 func (f *file) checkLease() error {
-	if f.lastError != nil && time.Since(f.lastErrorTime) < rollbackInterval && errors.Is(f.lastError, quorum.ErrUnavailable) && !wire.IsDiskFullError(f.lastError) {
+	if f.hasOutage {
 		return errRecentOutage
 	}
 	if err := f.continueTransaction(); err != nil {
@@ -69,25 +66,12 @@ func (f *file) checkLease() error {
 	return f.database.CheckLease()
 }
 
-// checkFailure does not block.
-func (f *file) checkFailure() error {
-	if f.wal != nil {
-		if err := f.wal.checkConfirmed(); err != nil {
-			return err
-		}
-	}
-	if err := f.database.GetFailure(); err != nil {
-		return err
-	}
-	return f.checkOwnCommit()
-}
-
 func (f *file) close() error {
 	f.pinner.Unpin()
 	return f.database.Release()
 }
 
-// openWAL may start a transaction, because SQLite discards its page cache next. In exclusive mode no lock precedes or follows it.
+// openWAL may start a transaction, because SQLite discards its page cache next.
 func (f *file) openWAL() error {
 	err := f.applyQueue()
 	if err == nil && f.isInterrupted() {
@@ -100,17 +84,17 @@ func (f *file) openWAL() error {
 }
 
 func (f *file) read(data []byte, offset int64) (err error) {
+	if offset == changeCounterOffset {
+		f.hasOutage = false
+	}
 	if f.database.isReader {
 		if isFilled, err := f.interceptRead(data, offset); isFilled || err != nil {
 			return err
 		}
 	}
-	switch {
-	case offset == 0 && f.isExclusiveWALRollback():
-		err = errRecentOutage
-	case offset == changeCounterOffset && f.wal == nil && f.isInterrupted():
+	if offset == changeCounterOffset && f.wal == nil && f.isInterrupted() {
 		err = f.startTransaction()
-	default:
+	} else {
 		err = f.checkLease()
 	}
 	if err != nil || offset == changeCounterOffset && f.reportStaleCache(data) {
@@ -129,7 +113,6 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	case f.wal != nil:
 		err = f.wal.readBase(data, offset)
 	default:
-		f.state.has_unsynced_pages = false // In exclusive mode, this read is the only sign of a discarded cache.
 		err = readPadded(f.database.volume, data, offset)
 	}
 	if err == nil {
@@ -151,9 +134,6 @@ func (f *file) readWAL(data []byte, offset int64) error {
 	}
 	if bool(f.wal.state.is_backfilling) || !f.wal.isPageOffset(offset) {
 		return f.wal.read(data, offset)
-	}
-	if f.ownCommit != nil && f.wal.isFirstPageFrame(offset) && f.isExclusiveWALRollback() {
-		return errRecentOutage
 	}
 	if err := f.checkLease(); err != nil {
 		return err
@@ -270,7 +250,7 @@ func (f *file) commit(mode commitMode) error {
 	defer f.database.commitMutex.Unlock()
 	err := f.database.commitLocked(transaction)
 	if err != nil && mode != commitTruncation {
-		f.ownCommit = f.database.interruptTransactionsLocked(err)
+		f.database.interruptTransactionsLocked(err)
 	}
 	return err
 }
@@ -300,7 +280,7 @@ func (f *file) endTransaction(keepsSharedLock bool) (err error) {
 	} else {
 		f.endRead()
 	}
-	f.state.has_unsynced_pages = false
+	f.state.has_unsynced_pages, f.hasOutage = false, false
 	f.discardTransaction()
 	return err
 }

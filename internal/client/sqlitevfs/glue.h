@@ -45,7 +45,9 @@ typedef struct picket_file {
     bool has_writes;   // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
     bool is_deferred;  // The commit in progress has COMMIT_DEFERRED.
     bool is_undoable;  // The commit in progress has a super-journal, and is stored.
-    bool is_exclusive; // From PRAGMA locking_mode.
+    bool is_exclusive; // From PRAGMA locking_mode. SQLite itself stays in normal mode.
+    bool has_checked_build_default;  // See locking_mode.c.
+    int held_level;                  // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;
@@ -54,8 +56,11 @@ typedef struct picket_file {
     struct picket_scan_report *scan_report;     // NULL unless Go may be serving one.
 } picket_file;
 
-// Returns a file's picket_file, also through a VFS that wraps this one.
-enum { PICKET_FCNTL_FILE = 0x5049434b };
+enum {
+    // Returns a file's picket_file, also through a VFS that wraps this one.
+    PICKET_FCNTL_FILE = 0x5049434b,
+    PICKET_FCNTL_RESET_LOCKING_MODE, // Calls picket_reset_locking_mode.
+};
 
 // What the first phase of a commit does.
 typedef enum {
@@ -63,6 +68,8 @@ typedef enum {
     COMMIT_DEFERRED, // Until the second phase, because another database may have changes.
     COMMIT_REFUSED,  // Another database has changes.
 } picket_commit_mode;
+
+enum { TEMP_INDEX = 1, FIRST_ATTACHED_INDEX }; // Of a connection's schemas.
 
 // A database on which a connection has a write transaction.
 typedef struct {
@@ -76,6 +83,7 @@ struct picket_wal {
     abi_file base;
     picket_file *database;
     picket_wal_handle_state *state;
+    bool is_exclusive; // It was opened in exclusive mode, which then lasts until its close.
     const volatile uint32_t *index; // The first region of the WAL index, or NULL.
     enum { ORDER_UNKNOWN, ORDER_HEADER_FIRST, ORDER_PAGE_FIRST } order;
     abi_int64 held_offset;     // Of the page of the frame whose half is held, or 0.
@@ -140,6 +148,11 @@ int picket_lock_index(abi_file *file, int slot, int slot_count, int flags);
 bool picket_lock_slot(int32_t *holder_count, bool is_exclusive);
 void picket_unlock_slot(int32_t *holder_count);
 
+// locking_mode.c
+int picket_handle_locking_mode(picket_file *file, char **arguments);
+int picket_reset_locking_mode(picket_file *file);
+int picket_ensure_normal_locking(picket_file *file);
+
 // queue.c
 bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
                             int64_t offset);
@@ -168,6 +181,9 @@ extern const int picket_pending_file_size;
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags);
 
 // attached.c, superjournal.c
+const char *picket_get_schema(picket_file *file, int index);
+const char *picket_find_schema(picket_file *file);
+bool picket_has_foreign_main(picket_file *file);
 bool picket_find_next_writer(picket_file *file, picket_writer *writer);
 bool picket_has_known_changes(const picket_writer *writer);
 bool picket_is_unjournaled(picket_file *file);
@@ -189,7 +205,6 @@ picket_file *picket_find_database(const char *journal_name);
 void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);
-void picket_publish_journal(abi_file *database, bool has_header);
 int picket_open_wal(picket_file *database, picket_wal *wal);
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);
 int picket_get_temporary_path(picket_vfs *vfs, char **path);

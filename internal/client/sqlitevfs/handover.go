@@ -22,8 +22,6 @@ type handoverState struct {
 	// request is nil unless the status has statusHandover. mutex makes both change together.
 	mutex   sync.Mutex
 	request *handoverRequest
-	// hasCommitted is set by a commit that ends during the request.
-	hasCommitted atomic.Bool
 	// usesTakeover is set if any connection's URI has takeover=1.
 	usesTakeover atomic.Bool
 }
@@ -37,7 +35,6 @@ func (d *Database) notifyHandoverRequest() {
 	defer h.mutex.Unlock()
 	if h.request == nil {
 		h.request = &handoverRequest{firstTime: now}
-		h.hasCommitted.Store(false)
 		d.getStatus().Or(statusHandover)
 		go func() {
 			defer panics.Recover(func(err error) { d.setFailure(fmt.Errorf("%w: %w", quorum.ErrFailed, err)) })
@@ -88,7 +85,7 @@ func (d *Database) tryHandover() *handoverRequest {
 	case d.GetFailure() != nil || time.Since(request.latestTime) > timing.HandoverNoticeLifetime:
 		d.endHandoverRequest()
 		return nil
-	case d.hasRunningTransaction(request):
+	case d.hasRunningTransaction():
 		return request
 	}
 	if d.handOverVolume() {
@@ -107,16 +104,11 @@ func (d *Database) handOverVolume() bool {
 	return d.volume.HandOver(context.Background(), func() { d.setFailure(errHandedOver) })
 }
 
-func (d *Database) hasRunningTransaction(request *handoverRequest) bool {
-	if getAtomic(&d.state.exclusive_count).Load() > 0 {
-		// SQLite keeps its locks between transactions, and in WAL mode or with a journal in memory nothing else shows one.
-		return !d.handover.hasCommitted.Load() &&
-			(getAtomic(&d.state.has_journal).Load() != 0 || time.Since(request.firstTime) < timing.ExclusiveHandoverDelay)
-	}
+func (d *Database) hasRunningTransaction() bool {
 	d.wal.mutex.Lock()
 	defer d.wal.mutex.Unlock()
 	if d.wal.handleCount > 0 {
 		return d.wal.isLockedByOthers(0)
 	}
-	return getAtomic(&d.state.locks).Load() != 0
+	return getAtomic(&d.state.active_count).Load() != 0
 }

@@ -123,12 +123,10 @@ static int grow_memory(picket_journal *journal, abi_int64 size) {
     return ABI_OK;
 }
 
-// Uncommitted writes end with the journal that could undo them. In exclusive mode no unlock follows
-// a failed rollback, and a change of journal_mode closes the journal without a replay.
+// Uncommitted writes end with the journal that could undo them.
 static int close_journal(abi_file *base) {
     picket_journal *journal = (picket_journal *)base;
     int discard_code = picket_discard_writes(journal->database);
-    picket_publish_journal(journal->database, false);
     free_memory(journal);
     int close_code = close_spill(journal);
     return discard_code != ABI_OK ? discard_code : close_code;
@@ -173,9 +171,6 @@ static int write_journal(abi_file *base, const void *data, int size, abi_int64 o
         if (code != ABI_OK) {
             return code;
         }
-        if (offset == 0) {
-            picket_publish_journal(journal->database, picket_is_nonzero(data));
-        }
         data = picket_void_super_record(data, size);
     }
     if (!can_extend_memory(journal, size, offset)) {
@@ -214,9 +209,6 @@ static int truncate_journal(abi_file *base, abi_int64 size) {
         if (code != ABI_OK) {
             return code;
         }
-    }
-    if (size == 0) {
-        picket_publish_journal(journal->database, false);
     }
     journal->size = size;
     journal->memory_offset = get_min(journal->memory_offset, size);

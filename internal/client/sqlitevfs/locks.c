@@ -1,5 +1,6 @@
 // SQLite's locks among the connections of this process to one database.
 #include <stddef.h>
+#include <sys/param.h>
 
 #include "glue.h"
 #include "serialize.h"
@@ -32,24 +33,47 @@ static uint32_t encode_level(int level) {
     return (level >= ABI_LOCK_SHARED ? READER : 0) + (level > ABI_LOCK_SHARED ? level : 0);
 }
 
-static int change_level(picket_file_state *state, int requested) {
-    uint32_t locks = LOAD(state->database->locks);
+static int change_held_level(picket_file *file, int requested) {
+    picket_database_state *database = file->state->database;
+    uint32_t locks = LOAD(database->locks);
     int level;
     do {
-        level = grant_level(locks, state->level, requested);
-    } while (!COMPARE_AND_SWAP(state->database->locks, &locks,
-                               locks - encode_level(state->level) + encode_level(level)));
-    state->level = level;
+        level = grant_level(locks, file->held_level, requested);
+    } while (!COMPARE_AND_SWAP(database->locks, &locks,
+                               locks - encode_level(file->held_level) + encode_level(level)));
+    file->held_level = level;
     return level == requested ? ABI_OK : ABI_BUSY;
+}
+
+static int hold_level(picket_file *file, int level) {
+    return level > file->held_level ? change_held_level(file, level) : ABI_OK;
+}
+
+// Releases what exclusive mode has kept, once that mode has ended.
+static void release_unused_levels(picket_file *file) {
+    if (!file->is_exclusive && file->held_level > file->state->level) {
+        change_held_level(file, file->state->level);
+    }
+}
+
+static void set_level(picket_file_state *state, int level) {
+    int difference = (level != ABI_LOCK_NONE) - (state->level != ABI_LOCK_NONE);
+    if (difference != 0) {
+        __atomic_fetch_add(&state->database->active_count, difference, __ATOMIC_SEQ_CST);
+    }
+    state->level = level;
 }
 
 // To leave WAL mode, SQLite changes page 1 in a rollback mode, under a lock that does not exclude
 // commits in WAL mode. So a WAL is not opened beside a reserved lock, and that lock is refused if a
 // WAL has been open since the shared lock. Each side announces itself before it checks the other.
 int picket_add_wal_user(picket_file *file) {
+    if (file->is_exclusive && hold_level(file, ABI_LOCK_EXCLUSIVE) != ABI_OK) {
+        return ABI_BUSY;
+    }
     picket_database_state *database = file->state->database;
     __atomic_fetch_add(&database->wal_open_count, 1, __ATOMIC_SEQ_CST);
-    if (file->state->level <= ABI_LOCK_SHARED && LOAD(database->locks) % READER != ABI_LOCK_NONE) {
+    if (file->held_level <= ABI_LOCK_SHARED && LOAD(database->locks) % READER != ABI_LOCK_NONE) {
         picket_remove_wal_user(file);
         return ABI_BUSY;
     }
@@ -64,12 +88,8 @@ uint32_t picket_remove_wal_user(picket_file *file) {
 // Follows the grant of a lock above previous_level, and may refuse it.
 static int check_new_level(picket_file *file, int previous_level) {
     picket_database_state *database = file->state->database;
-    // After an exclusive lock, a connection in WAL mode may never take another. A transaction that
-    // a commit with an unknown outcome has interrupted must not get one, or no later one could
-    // start.
-    if (file->wal != NULL) {
-        return file->wal->state->held_slots != 0 ? CALL_FILE(file, OP_CONTINUE_TRANSACTION)
-                                                 : ABI_OK;
+    if (file->wal != NULL) { // Inside a transaction, only SQLite's exclusive mode asks for this.
+        return file->wal->state->held_slots != 0 ? CALL_FILE(file, OP_REFUSE_LOCKING_MODE) : ABI_OK;
     }
     if (previous_level == ABI_LOCK_SHARED) {
         return LOAD(database->wal_open_count) == file->wal_close_count ? ABI_OK : ABI_BUSY;
@@ -84,9 +104,12 @@ static int check_new_level(picket_file *file, int previous_level) {
 }
 
 static int raise_level(picket_file *file, int level) {
-    int previous_level = file->state->level, code = change_level(file->state, level);
+    int previous_level = file->state->level, previous_held_level = file->held_level;
+    int code = hold_level(file, level);
     if (code == ABI_OK && (code = check_new_level(file, previous_level)) != ABI_OK) {
-        change_level(file->state, previous_level);
+        change_held_level(file, previous_held_level);
+    } else if (code == ABI_OK) {
+        set_level(file->state, level);
     }
     return code;
 }
@@ -94,6 +117,9 @@ static int raise_level(picket_file *file, int level) {
 int picket_lock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     int code = picket_is_forked(file->vfs) ? ABI_IOERR : ABI_OK;
+    if (code == ABI_OK && level == ABI_LOCK_SHARED) {
+        code = picket_ensure_normal_locking(file);
+    }
     if (code == ABI_OK && level == ABI_LOCK_SHARED &&
         (file->state->is_reader || !picket_has_lease(file))) {
         code = CALL_FILE(file, OP_CHECK_LEASE);
@@ -106,12 +132,12 @@ int picket_unlock_database(abi_file *base, int level) {
     picket_file_state *state = file->state;
     file->is_undoable = false;
     picket_drop_page_copy(file);
-    int code = state->has_transaction || state->has_unsynced_pages || state->is_reader
-                   ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
-                   : ABI_OK;
-    if (level < state->level) {
-        change_level(state, level);
-    }
+    int code =
+        state->has_transaction || state->has_unsynced_pages || state->is_reader || state->needs_go
+            ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
+            : ABI_OK;
+    set_level(state, MIN(level, state->level));
+    release_unused_levels(file);
     return code;
 }
 
@@ -170,15 +196,40 @@ static bool try_unlock_index(picket_wal *wal, int slot) {
     return true;
 }
 
-int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
-    picket_file *file = (picket_file *)base;
+static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
+    int held_slots = file->wal->state->held_slots;
+    if (held_slots == 0 && !is_exclusive) {
+        return picket_ensure_normal_locking(file);
+    }
+    // A checkpoint and a recovery take the write lock without a read lock.
+    bool starts_writing = slot == WRITE_SLOT && held_slots >> FIRST_READ_SLOT != 0;
+    return file->is_exclusive && starts_writing ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
+}
+
+static int change_index_lock(picket_file *file, int slot, int slot_count, int flags) {
     file->is_deferred = false; // The release of the write lock stores a deferred commit.
     picket_drop_page_copy(file);
-    if (file->wal != NULL && slot_count == 1 && slot != CHECKPOINT_SLOT &&
-        !file->state->is_reader && picket_may_bypass_go(file) &&
+    if (slot_count == 1 && slot != CHECKPOINT_SLOT && !file->state->is_reader &&
+        picket_may_bypass_go(file) &&
         (flags & ABI_SHM_UNLOCK ? try_unlock_index(file->wal, slot)
                                 : try_lock_index(file, slot, flags & ABI_SHM_EXCLUSIVE))) {
         return ABI_OK;
     }
     return CALL_FILE(file, OP_LOCK_INDEX, .offset = slot, .size = slot_count, .argument = flags);
+}
+
+int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
+    picket_file *file = (picket_file *)base;
+    if (flags & ABI_SHM_UNLOCK) {
+        int code = change_index_lock(file, slot, slot_count, flags);
+        // A transaction ends with its read lock, or with the write lock beside that.
+        int held_slots = file->wal->state->held_slots;
+        if (flags & ABI_SHM_EXCLUSIVE ? slot == WRITE_SLOT && held_slots >> FIRST_READ_SLOT != 0
+                                      : held_slots == 0) {
+            release_unused_levels(file);
+        }
+        return code;
+    }
+    int code = prepare_index_lock(file, slot, flags & ABI_SHM_EXCLUSIVE);
+    return code == ABI_OK ? change_index_lock(file, slot, slot_count, flags) : code;
 }

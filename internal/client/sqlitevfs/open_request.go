@@ -96,6 +96,9 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 			return options, err
 		}
 	}
+	if text := request.Parameters.Get("immutable"); !request.Parameters.Has(snapshotParameter) && !slices.Contains([]string{"", "0", "no", "off", "false"}, strings.ToLower(text)) {
+		return options, fmt.Errorf("immutable is %q without a snapshot, expected mode=ro: SQLite would never see a later commit", text)
+	}
 	if text := request.Parameters.Get(lockTimeoutParameter); text != "" {
 		timeout, err := time.ParseDuration(text)
 		if err != nil || timeout < 0 {

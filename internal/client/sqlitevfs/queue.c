@@ -44,7 +44,7 @@ bool picket_try_queue_write(picket_file *file, const void *frame_header, const v
 }
 
 // Precedes a WAL header or an appended frame at offset. If that replaces all queued frames, SQLite
-// has rolled them back, which no other call reveals in locking_mode=EXCLUSIVE.
+// has rolled them back to a savepoint, which no other call reveals.
 void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
     const picket_queued_write *first = file->state->queue;
     if (file->state->queue_size > 0 && offset <= first->offset) {

@@ -65,7 +65,7 @@ func (f *file) applyQueue() error {
 }
 
 // rewriteFrame replaces the page of an uncommitted frame, in the queue if that has the frame. It does not apply the queue: from SQLite
-// 3.55 on, this call can also be the first of a transaction, and the queue then has frames that are rolled back.
+// 3.55 on, this call can also be the first after a rollback to a savepoint, and the queue then has frames that are rolled back.
 func (f *file) rewriteFrame(page []byte, offset int64) error {
 	isQueued := false
 	for write := range f.listQueuedWrites {

@@ -13,7 +13,7 @@ import (
 )
 
 // A read-only connection has a Database of its own, without a lease. Each of its transactions brings the volume to the last
-// commit. An owner in WAL or exclusive mode leaves the change counter unchanged, so the VFS itself makes SQLite discard its page cache.
+// commit. An owner in WAL mode leaves the change counter unchanged, so the VFS itself makes SQLite discard its page cache.
 
 const (
 	// openHeaderSize is the size of the read with which SQLite learns the page size, before any transaction.

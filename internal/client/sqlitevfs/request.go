@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -50,6 +49,9 @@ func (r *request) setError(f *file, defaultCode C.int, err error) {
 	default:
 		r.code = getResultCode(err, defaultCode)
 		r.reportError(f, r.code, err)
+		if f != nil {
+			f.recordOutage(err)
+		}
 	}
 }
 
@@ -58,7 +60,7 @@ func (r *request) reportError(f *file, code C.int, err error) {
 		r.logError(code, setLastError(err))
 		return
 	}
-	f.lastError, f.lastErrorTime = f.database.recordError(err), time.Now()
+	f.lastError = f.database.recordError(err)
 	r.logError(code, f.lastError)
 }
 

@@ -110,26 +110,13 @@ static int query_pragma(picket_file *file, const char *schema, const char *name,
     return code;
 }
 
-static const char *find_schema(picket_file *file) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    const char *schema;
-    for (int index = 0; (schema = sqlite->db_name(*file->connection, index)) != NULL; index++) {
-        picket_file *candidate = NULL;
-        sqlite->file_control(*file->connection, schema, PICKET_FCNTL_FILE, &candidate);
-        if (candidate == file) {
-            break;
-        }
-    }
-    return schema;
-}
-
 int picket_prepare_serialization(picket_file *file) {
     if (file->connection == NULL || (file->serialization && file->serialization->is_reentered) ||
         !is_serializing(file)) {
         return ABI_NOTFOUND;
     }
     const abi_routines *sqlite = &file->vfs->sqlite;
-    const char *schema = find_schema(file);
+    const char *schema = picket_find_schema(file);
     picket_end_serialization(file);
     if ((file->serialization = calloc(1, sizeof *file->serialization)) == NULL) {
         return ABI_IOERR_NOMEM;

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // SQLite rolls back a commit that has an unknown outcome, although it may be stored. Such a commit starts a new generation
@@ -16,18 +15,12 @@ import (
 // connection's page cache. The first transaction of the new generation settles the outcome. If the commit is stored, the other
 // connections learn of it from the change counter in the database header, or from the WAL index. See journal/unknown-outcome.md.
 
-var (
-	errInterrupted     = errors.New("a commit with an unknown outcome has ended the transaction: roll it back, and start another")
-	errStoredExclusive = errors.New("a commit that SQLite has rolled back is stored: with locking_mode=EXCLUSIVE the connection must be reopened")
-)
+var errInterrupted = errors.New("a commit with an unknown outcome has ended the transaction: roll it back, and start another")
 
 // unknownCommit is a commit that has failed with quorum.ErrUnknownOutcome.
 type unknownCommit struct {
 	// walSize is the database size in bytes that the commit frame names, or 0 without one.
 	walSize int64
-	// isExclusiveWAL is set for a commit in WAL mode with locking_mode=EXCLUSIVE.
-	isExclusiveWAL bool
-	isStored       atomic.Bool
 }
 
 // interruptTransactionsLocked follows an error of commitLocked that SQLite will receive. It returns the commit if its outcome is unknown.
@@ -74,11 +67,8 @@ func (d *Database) runSettlement() (err error) {
 	if err != nil {
 		return err
 	}
-	if isStored {
-		if commit.isStored.Store(true); commit.walSize > 0 {
-			d.wal.adoptStoredCommit(commit.walSize)
-		}
-		processRegistry.failureCount.Add(1) // A connection in exclusive mode has failed now.
+	if isStored && commit.walSize > 0 {
+		d.wal.adoptStoredCommit(commit.walSize)
 	}
 	d.unsettledCommit = nil
 	d.getStatus().And(^statusUnsettled)
@@ -93,22 +83,15 @@ func (f *file) isExclusiveCheckpoint() bool {
 	return f.wal != nil && bool(f.wal.state.is_backfilling) && f.state.level == lockExclusive
 }
 
-// hasKeptExclusiveLock requires that f.ownCommit is set.
-func (f *file) hasKeptExclusiveLock() bool {
-	return f.ownCommit.isExclusiveWAL || f.wal == nil && f.state.level == lockExclusive
-}
-
-// checkOwnCommit fails if f has rolled back a stored commit, and has kept its exclusive lock since.
-// SQLite would then read from its page cache in WAL mode, and otherwise undo the commit from its journal.
-func (f *file) checkOwnCommit() error {
-	if f.ownCommit != nil && f.ownCommit.isStored.Load() && f.hasKeptExclusiveLock() {
-		return errStoredExclusive
-	}
-	return nil
+// recordOutage follows each error that SQLite receives. A cluster that is only full still serves reads.
+func (f *file) recordOutage(err error) {
+	f.hasOutage = f.hasOutage || errors.Is(err, quorum.ErrUnavailable) && !wire.IsDiskFullError(err)
+	f.hasUnknownCommit = f.hasUnknownCommit || errors.Is(err, quorum.ErrUnknownOutcome)
 }
 
 // startTransaction handles a call after which SQLite validates its page cache.
 func (f *file) startTransaction() error {
+	f.hasOutage = false
 	if f.database.isReader {
 		return f.beginRead()
 	}
@@ -116,38 +99,20 @@ func (f *file) startTransaction() error {
 	if err := f.database.CheckLease(); err != nil {
 		return err
 	}
-	if err := f.checkOwnCommit(); err != nil {
-		return err
-	}
-	if f.state.generation != generation {
-		f.state.generation, f.ownCommit, f.lastErrorTime = generation, nil, time.Time{}
-	}
+	f.state.generation, f.hasUnknownCommit = generation, false
 	return nil
 }
 
 // continueTransaction returns nil if the running transaction may use the volume.
 func (f *file) continueTransaction() error {
-	switch err := f.checkFailure(); {
+	switch err := f.database.GetFailure(); {
 	case err != nil:
 		return err
 	case !f.isInterrupted():
 		return f.database.SettleCommit(context.Background())
-	case f.ownCommit == nil:
-		return errInterrupted
-	case f.ownCommit.isExclusiveWAL, f.hasKeptExclusiveLock() && time.Since(f.lastErrorTime) >= rollbackInterval:
-		// No call starts a transaction in exclusive mode. Any call may settle the commit, since f continues only if that is absent.
-		return f.startTransaction()
-	default:
+	case f.hasUnknownCommit:
 		return errRecentOutage
+	default:
+		return errInterrupted
 	}
-}
-
-// isExclusiveWALRollback reports, once, that a read of page 1 is part of the rollback of f's commit, and so should not wait for the cluster.
-// That page is the only one that SQLite reads again instead of dropping it.
-func (f *file) isExclusiveWALRollback() bool {
-	if f.ownCommit == nil || !f.ownCommit.isExclusiveWAL || time.Since(f.lastErrorTime) >= rollbackInterval {
-		return false
-	}
-	f.lastErrorTime = time.Time{}
-	return errors.Is(f.lastError, quorum.ErrUnknownOutcome)
 }

@@ -65,16 +65,13 @@ func (f *file) publishState(hasFailed bool) {
 	hasUnfinishedCommit := false
 	if f.wal != nil {
 		hasUnfinishedCommit = f.wal.hasDeferred || f.wal.commitError != nil
-		if f.wal.unknownCommit != nil {
-			f.ownCommit, f.wal.unknownCommit = f.wal.unknownCommit, nil
-		}
 		if !f.wal.state.has_written {
 			f.dropQueue() // SQLite has rolled its frames back.
 		}
 	}
 	f.state.has_transaction = f.transaction != nil || f.wal == nil && f.state.queue_size > 0
 	hasDiscardedPages := f.state.has_unsynced_pages && !f.state.has_transaction
-	f.state.needs_go = hasDiscardedPages || C.bool(hasFailed || hasUnfinishedCommit || f.queueError != nil || f.isCacheStale && !f.database.isReader)
+	f.state.needs_go = hasDiscardedPages || C.bool(hasFailed || f.hasOutage || hasUnfinishedCommit || f.queueError != nil || f.isCacheStale && !f.database.isReader)
 }
 
 // publishCountsLocked follows each change of the fields that it copies.

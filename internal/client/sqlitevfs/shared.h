@@ -24,6 +24,7 @@ enum {
     // https://www.sqlite.org/walformat.html#wal_locks
     WRITE_SLOT = 0,
     CHECKPOINT_SLOT = 1,
+    FIRST_READ_SLOT = 3,
 };
 
 // These have the layouts of blockcache's entry, SharedPartition and SharedIndex.
@@ -65,9 +66,7 @@ typedef struct {
     picket_volume_state volume;
     uint32_t status;
     uint32_t locks, wal_open_count, wal_close_count; // See locks.c.
-    // These show handover.go a transaction for which SQLite takes no lock.
-    uint32_t exclusive_count; // The connections with locking_mode=EXCLUSIVE.
-    uint32_t has_journal;     // A rollback journal has a header.
+    uint32_t active_count; // The connections on which SQLite has a lock, for handover.go.
 } picket_database_state;
 
 enum { SHARED_FRAME_COUNT = 2048, PAGE_CLASS_COUNT = 512 };
@@ -94,8 +93,6 @@ typedef struct {
     uint8_t held_slots;
     bool has_written;   // The release of the write lock has frames to discard or to fold.
     bool is_publishing; // The volume has a commit, but SQLite may not have updated the index yet.
-    // This lasts from a commit in locking_mode=EXCLUSIVE to its SQLITE_FCNTL_COMMIT_PHASETWO.
-    bool is_unconfirmed;
     // A checkpoint alternates between reading a frame and writing it to the main file.
     bool is_backfilling;
     bool is_frame_folded; // Of the frame that the checkpoint read last.
@@ -122,7 +119,7 @@ typedef struct {
 typedef struct {
     picket_database_state *database;
     uintptr_t handle;     // In openFiles.
-    int level;            // Of its lock.
+    int level;            // Of the lock that SQLite has requested.
     uint32_t generation;  // The database's status, without flags, at the start of the transaction.
     bool is_reader;       // See reader.go. Go sees the start and the end of each transaction.
     bool needs_go;        // Go must see the next call, for example after an error.

@@ -163,7 +163,10 @@ int picket_open_wal(picket_file *database, picket_wal *wal) {
         picket_remove_wal_user(database);
         return code;
     }
-    *wal = (picket_wal){.base.pMethods = &methods, .database = database, .state = state};
+    *wal = (picket_wal){.base.pMethods = &methods,
+                        .database = database,
+                        .state = state,
+                        .is_exclusive = database->is_exclusive};
     database->wal = wal;
     database->is_deferred = false;
     return ABI_OK;

@@ -54,13 +54,9 @@ type walHandle struct {
 	pinner runtime.Pinner
 	page   []byte // Scratch space for commits.
 	// stream, unless it is nil, has the pages of all uncommitted frames, and frames has none of them.
-	stream *volume.Transaction
-	// firstPage, unless it is nil, replaces the stream's page of the first uncommitted frame.
-	firstPage   []byte
+	stream      *volume.Transaction
 	hasDeferred bool  // The deferred commit is this handle's.
 	commitError error // Of the last commit, if SQLite has not received it yet.
-	// unknownCommit is the handle's commit with an unknown outcome, until the end of that call.
-	unknownCommit *unknownCommit
 }
 
 func (w *sharedWAL) openHandle() *walHandle {
@@ -155,9 +151,6 @@ func (h *walHandle) restartLog(header []byte) error {
 	if len(header) != walHeaderSize {
 		return fmt.Errorf("the WAL header has %d bytes, expected %d", len(header), walHeaderSize)
 	}
-	if err := h.checkConfirmed(); err != nil {
-		return err
-	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.pageSize = int64(binary.BigEndian.Uint32(header[8:]))
@@ -198,9 +191,6 @@ func (h *walHandle) appendFrame(header, page []byte, offset int64, mode commitMo
 
 // rewriteFrame replaces the page of an uncommitted frame.
 func (h *walHandle) rewriteFrame(page []byte, offset int64) error {
-	if h.replaceFirstPage(page, offset) {
-		return nil
-	}
 	return h.storeFrame(page, offset, nil)
 }
 

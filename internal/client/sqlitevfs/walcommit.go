@@ -29,8 +29,8 @@ func (h *walHandle) commit(size int64) error {
 		}
 	}
 	if err := h.database.commitLocked(transaction); err != nil {
-		if h.unknownCommit = h.database.interruptTransactionsLocked(err); h.unknownCommit != nil {
-			h.unknownCommit.walSize, h.unknownCommit.isExclusiveWAL = size, h.state.held_slots&writeSlot == 0
+		if commit := h.database.interruptTransactionsLocked(err); commit != nil {
+			commit.walSize = size
 		}
 		return err
 	}
@@ -38,7 +38,6 @@ func (h *walHandle) commit(size int64) error {
 	defer h.mutex.Unlock()
 	h.committedCount = len(h.framePages)
 	h.latestSize, h.retainedSize = size, volumeSize
-	h.state.is_unconfirmed = h.state.held_slots&writeSlot == 0
 	h.publishCountsLocked()
 	if !isShared {
 		h.stream = nil
@@ -56,20 +55,8 @@ func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
 	}
 	h.storeDeferredCommit()
 	err := h.commitError
-	h.state.is_unconfirmed, h.commitError = false, nil
+	h.commitError = nil
 	return err
-}
-
-// checkConfirmed replaces checkPublishedLocked in exclusive mode, where SQLite
-// releases no lock and may keep the index to itself. It reads no page, takes no
-// lock and restarts no WAL between a commit frame and the confirmation, unless
-// it has abandoned the transaction.
-func (h *walHandle) checkConfirmed() error {
-	if !h.state.is_unconfirmed {
-		return nil
-	}
-	h.database.setFailure(errAbandonedCommit)
-	return errAbandonedCommit
 }
 
 // beginPublishing reports whether other connections can read during the commit.
@@ -89,7 +76,7 @@ func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64
 
 // collectFrames returns a transaction with the pages of the uncommitted frames.
 func (h *walHandle) collectFrames(size int64, isShared bool) (*volume.Transaction, error) {
-	if h.stream != nil && h.firstPage == nil && !isShared {
+	if h.stream != nil && !isShared {
 		return h.stream, nil
 	}
 	if err := h.endStream(); err != nil {

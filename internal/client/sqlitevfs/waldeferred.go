@@ -1,30 +1,21 @@
 package sqlitevfs
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/pumice-fleetworks/picket/internal/client/quorum"
-)
+import "slices"
 
 // deferredCommit is a commit frame that is not stored until the connection's later databases have
 // shown that they are unchanged. SQLite publishes it in the index meanwhile, so the other
 // connections wait for the outcome before they take any lock. See journal/sqlite-call-order.md.
 type deferredCommit struct {
 	size int64
-	// indexHeader precedes the commit. It is nil if SQLite keeps the index to itself.
+	// indexHeader precedes the commit.
 	indexHeader []byte
 }
 
 func (h *walHandle) deferCommit(size int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.deferred = &deferredCommit{size: size}
+	h.deferred, h.hasDeferred = &deferredCommit{size, slices.Clone(h.index.regions[0][:indexHeadersSize])}, true
 	h.publishLockRulesLocked()
-	if len(h.index.regions) > 0 {
-		h.deferred.indexHeader = slices.Clone(h.index.regions[0][:indexHeadersSize])
-	}
-	h.hasDeferred, h.state.is_unconfirmed = true, h.state.held_slots&writeSlot == 0
 }
 
 func (h *walHandle) waitForDeferredCommitLocked() {
@@ -51,13 +42,9 @@ func (h *walHandle) endDeferredCommit(cause error) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	switch {
-	case cause == nil:
-	case h.deferred.indexHeader == nil:
-		h.database.setFailure(fmt.Errorf("%w: SQLite cannot roll back a failed commit in locking_mode=EXCLUSIVE: %w", quorum.ErrFailed, cause))
-	default:
+	if cause != nil {
 		copy(h.index.regions[0], h.deferred.indexHeader)
-		h.state.is_unconfirmed, h.isCheckpointStale = false, h.isExclusive(checkpointSlot)
+		h.isCheckpointStale = h.isExclusive(checkpointSlot)
 	}
 	h.deferred, h.hasDeferred = nil, false
 	h.publishLockRulesLocked()

@@ -90,8 +90,6 @@ func (w *sharedWAL) mapIndex(regionIndex, size int) *byte {
 // it has taken its first lock of any kind, SQLite compares the index header with its own copy.
 func (f *file) lockIndex(slots slotSet, isExclusive bool) (err error) {
 	switch isFirstLock := f.wal.state.held_slots == 0; {
-	case f.wal.checkConfirmed() != nil:
-		err = errAbandonedCommit
 	case f.isInterrupted() && !isFirstLock:
 		err = errInterrupted
 	case !isFirstLock && isExclusive:
@@ -116,9 +114,6 @@ func (h *walHandle) lockIndex(slots slotSet, isExclusive bool) error {
 	h.waitForDeferredCommitLocked()
 	if h.isCheckpointStale && h.state.held_slots&checkpointSlot != 0 || !h.refreshIndexLocked() {
 		return errBusy
-	}
-	if h.state.held_slots == 0 { // Leaving locking_mode=EXCLUSIVE takes a lock and releases none.
-		h.endWritingLocked()
 	}
 	if !isExclusive {
 		slots &^= h.state.held_slots

@@ -39,14 +39,6 @@ func (w *sharedWAL) refreshIndexLocked() bool {
 	return true
 }
 
-// isFirstPageFrame reports whether the frame whose page starts at offset in the WAL file holds page 1.
-func (w *sharedWAL) isFirstPageFrame(offset int64) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	frameIndex, isPage := w.findFrameLocked(offset)
-	return isPage && frameIndex < len(w.framePages) && w.framePages[frameIndex] == 0
-}
-
 // rewriteIndexHeaderLocked raises the header's change counter. With a pageCount of 0, SQLite asks for the size of the main file.
 func (w *sharedWAL) rewriteIndexHeaderLocked(pageCount uint32) {
 	order, region := binary.NativeEndian, w.index.regions[0]

@@ -1,7 +1,5 @@
 package sqlitevfs
 
-import "slices"
-
 // A sole connection passes the pages of its frames straight to a volume transaction, the stream,
 // which keeps only their deltas. Nothing reads the frames of a usual commit, so that saves a copy
 // of each page; see journal/client-commit-path.md. Any other use of the frames ends the stream.
@@ -29,20 +27,6 @@ func (h *walHandle) streamFrame(page []byte, offset int64, pageIndex uint32) (is
 	return true
 }
 
-// replaceFirstPage reports whether it has taken a rewrite of the stream's first frame. In exclusive
-// mode that can also be the start of the transaction after a rollback, which must not need the space
-// for ending the stream.
-func (h *walHandle) replaceFirstPage(page []byte, offset int64) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	frameIndex, isPage := h.findFrameLocked(offset)
-	if h.stream == nil || !isPage || int64(len(page)) != h.pageSize || frameIndex != h.committedCount {
-		return false
-	}
-	h.firstPage = slices.Clone(page)
-	return true
-}
-
 // isStreamedPage reports whether the stream has the page at offset in the WAL file.
 func (h *walHandle) isStreamedPage(offset int64) bool {
 	if h.stream == nil {
@@ -61,9 +45,7 @@ func (h *walHandle) endStream() error {
 	}
 	page := h.getScratchPage()
 	for frameIndex := h.committedCount; frameIndex < len(h.framePages); frameIndex++ {
-		if frameIndex == h.committedCount && h.firstPage != nil {
-			copy(page, h.firstPage)
-		} else if _, err := h.stream.ReadAt(page, int64(h.framePages[frameIndex])*h.pageSize); err != nil {
+		if _, err := h.stream.ReadAt(page, int64(h.framePages[frameIndex])*h.pageSize); err != nil {
 			return err
 		}
 		h.mutex.Lock()
@@ -80,6 +62,6 @@ func (h *walHandle) endStream() error {
 func (h *walHandle) discardStream() {
 	if h.stream != nil {
 		h.stream.Rollback()
-		h.stream, h.firstPage = nil, nil
+		h.stream = nil
 	}
 }

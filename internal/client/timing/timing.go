@@ -81,8 +81,6 @@ const (
 	// At the start of each HandoverDrainPeriod, new transactions wait for the running ones. That wait grows by HandoverDrainStep each time.
 	HandoverDrainPeriod = time.Second
 	HandoverDrainStep   = 50 * time.Millisecond
-	// ExclusiveHandoverDelay is the wait for the commit of a transaction that locking_mode=EXCLUSIVE hides.
-	ExclusiveHandoverDelay = 200 * time.Millisecond
 )
 
 // The commit log.
