@@ -19,9 +19,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
-	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mattn/go-sqlite3"
@@ -66,53 +65,6 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 	return &connector{driver: d, request: request, uri: uri}, linked.RegisterVFS()
 }
 
-// splitDataSourceName finds the same name in a URI as SQLite does, so that the driver and the extension open one database.
-func splitDataSourceName(dataSourceName string) (name, query string, err error) {
-	uri, isURI := strings.CutPrefix(dataSourceName, "file:")
-	if !isURI {
-		name, query, _ = strings.Cut(dataSourceName, "?")
-		return name, query, nil
-	}
-	uri, _, _ = strings.Cut(uri, "#")
-	name, query, _ = strings.Cut(uri, "?")
-	if remainder, hasAuthority := strings.CutPrefix(name, "//"); hasAuthority {
-		authority, _, _ := strings.Cut(remainder, "/")
-		if authority != "" && authority != "localhost" {
-			return "", "", fmt.Errorf(`the URI has the authority %q, expected none or "localhost"`, authority)
-		}
-		name = remainder[len(authority):]
-	}
-	name, err = url.PathUnescape(name)
-	return name, query, err
-}
-
-func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, uri string, err error) {
-	name, query, err := splitDataSourceName(dataSourceName)
-	if err != nil {
-		return request, "", err
-	}
-	parameters, err := url.ParseQuery(query)
-	if err != nil {
-		return request, "", err
-	}
-	mode := parameters.Get("mode")
-	if name == ":memory:" || mode == "memory" {
-		return request, "", errors.New("an in-memory database is not stored in the cluster; use the sqlite3 driver")
-	}
-	if vfs := parameters.Get("vfs"); vfs != "" && vfs != "picket" {
-		return request, "", fmt.Errorf("vfs is %q, expected picket or none; use the sqlite3 driver for a local file", vfs)
-	}
-	if !slices.Contains([]string{"", "ro", "rw", "rwc"}, mode) {
-		return request, "", fmt.Errorf("mode is %q, expected ro, rw or rwc", mode)
-	}
-	parameters.Set("vfs", "picket")
-	// The VFS shares no cache either way, but a shared open would hold a global mutex of SQLite.
-	parameters.Set("cache", "private")
-	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
-	// SQLite does not decode '+' as a space.
-	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
-}
-
 type connector struct {
 	driver  *Driver
 	request sqlitevfs.OpenRequest
@@ -127,6 +79,34 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, convertOpenError(err)
 	}
+	if ctx.Done() == nil {
+		return c.openConnection(database)
+	}
+	type result struct {
+		connection driver.Conn
+		err        error
+	}
+	results := make(chan result)
+	go func() { // SQLite's own open reads the database, and has no context.
+		connection, err := c.openConnection(database)
+		select {
+		case results <- result{connection, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = connection.Close() // The next open waits for a lease that was not released.
+			}
+		}
+	}()
+	select {
+	case opened := <-results:
+		return opened.connection, opened.err
+	case <-ctx.Done():
+		return nil, convertOpenError(fmt.Errorf("open database %q: %w", c.request.Name, ctx.Err()))
+	}
+}
+
+// openConnection takes over the reference to database.
+func (c *connector) openConnection(database *sqlitevfs.Database) (driver.Conn, error) {
 	connection, err := c.driver.SQLite.Open(c.uri)
 	if err != nil {
 		if sqliteError, isSQLite := errors.AsType[sqlite3.Error](err); isSQLite && sqliteError.Code == sqlite3.ErrIoErr {
@@ -152,6 +132,8 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
+	// statements has the open results of Prepare and PrepareContext as keys.
+	statements sync.Map
 }
 
 var (
@@ -243,7 +225,7 @@ func (c *Conn) Close() error {
 		return nil
 	}
 	c.database = nil
-	closeErr := c.SQLiteConn.Close()
+	closeErr := errors.Join(c.closeStatements(), c.SQLiteConn.Close())
 	if err := database.Release(); err != nil {
 		return errors.Join(closeErr, addResultCode(err, int(sqlite3.ErrIoErr)))
 	}

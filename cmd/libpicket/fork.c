@@ -8,6 +8,7 @@
 #include <link.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/sendfile.h>
@@ -41,18 +42,18 @@ static bool copy_library(int source, int destination) {
 }
 
 static void *load_copy(int descriptor) {
-    // dlopen would answer a name that an ancestor has used with that ancestor's copy.
-    static int slash_count;
-    static const char slashes[] = "////////////////";
-    if (++slash_count >= (int)sizeof slashes) {
-        return NULL;
+    // dlopen would answer a name that an ancestor has used with that ancestor's copy. So the path
+    // spells the number of loads in binary, with components that have no effect.
+    static uint32_t load_count;
+    char path[128], *end = stpcpy(path, "/proc/self/fd/");
+    for (uint32_t bits = ++load_count; bits != 0; bits >>= 1) {
+        end = stpcpy(end, bits & 1 ? "./" : "/");
     }
-    char path[64];
-    snprintf(path, sizeof path, "/proc/self/fd%.*s%d", slash_count, slashes, descriptor);
+    sprintf(end, "%d", descriptor);
     return dlopen(path, RTLD_NOW | RTLD_LOCAL);
 }
 
-static picket_request_queue *restart_runtime(void) {
+static void *create_copy(void) {
     int descriptor = memfd_create("libpicket.so", MFD_CLOEXEC);
     bool is_copied = copy_library(library.descriptor, descriptor);
     if (!is_copied) {
@@ -62,7 +63,25 @@ static picket_request_queue *restart_runtime(void) {
     }
     void *copy = is_copied ? load_copy(descriptor) : NULL;
     close(descriptor);
-    return copy == NULL ? NULL : ((picket_restart_routine *)dlsym(copy, "picket_start_copy"))();
+    return copy;
+}
+
+// A copy cannot be unloaded, so the next attempt of the same process starts the same one.
+static picket_request_queue *restart_runtime(void) {
+    static void *unstarted_copy;
+    static pid_t process_id;
+    if (unstarted_copy == NULL || process_id != getpid()) {
+        unstarted_copy = create_copy();
+        process_id = getpid();
+    }
+    picket_request_queue *queue =
+        unstarted_copy == NULL
+            ? NULL
+            : ((picket_restart_routine *)dlsym(unstarted_copy, "picket_start_copy"))();
+    if (queue != NULL) {
+        unstarted_copy = NULL;
+    }
+    return queue;
 }
 
 void picket_prepare_for_fork(void) {

@@ -1,11 +1,16 @@
 // The start of the Go runtime, its threads, and the end of the process.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
 
 #include "register.h"
 #include "runtime.h"
@@ -16,6 +21,7 @@ enum {
     REQUIRED_ADDRESS_SPACE_MIB = 1500,
     // Goroutines have stacks of their own.
     THREAD_STACK_SIZE = 1 << 20,
+    HOST_CHECK_INTERVAL_SECONDS = 1,
     START_RECORD_COUNT = 10000, // The runtime's limit on threads.
 };
 
@@ -29,6 +35,7 @@ __thread bool picket_is_runtime_thread;
 static thread_routine *initialize_runtime; // Of the runtime's first thread.
 static thread_routine *enter_runtime;      // Of all others.
 static start_record start_records[START_RECORD_COUNT];
+static _Atomic int thread_count = 1; // Of the runtime and the starter. Only the starter raises it.
 
 // One thread starts all threads of the runtime, because glibc reserves an arena of 64 MiB for each
 // thread that calls pthread_create, malloc or free.
@@ -66,8 +73,10 @@ void __wrap_free(void *memory) {
 static void *run_thread(void *argument) {
     picket_is_runtime_thread = true;
     picket_isolate_thread();
-    return argument == NULL ? initialize_runtime(NULL)
-                            : __atomic_load_n(&enter_runtime, __ATOMIC_RELAXED)(argument);
+    void *result = argument == NULL ? initialize_runtime(NULL)
+                                    : __atomic_load_n(&enter_runtime, __ATOMIC_RELAXED)(argument);
+    thread_count--;
+    return result;
 }
 
 static int start_thread(thread_routine *routine, void *argument) {
@@ -88,11 +97,36 @@ static void wait_for_semaphore(sem_t *semaphore) {
     }
 }
 
+// Reports whether main has called pthread_exit, and the host's other threads have ended. The main
+// thread is then a zombie, without an executable. This opens no descriptor that the host may
+// expect.
+static bool has_host_ended(void) {
+    struct stat tasks; // The link count is 2 plus the number of threads.
+    return stat("/proc/self/task", &tasks) == 0 && (int)tasks.st_nlink - 2 == thread_count + 1 &&
+           readlink("/proc/self/exe", &(char){0}, 1) < 0 && errno == ENOENT;
+}
+
+static void *exit_process(void *argument) {
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    pthread_sigmask(SIG_SETMASK, &no_signals, NULL);
+    exit(0);
+}
+
+// POSIX makes the end of the last thread an exit(0), which the runtime's threads would prevent.
+// That call gets a thread of its own, because the exit handlers may need the starter.
 static void *run_starter(void *argument) {
-    while (true) {
-        wait_for_semaphore(&starter.requested);
-        starter.error = start_thread(run_thread, starter.argument);
-        sem_post(&starter.answered);
+    for (bool is_exiting = false;;) {
+        struct timespec deadline;
+        clock_gettime(CLOCK_MONOTONIC, &deadline);
+        deadline.tv_sec += HOST_CHECK_INTERVAL_SECONDS;
+        if (sem_clockwait(&starter.requested, CLOCK_MONOTONIC, &deadline) == 0) {
+            starter.error = start_thread(run_thread, starter.argument);
+            thread_count += starter.error == 0;
+            sem_post(&starter.answered);
+        } else if (!is_exiting && has_host_ended()) {
+            is_exiting = __real_pthread_create(&(pthread_t){0}, NULL, exit_process, NULL) == 0;
+        }
     }
     return NULL;
 }

@@ -8,9 +8,22 @@ import os
 import uuid
 
 from django.contrib.auth import get_user_model  # type: ignore
+from django.core.signals import request_started  # type: ignore
 from django.core.wsgi import get_wsgi_application  # type: ignore
+from django.db import DatabaseError, connections  # type: ignore
 from django.http import HttpRequest, HttpResponse  # type: ignore
 from django.urls import path  # type: ignore
+
+
+def close_failed_connections(**_: object) -> None:
+    """Django takes every SQLite connection for usable, also one whose database another process has taken over."""
+    for connection in connections.all():
+        if connection.connection is not None:
+            try:
+                with connection.cursor() as cursor:
+                    cursor.execute("PRAGMA picket_check_connection")
+            except DatabaseError:
+                connection.close()
 
 
 def count_users(request: HttpRequest) -> HttpResponse:
@@ -22,4 +35,5 @@ def count_users(request: HttpRequest) -> HttpResponse:
 
 os.environ.setdefault("DJANGO_SETTINGS_MODULE", "settings")
 application = get_wsgi_application()
+request_started.connect(close_failed_connections)
 urlpatterns = [path("users", count_users)]

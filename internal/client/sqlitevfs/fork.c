@@ -6,14 +6,14 @@
 #include "register.h"
 
 const char picket_fork_message[] =
-    "a connection does not survive fork: open a new one in the child, which needs memfd_create and "
-    "/proc, or else load libpicket after forking";
+    "a connection does not survive fork: open a new one in the child, which needs free file "
+    "descriptors, memfd_create and /proc, or else load libpicket after forking";
 
 picket_restart_routine *_Atomic picket_restart_runtime;
 
-// fork_count is the number of forks between the load and this process. The other two are its value
-// in the last process that has started a runtime, and in the last that has tried to.
-static unsigned fork_count, attempt_fork_count;
+// fork_count is the number of forks between the load and this process. The other is its value in
+// the last process that has started a runtime.
+static unsigned fork_count;
 static _Atomic unsigned runtime_fork_count;
 static pthread_mutex_t restart_mutex = PTHREAD_MUTEX_INITIALIZER;
 
@@ -50,8 +50,7 @@ picket_vfs *picket_get_current_vfs(picket_vfs *registered) {
         return registered;
     }
     pthread_mutex_lock(&restart_mutex);
-    if (attempt_fork_count != fork_count && picket_restart_runtime != NULL) {
-        attempt_fork_count = fork_count;
+    if (picket_is_inherited(NULL) && picket_restart_runtime != NULL) {
         picket_request_queue *queue = picket_restart_runtime();
         if (queue != NULL) {
             picket_current_queue = queue;

@@ -36,6 +36,7 @@ type registry struct {
 	// one, so that the process does not compete with itself for a lease.
 	managersByPath        map[string]*volume.Manager
 	managersByFingerprint map[string]*volume.Manager
+	configs               map[*volume.Manager]*config.Client
 	databases             map[databaseKey]*Database
 
 	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
@@ -50,6 +51,7 @@ type registry struct {
 var processRegistry = registry{
 	managersByPath:        map[string]*volume.Manager{},
 	managersByFingerprint: map[string]*volume.Manager{},
+	configs:               map[*volume.Manager]*config.Client{},
 	databases:             map[databaseKey]*Database{},
 }
 
@@ -158,14 +160,25 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.refreshFingerprintsLocked()
 	manager := r.managersByFingerprint[fingerprint]
 	if manager == nil {
 		if manager, err = r.createManager(clientConfig); err != nil {
 			return nil, err
 		}
+		r.configs[manager] = clientConfig
 	}
 	r.managersByPath[configPath], r.managersByFingerprint[fingerprint] = manager, manager
 	return manager, nil
+}
+
+// refreshFingerprintsLocked follows renewals and revocations, which replace the credential files that a manager uses.
+func (r *registry) refreshFingerprintsLocked() {
+	for manager, clientConfig := range r.configs {
+		if fingerprint, err := clientConfig.LoadFingerprint(); err == nil && r.managersByFingerprint[fingerprint] == nil {
+			r.managersByFingerprint[fingerprint] = manager
+		}
+	}
 }
 
 func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {

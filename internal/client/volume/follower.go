@@ -7,10 +7,17 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-var errSnapshotDeleted = fmt.Errorf("%w: the snapshot has been deleted", quorum.ErrFailed)
+// readerHeapReserve covers the commits that a reader keeps outside the budget, and the garbage until the next collection.
+const readerHeapReserve = 96 << 20
+
+var (
+	errSnapshotDeleted = fmt.Errorf("%w: the snapshot has been deleted", quorum.ErrFailed)
+	errNoAddressSpace  = fmt.Errorf("less than %d MiB of address space is free for a reader: raise RLIMIT_AS (ulimit -v), or close read-only connections", readerHeapReserve>>20)
+)
 
 // readerSession is the session of a volume without a lease. Its writeSession is nil.
 type readerSession struct {
@@ -39,6 +46,9 @@ func (m *Manager) OpenReader(ctx context.Context, name string) (*Volume, error) 
 func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	if err := v.checkOpen(); err != nil {
 		return false, err
+	}
+	if !sysmemory.HasHeapSpace(readerHeapReserve) { // The runtime would abort the process.
+		return false, errNoAddressSpace
 	}
 	head, _ := v.state.getHead()
 	_, _, isSnapshot := placement.SplitSnapshotName(v.name)

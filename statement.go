@@ -1,0 +1,44 @@
+package picket
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+
+	"github.com/mattn/go-sqlite3"
+)
+
+// statement is a prepared statement that its connection closes at the latest. SQLite defers the close of a
+// connection with an open statement, and with it the release of the lease. database/sql leaves those of sql.Conn open.
+type statement struct {
+	*sqlite3.SQLiteStmt
+	connection *Conn
+}
+
+func (s *statement) Close() error {
+	s.connection.statements.Delete(s)
+	return s.SQLiteStmt.Close()
+}
+
+// Prepare implements driver.Conn.
+func (c *Conn) Prepare(query string) (driver.Stmt, error) {
+	return c.PrepareContext(context.Background(), query)
+}
+
+// PrepareContext implements driver.ConnPrepareContext.
+func (c *Conn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
+	prepared, err := c.SQLiteConn.PrepareContext(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c}
+	c.statements.Store(tracked, nil)
+	return tracked, nil
+}
+
+func (c *Conn) closeStatements() (err error) {
+	for tracked := range c.statements.Range {
+		err = errors.Join(err, tracked.(*statement).Close())
+	}
+	return err
+}

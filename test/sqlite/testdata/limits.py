@@ -1,0 +1,64 @@
+"""Scenarios for a host at the limits of its process. Usage: limits.py EXTENSION_PATH SCENARIO"""
+
+import contextlib
+import os
+import resource
+import sqlite3
+import sys
+
+EXTENSION_PATH, SCENARIO = sys.argv[1:]
+URI = f"file:{SCENARIO}?vfs=picket"
+
+
+def load_extension() -> sqlite3.Connection:
+    loader = sqlite3.connect(":memory:")
+    loader.enable_load_extension(True)
+    loader.load_extension(EXTENSION_PATH)
+    return loader
+
+
+def continue_in_child() -> None:
+    if os.fork() != 0:
+        sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+
+
+def open_after_descriptor_shortage() -> None:
+    load_extension()
+    continue_in_child()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    with contextlib.suppress(sqlite3.OperationalError):
+        sqlite3.connect(URI, uri=True)
+        raise AssertionError("the open succeeded without a free descriptor")
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    sqlite3.connect(URI, uri=True).close()
+
+
+def open_in_each_generation() -> None:
+    load_extension()
+    for _ in range(20):
+        continue_in_child()
+        sqlite3.connect(URI, uri=True).close()
+
+
+def open_readers_until_refused() -> None:
+    resource.setrlimit(resource.RLIMIT_AS, (2_000_000_000, 2_000_000_000))
+    loader = load_extension()
+    owner = sqlite3.connect(URI, uri=True, isolation_level=None)
+    owner.execute("CREATE TABLE item(value)")
+    readers = []
+    try:
+        for index in range(1000):
+            if index % 20 == 0:  # Each reader copies the commits above the checkpoint.
+                owner.executescript("DELETE FROM item;" + "INSERT INTO item VALUES (randomblob(400000));" * 3)
+            readers.append(sqlite3.connect(URI + "&mode=ro", uri=True))
+            assert readers[-1].execute("SELECT count(*) FROM item").fetchall() == [(3,)]
+    except sqlite3.OperationalError:
+        assert "RLIMIT_AS" in loader.execute("SELECT picket_last_error()").fetchone()[0]
+    assert len(readers) >= 10, len(readers)
+    for reader in readers[1:]:
+        reader.close()
+    assert readers[0].execute("SELECT count(*) FROM item").fetchall() == [(3,)]
+
+
+globals()[SCENARIO]()
