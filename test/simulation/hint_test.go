@@ -19,7 +19,7 @@ type batchKey struct {
 
 type batchCopies struct {
 	nodes map[string]bool
-	// requiredCount is 2 if the group had only three members, or if the batch is a fork, whose source no standby has.
+	// requiredCount is 2 if the group had only three members.
 	requiredCount int
 }
 
@@ -33,7 +33,7 @@ func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
 	}
 	group := o.cluster.monitors.getGroupAt(o.cluster.Layout.GetShardGroup(request.Name, request.Shard), request.Generation)
 	copies := o.batchCopies[key]
-	if copies.nodes[node] = true; len(group.Members) == placement.ReplicaCount || request.Part.Source.Name != "" {
+	if copies.nodes[node] = true; len(group.Members) == placement.ReplicaCount {
 		copies.requiredCount = placement.ReplicaCount - 1
 	}
 }

@@ -109,6 +109,32 @@ func TestRuleForkStartsFromPinnedVersion(t *testing.T) {
 	})
 }
 
+// A has the source's shards, but misses the forks, or only their last parts. B and C then lose their disks.
+func TestPromiseSnapshotSurvivesLossOfCurrentReplicas(t *testing.T) {
+	for name, firstPartIndex := range map[string]uint32{"first part": 0, "last part": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				reconnectA := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+					write, isWrite := message.Request.(*wire.WriteShard)
+					_, isTransfer := message.Request.(*wire.ReadChanges)
+					_, isHintRead := message.Request.(*wire.ReadHint)
+					if isTransfer || isHintRead || isWrite && message.Server == s.getMember('A').name && (write.Part.Index >= firstPartIndex || write.Part.IsLast) {
+						return simnet.Reset
+					}
+					return simnet.Deliver
+				})
+				snapshot := s.requireSnapshot("label")
+				s.restartOnDisk('B', nil)
+				s.restartOnDisk('C', nil)
+				reconnectA()
+				s.requireHealth()
+				s.startLimitedClient(memberLetters).requireDerivedContent([]*derived{snapshot})
+			})
+		})
+	}
+}
+
 func TestSnapshotWithTwoCopiesIsNotHealthy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()

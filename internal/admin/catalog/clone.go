@@ -11,8 +11,12 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxCloneAttemptCount bounds the attempts of a clone. One fails if replicas lose their pins, as in a restart.
-const maxCloneAttemptCount = 4
+const (
+	// maxCloneAttemptCount bounds the attempts of a clone. One fails if replicas lose their pins, as in a restart.
+	maxCloneAttemptCount = 6
+	// forkOnlyAttemptCount is the number of attempts that copy no shard. A replica also misses a fork if a checkpoint has overtaken its pin.
+	forkOnlyAttemptCount = 3
+)
 
 // ErrNameInUse reports that the destination of a clone, or the label of a new snapshot, exists.
 var ErrNameInUse = errors.New("already exists")
@@ -54,12 +58,12 @@ func (c *Catalog) createClone(ctx context.Context, source, destination Reference
 }
 
 func (c *Catalog) stageClone(ctx context.Context, source Reference, clone *volume.Volume) (load *volume.BulkLoad, err error) {
-	for range maxCloneAttemptCount {
+	for attemptIndex := range maxCloneAttemptCount {
 		err = c.runWithSource(ctx, source, func(content *volume.Volume) (err error) {
-			load, err = clone.StageClone(ctx, content)
+			load, err = clone.StageClone(ctx, content, attemptIndex >= forkOnlyAttemptCount)
 			return err
 		})
-		if !errors.Is(err, wire.StatusOutOfSequence) && !errors.Is(err, quorum.ErrPinLost) {
+		if !errors.Is(err, wire.StatusOutOfSequence) && !errors.Is(err, quorum.ErrPinLost) && !errors.Is(err, volume.ErrForkIncomplete) {
 			break
 		}
 	}

@@ -11,8 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/pumice-fleetworks/picket/internal/client/volume"
 )
 
 const (
@@ -94,8 +92,3 @@ func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expecte
 	}
 	return err
 }
-
-// uncachedVolume reads a database from the cluster.
-type uncachedVolume struct{ *volume.Volume }
-
-func (v uncachedVolume) ReadAt(p []byte, offset int64) (int, error) { return v.ReadUncached(p, offset) }

@@ -43,5 +43,5 @@ func compareContent(ctx context.Context, database *volume.Volume, snapshot *sqli
 	if err != nil {
 		return err
 	}
-	return verifyContent(ctx, uncachedVolume{database}, size, hash, progress)
+	return verifyContent(ctx, volume.UncachedReader{Volume: database}, size, hash, progress)
 }

@@ -38,7 +38,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path str
 	err = c.runWithSource(ctx, source, func(database *volume.Volume) (err error) {
 		transfer.Size = database.GetSize()
 		progress.totalCount.Add(exportPassCount * transfer.Size)
-		pass := copyPass{source: uncachedVolume{database}, size: transfer.Size, destination: streamed}
+		pass := copyPass{source: volume.UncachedReader{Volume: database}, size: transfer.Size, destination: streamed}
 		if hash, err = copyContent(ctx, pass, progress); err != nil {
 			return err
 		}

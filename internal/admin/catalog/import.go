@@ -122,7 +122,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err := staged.commit(); err != nil {
 		return err
 	}
-	if err := verifyContent(ctx, uncachedVolume{database}, transfer.Size, staged.hash, progress); err != nil {
+	if err := verifyContent(ctx, volume.UncachedReader{Volume: database}, transfer.Size, staged.hash, progress); err != nil {
 		return fmt.Errorf("the import is committed, but not verified: %w", err)
 	}
 	return nil

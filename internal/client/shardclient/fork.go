@@ -2,13 +2,20 @@ package shardclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
+
+// ErrForkIncomplete reports a fork that only two replicas have taken. A batch of whole blocks can replace it.
+var ErrForkIncomplete = errors.New("the fork lacks its third replica")
 
 // StartFork makes the replicas of an empty shard share the blocks at pin, whose version must be within the
 // bounds. The batch then needs the source's changes in (minVersion, maxVersion].
@@ -16,6 +23,18 @@ func (c *Client) StartFork(ctx context.Context, pin *Pin, minVersion, maxVersion
 	batch := c.StartBatch(pin.shard, 0, target)
 	batch.part.Source = wire.ForkSource{Name: pin.name, PinID: pin.id, MinVersion: minVersion, MaxVersion: maxVersion}
 	return batch, batch.WritePart(ctx, nil, false)
+}
+
+// awaitThirdFork is ensureThirdCopy for a fork. A hint would lack the blocks that the fork shares, so only replicas count.
+func (a *partAttempt) awaitThirdFork(ctx context.Context) error {
+	var timeout time.Duration
+	if !slices.ContainsFunc(a.group.ListShardHolders(), func(node placement.NodeID) bool { return !a.view.GetNode(node).IsUp }) {
+		timeout = timing.TransferResendTimeout
+	}
+	if a.awaitCopies(ctx, placement.ReplicaCount, timeout) {
+		return nil
+	}
+	return cluster.MarkPermanent(fmt.Errorf("%w: %w: %d replicas have it", cluster.ErrUnavailable, ErrForkIncomplete, a.countCopies()))
 }
 
 // MeasureSnapshots returns the bytes that only snapshots use in one replica of a shard of their database.

@@ -21,10 +21,12 @@ var ErrBatchInterrupted = errors.New("the batch has lost its third receiver")
 
 // ensureThirdCopy follows the acknowledgements of a majority, and returns nil once three nodes have the part.
 // A group of three has no other member to ask, and an empty database has nothing to lose.
-// A fork has as many copies as the shard whose files it shares, which a hint would lack.
 func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
-	if len(a.group.Members) == placement.ReplicaCount || a.part.BlockCount == 0 || a.part.Source.Name != "" {
+	if len(a.group.Members) == placement.ReplicaCount || a.part.BlockCount == 0 {
 		return nil
+	}
+	if a.part.Source.Name != "" {
+		return a.awaitThirdFork(ctx)
 	}
 	wasInterrupted := &a.client.wasInterrupted[a.shard]
 	if a.part.Index == 0 {

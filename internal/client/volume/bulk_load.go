@@ -45,7 +45,7 @@ func (v *Volume) StageBulkLoad(ctx context.Context, source io.ReaderAt, size int
 	load := &BulkLoad{committer: v.committer, target: wire.Position{Size: uint64(size)}}
 	err := load.appendIntent(ctx)
 	if err == nil {
-		err = load.writeShards(ctx, paddedReader{io.NewSectionReader(source, 0, size)})
+		err = load.writeShards(ctx, source)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("bulk load of database %q: %w", v.name, err)
@@ -78,25 +78,30 @@ func (l *BulkLoad) appendIntent(ctx context.Context) error {
 }
 
 func (l *BulkLoad) writeShards(ctx context.Context, source io.ReaderAt) error {
-	c := l.committer
-	chunksByShard := make([][]chunkReference, c.layout.CountShards(l.target.Size))
-	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = c.findTransfer(block).end {
-		shard := c.layout.GetShard(block)
-		chunksByShard[shard] = append(chunksByShard[shard], chunkReference{firstBlock: block, lastBlock: min(c.findTransfer(block).end, end) - 1})
-	}
 	writers, ctx := errgroup.WithContext(ctx)
-	for shard, chunks := range chunksByShard {
-		writers.Go(func() error {
-			for attemptCount := 1; ; attemptCount++ {
-				plan := &batchPlan{shard: placement.ShardIndex(shard), target: l.target, cursors: []cursor{{chunks: chunks, source: source}}}
-				err := c.checkpointer.batches.writeBatch(ctx, plan)
-				if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxBulkLoadAttemptCount {
-					return err
-				}
-			}
-		})
+	for shard := range placement.ShardIndex(l.committer.layout.CountShards(l.target.Size)) {
+		writers.Go(func() error { return l.writeShard(ctx, shard, source) })
 	}
 	return writers.Wait()
+}
+
+// writeShard sends every block of shard, whatever the replicas have.
+func (l *BulkLoad) writeShard(ctx context.Context, shard placement.ShardIndex, source io.ReaderAt) error {
+	c := l.committer
+	var chunks []chunkReference
+	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = c.findTransfer(block).end {
+		if c.layout.GetShard(block) == shard {
+			chunks = append(chunks, chunkReference{firstBlock: block, lastBlock: min(c.findTransfer(block).end, end) - 1})
+		}
+	}
+	source = paddedReader{io.NewSectionReader(source, 0, int64(l.target.Size))}
+	for attemptCount := 1; ; attemptCount++ {
+		plan := &batchPlan{shard: shard, target: l.target, cursors: []cursor{{chunks: chunks, source: source}}}
+		err := c.checkpointer.batches.writeBatch(ctx, plan)
+		if !errors.Is(err, quorum.ErrUnavailable) || !plan.hasProgressed || attemptCount == maxBulkLoadAttemptCount {
+			return err
+		}
+	}
 }
 
 // Commit makes the content visible, atomically. It fails if another record has followed the intent.

@@ -2,20 +2,27 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// ErrForkIncomplete reports a clone that would have only two copies.
+var ErrForkIncomplete = shardclient.ErrForkIncomplete
+
 // StageClone is StageBulkLoad for the content of source, a volume from OpenReader after its BeginRead. Each
 // replica forks its shard of source, and then gets a batch with the records above the checkpoint of source.
-func (v *Volume) StageClone(ctx context.Context, source *Volume) (*BulkLoad, error) {
+//
+// It wraps ErrForkIncomplete if a replica misses a fork. With allowsCopy it writes all blocks of that shard instead, for which a standby can store a hint.
+func (v *Volume) StageClone(ctx context.Context, source *Volume, allowsCopy bool) (*BulkLoad, error) {
 	destination, isOwned := v.session.(quorumSession)
 	if !isOwned || source.follower == nil || v.GetSize() > 0 {
 		return nil, fmt.Errorf("clone of %q into database %q of %d bytes, expected a reader and an empty, owned database", source.name, v.name, v.GetSize())
@@ -32,7 +39,7 @@ func (v *Volume) StageClone(ctx context.Context, source *Volume) (*BulkLoad, err
 		err = load.appendIntent(ctx)
 	}
 	if err == nil {
-		err = (&shardCloner{source: source, content: content, destination: destination, target: load.target}).forkShards(ctx)
+		err = (&shardCloner{source: source, content: content, destination: destination, load: load, allowsCopy: allowsCopy}).forkShards(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("clone %q into %q: %w", source.name, v.name, err)
@@ -83,7 +90,8 @@ type shardCloner struct {
 	source      *Volume
 	content     snapshot
 	destination quorumSession
-	target      wire.Position
+	load        *BulkLoad
+	allowsCopy  bool
 }
 
 func (c *shardCloner) forkShards(ctx context.Context) error {
@@ -92,15 +100,26 @@ func (c *shardCloner) forkShards(ctx context.Context) error {
 	copy(versions, c.content.checkpoint.ShardVersions)
 	plans := planBatches(layout, c.content.sealedLayers, versions, c.content.head)
 	writers, ctx := errgroup.WithContext(ctx)
-	for shard := range placement.ShardIndex(layout.CountShards(c.target.Size)) {
+	for shard := range placement.ShardIndex(layout.CountShards(c.load.target.Size)) {
 		plan := &batchPlan{shard: shard, base: versions[shard], target: c.content.head}
 		if index := slices.IndexFunc(plans, func(planned *batchPlan) bool { return planned.shard == shard }); index >= 0 {
 			plan = plans[index]
 		}
-		writers.Go(func() error { return c.forkShard(ctx, plan) })
+		writers.Go(func() error {
+			if err := c.forkShard(ctx, plan); !c.allowsCopy || !errors.Is(err, ErrForkIncomplete) {
+				return err
+			}
+			return c.load.writeShard(ctx, shard, UncachedReader{c.source})
+		})
 	}
 	return writers.Wait()
 }
+
+// UncachedReader is an io.ReaderAt that leaves the cache unchanged.
+type UncachedReader struct{ *Volume }
+
+// ReadAt is ReadUncached.
+func (r UncachedReader) ReadAt(p []byte, offset int64) (int, error) { return r.ReadUncached(p, offset) }
 
 func (c *shardCloner) forkShard(ctx context.Context, plan *batchPlan) (err error) {
 	if plan.started, err = c.startBatch(ctx, plan); err != nil {
@@ -112,12 +131,12 @@ func (c *shardCloner) forkShard(ctx context.Context, plan *batchPlan) (err error
 
 func (c *shardCloner) startBatch(ctx context.Context, plan *batchPlan) (batch, error) {
 	if plan.base == 0 {
-		return c.destination.StartBatch(plan.shard, 0, c.target), nil // The records have every block.
+		return c.destination.StartBatch(plan.shard, 0, c.load.target), nil // The records have every block.
 	}
 	pin, release, err := c.source.follower.BorrowPin(ctx, plan.shard)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return c.destination.StartFork(ctx, pin, plan.base, c.content.head.LSN, c.target)
+	return c.destination.StartFork(ctx, pin, plan.base, c.content.head.LSN, c.load.target)
 }
