@@ -66,7 +66,9 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() er
 	if err != nil && !hasLostCommits {
 		return err
 	}
-	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state) || hasLostCommits, DefersCreation: true, HasLostCommits: hasLostCommits}
+	options := quorum.OpenOptions{
+		Creates: state.Last.Exists || isIncomplete(state) || hasLostCommits, DefersCreation: true, AnnouncesDeletion: true, HasLostCommits: hasLostCommits,
+	}
 	isOpen := false
 	err = c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
 		isOpen = true

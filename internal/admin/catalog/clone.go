@@ -43,6 +43,11 @@ func (c *Catalog) createClone(ctx context.Context, source, destination Reference
 		if clone.Exists() {
 			return fmt.Errorf("%v %w", destination, ErrNameInUse)
 		}
+		if destination.Label != "" {
+			if err := c.excludeDeleter(ctx, destination.Name); err != nil {
+				return err
+			}
+		}
 		mayHoldSpace = true
 		load, err := c.stageClone(ctx, source, clone)
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -75,14 +76,14 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string, deletesSnapsh
 	// The lease comes first, so that a database with a live owner keeps its snapshots.
 	err := c.deleteName(ctx, name, func() error { return c.deleteSnapshots(ctx, name, deletesSnapshots) })
 	if errors.Is(err, quorum.ErrNotFound) && deletesSnapshots {
-		// A snapshot that was created during the delete has outlived it.
+		// Snapshots remain if the lock object is lost, or if release 0.2.0 has created one during the delete.
 		return cmp.Or(c.deleteSnapshots(ctx, name, true), err)
 	}
 	return err
 }
 
 func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bool) error {
-	states, err := c.client.ListSnapshotStates(ctx, name)
+	states, err := c.listSettledSnapshots(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -92,17 +93,50 @@ func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bo
 	var workers errgroup.Group
 	workers.SetLimit(snapshotDeleteConcurrency)
 	for _, state := range states {
-		workers.Go(func() (err error) {
-			if state.Last.Exists {
-				err = c.DeleteSnapshot(ctx, name, parseLockName(state.Name).Label)
-			} else if isInterrupted(state) {
-				err = c.discardUpload(ctx, state.Name)
+		if !state.Last.Exists {
+			continue
+		}
+		workers.Go(func() error {
+			if err := c.DeleteSnapshot(ctx, name, parseLockName(state.Name).Label); !errors.Is(err, quorum.ErrNotFound) {
+				return err
 			}
-			if errors.Is(err, quorum.ErrNotFound) {
-				return nil
-			}
-			return err
+			return nil
 		})
 	}
 	return workers.Wait()
+}
+
+// A snapshot must not outlive its database. The creator and the deleter each take their own lease,
+// and then look for the other's: in excludeDeleter and in listSettledSnapshots. At least one of them finds it.
+
+// excludeDeleter returns nil if no delete of name that has already listed the snapshots can still commit.
+func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
+	hasDeleter, err := c.client.HasDeleter(ctx, name)
+	if err != nil || !hasDeleter {
+		return err
+	}
+	// This open fences a dead deleter. It does not wait, because a live one may be waiting for the snapshot's lease.
+	return c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
+}
+
+// listSettledSnapshots first ends each unfinished creation or deletion of a snapshot. It wraps quorum.ErrLocked if one goes on.
+func (c *Catalog) listSettledSnapshots(ctx context.Context, name string) ([]wire.LockState, error) {
+	states, err := c.client.ListSnapshotStates(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	isFinished := func(state wire.LockState) bool {
+		return state.Last.Exists || state.Lock.IsReleased && !isIncomplete(state)
+	}
+	unfinished := slices.DeleteFunc(slices.Clone(states), isFinished)
+	if len(unfinished) == 0 {
+		return states, nil
+	}
+	for _, state := range unfinished {
+		err := c.runWithVolume(ctx, state.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(*volume.Volume) error { return nil })
+		if err != nil {
+			return nil, fmt.Errorf("%v is being created or deleted: %w", parseLockName(state.Name), err)
+		}
+	}
+	return c.client.ListSnapshotStates(ctx, name)
 }

@@ -22,6 +22,8 @@ type OpenOptions struct {
 	DefersCreation bool
 	// DeletesBrokenLog, with Creates, makes Open delete a database whose log has a gap, instead of failing.
 	DeletesBrokenLog bool
+	// AnnouncesDeletion makes Client.HasDeleter report the owner.
+	AnnouncesDeletion bool
 	// HasLostCommits makes Open treat the log as one with a gap; see Client.VerifyLogEnd.
 	HasLostCommits bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
@@ -89,6 +91,9 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		session := c.newSession(name, hasSeenCorruption)
 		if session.lease.Owner.Address = options.OwnerAddress; options.NotifyHandoverRequest != nil {
 			session.lease.NotifyHandoverRequest = options.NotifyHandoverRequest
+		}
+		if options.AnnouncesDeletion {
+			session.lease.Owner.Host += deleterHostSuffix
 		}
 		grant, err := session.lease.Acquire(ctx, options.Creates, watcher)
 		switch {

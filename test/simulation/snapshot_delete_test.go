@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
+)
+
+// startUntilRecord starts operation, and returns once it has sent a record for which isBlocked is true. finish delivers that, and returns the result.
+func (s *scenario) startUntilRecord(operation func() error, isBlocked func(*wire.GuardedRecord) bool) (finish func() error) {
+	var hasBlocked atomic.Bool
+	unblock := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if request, isAppend := message.Request.(*wire.Append); !isAppend || !isBlocked(&request.Records[0]) {
+			return simnet.Deliver
+		}
+		hasBlocked.Store(true)
+		return simnet.Reset
+	})
+	wait := startOperation(operation)
+	s.requireSuccess("wait for the record", s.waitUntil(func() error { return checkEqual(hasBlocked.Load(), true) }))
+	return func() error {
+		unblock()
+		return wait()
+	}
+}
+
+func runDeleteBesideSnapshot(t *testing.T, run func(s *scenario, creator, deleter operator)) {
+	runScenario(t, func(s *scenario) {
+		creator, deleter := s.startOperator(), s.startOperator()
+		defer creator.Close()
+		defer deleter.Close()
+		database := s.requireOpen(creator, "orders")
+		s.requireSuccess("commit", commitBlock(database, 'a'))
+		s.requireSuccess("close", database.Close(s.ctx))
+		run(s, creator, deleter)
+	})
+}
+
+func createSnapshot(s *scenario, creator operator) error {
+	_, err := creator.CreateSnapshot(s.ctx, "orders", "nightly")
+	return err
+}
+
+func isDeletion(record *wire.GuardedRecord) bool {
+	return record.Name == "orders" && !record.Record.Exists
+}
+
+func TestDeleteFailsBesideRunningSnapshot(t *testing.T) {
+	runDeleteBesideSnapshot(t, func(s *scenario, creator, deleter operator) {
+		finish := s.startUntilRecord(func() error { return createSnapshot(s, creator) }, func(record *wire.GuardedRecord) bool {
+			return wire.GetRecordKind(record.Record.Payload) == wire.RecordBulkLoadCommit
+		})
+		deleteErr := deleter.DeleteDatabase(s.ctx, "orders", true)
+		s.requireSuccess("create the snapshot", finish())
+		s.requireError("delete", deleteErr, quorum.ErrLocked)
+		s.requireError("second delete", deleter.DeleteDatabase(s.ctx, "orders", false), catalog.ErrHasSnapshots)
+	})
+}
+
+func TestSnapshotFailsBesideRunningDelete(t *testing.T) {
+	runDeleteBesideSnapshot(t, func(s *scenario, creator, deleter operator) {
+		finish := s.startUntilRecord(func() error { return deleter.DeleteDatabase(s.ctx, "orders", false) }, isDeletion)
+		createErr := createSnapshot(s, creator)
+		s.requireSuccess("delete", finish())
+		s.requireError("create the snapshot", createErr, quorum.ErrLocked)
+		_, err := creator.ListSnapshots(s.ctx, "orders")
+		s.requireError("list the snapshots", err, quorum.ErrNotFound)
+	})
+}
+
+// The deletion has reached no member, and the deleter's lease has ended without a release.
+func TestSnapshotSucceedsAfterFailedDelete(t *testing.T) {
+	runDeleteBesideSnapshot(t, func(s *scenario, creator, deleter operator) {
+		unblockReleases := s.blockMessages(selectTypes("", &wire.Release{}))
+		finish := s.startUntilRecord(func() error { return deleter.DeleteDatabase(s.ctx, "orders", false) }, isDeletion)
+		time.Sleep(time.Minute)
+		s.requireError("delete", finish(), quorum.ErrUnknownOutcome)
+		unblockReleases()
+		s.requireSuccess("create the snapshot", createSnapshot(s, creator))
+	})
+}
