@@ -84,7 +84,7 @@ func TestReadOnlyCertificate(t *testing.T) {
 			}
 		}
 		// Revocations has only what the authority has signed.
-		require.ElementsMatch(t, strings.Fields(`GetMap GetNodeReport Revocations ListLocks MeasureSnapshots Probe ProbeLog ReadLog
+		require.ElementsMatch(t, strings.Fields(`GetMap GetNodeReport Revocations ListLocks ListVersions MeasureSnapshots Probe ProbeLog ReadLog
 			ConfirmRecord FinishTakeover PinChunks ReadChunk PinShard ReadPinnedBlocks`), allowedTypes)
 	})
 
