@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -76,23 +74,6 @@ func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, 
 	}
 }
 
-// checkPendingOpen keeps an open with lock_timeout=0 from waiting for another connection's, if that waits for another process.
-func (d *Database) checkPendingOpen(ctx context.Context, lockTimeout *time.Duration) error {
-	if lockTimeout == nil || *lockTimeout > 0 {
-		return nil
-	}
-	select {
-	case <-d.opened:
-		return nil
-	default:
-	}
-	locked, err := d.key.manager.FindOwner(ctx, d.key.name)
-	if host, _ := os.Hostname(); locked != nil && (locked.Owner.ProcessID != os.Getpid() || locked.Owner.Host != host) {
-		return locked
-	}
-	return err
-}
-
 // waitForOpen waits for another connection's open. If d is unusable and the error is
 // nil, d has left the registry and the caller may open the database itself.
 func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
@@ -108,7 +89,7 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 		return false, nil
 	}
 	if err = d.SettleCommit(ctx); err == nil {
-		err = d.CheckLease()
+		err = d.checkLeaseWithContext(ctx)
 	}
 	if d.GetFailure() != nil {
 		_ = d.closeVolume() // The next open waits for a lease that was not released.

@@ -122,7 +122,7 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			}
 			return database, nil
 		}
-		if err := database.checkPendingOpen(ctx, lockTimeout); err != nil {
+		if err := database.awaitPendingOpen(ctx, lockTimeout, startTime); err != nil {
 			return nil, errors.Join(err, database.Release())
 		}
 		isUsable, err := database.waitForOpen(ctx)
