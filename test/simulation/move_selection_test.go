@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -50,7 +51,12 @@ func (s *scenario) fillCommitLogs(hosts []*nodeHost) {
 		host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 1) })
 	}
 	for _, host := range hosts {
-		s.requireSuccess("fill "+host.name, s.waitUntil(func() error { return checkEqual(errors.Is(s.commitUntilError(host), wire.StatusDiskFull), true) }))
+		s.requireSuccess("fill "+host.name, s.waitUntil(func() error {
+			shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](s.commitUntilError(host))
+			return checkEqual(isShortfall && slices.ContainsFunc(shortfall.Failures, func(failure fanout.Response) bool {
+				return failure.Node == host.id && errors.Is(failure.Err, wire.StatusDiskFull)
+			}), true)
+		}))
 	}
 }
 
