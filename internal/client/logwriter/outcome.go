@@ -77,6 +77,9 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	}
 	for index := range r.copies {
 		c := &r.copies[index]
+		if r.holders != nil && c.state == copyAcknowledged {
+			*r.holders = append(*r.holders, c.member.Node)
+		}
 		if isTwoCopy && c.state != copyAcknowledged {
 			cluster.SetFlag(&c.peer.MissesAppends, true)
 		}

@@ -20,6 +20,8 @@ type write struct {
 	deadline time.Time
 	// inFlightCount is the share of stream.inFlightCount that the write releases after its first wait.
 	inFlightCount int
+	// holders, if not nil, receives the members of the quorum.
+	holders *[]placement.NodeID
 }
 
 // writePart is one database's record or chunk in a write.

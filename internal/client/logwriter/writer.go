@@ -33,6 +33,7 @@ type Writer struct {
 	streams *Streams
 	lease   *lease.Lease
 	positions
+	chunks                         chunkTable
 	hedgeCount, twoCopyCommitCount atomic.Uint64
 
 	// checkpointLSN is that of the latest checkpoint that the writer has sent.
@@ -158,31 +159,6 @@ func (w *Writer) selectStream() *stream {
 		w.group, w.stream = group, w.streams.getStream(w.lease.Layout.ResolveLogGroup(w.lease.Name, group))
 	}
 	return w.stream
-}
-
-// WriteChunk stores payload on three members for the next Append to index.
-// Concurrent calls are pipelined. A failure commits nothing.
-func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
-	if err := w.lease.CheckLease(); err != nil {
-		return wire.ChunkID{}, err
-	}
-	request := &wire.WriteChunk{Payload: payload}
-	deadline := time.Now().Add(timing.OperationTimeout)
-	w.lock <- struct{}{}
-	err := w.finishOwnRecord(time.Until(deadline))
-	w.chunkLSN = w.getCommitted().LSN + 1
-	request.ID.LSN = w.chunkLSN
-	stream := w.selectStream()
-	part := writePart{writer: w, group: w.group, guard: &request.Guard}
-	if w.releaseLock(); err != nil {
-		return wire.ChunkID{}, err
-	}
-	request.ID.Checksum = wire.ComputeChunkChecksum(payload)
-	large := write{request: request, parts: []writePart{part}, signal: transport.NewSignal(w.client.Network)}
-	if err := stream.replicateLargeWrite(large, len(payload)); err != nil {
-		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", cluster.ErrUnavailable, request.ID.LSN, err)
-	}
-	return request.ID, nil
 }
 
 // getLogAddress returns the address of the next record.

@@ -88,6 +88,11 @@ func (s *Session) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	return s.writer.WriteChunk(payload)
 }
 
+// ConfirmChunks reports whether each chunk for the next Append still has its copies. If not, the caller repeats every WriteChunk.
+func (s *Session) ConfirmChunks(ctx context.Context) (isComplete bool, err error) {
+	return s.writer.ConfirmChunks(ctx)
+}
+
 // ReadChunk returns the verified content of a chunk.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
 	return logreader.ReadChunk(ctx, s.lease, s.writer, id)

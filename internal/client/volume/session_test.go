@@ -191,6 +191,8 @@ func (s *modelSession) SettleCommit(context.Context, func(wire.Record) error) er
 
 var errCommittedWithoutReply = fmt.Errorf("%w: the record is stored, but the reply is lost", quorum.ErrFailed)
 
+func (*modelSession) ConfirmChunks(context.Context) (bool, error) { return true, nil }
+
 func (s *modelSession) WriteChunk(payload []byte) (id wire.ChunkID, err error) {
 	err = s.call("WriteChunk", func() error {
 		id = wire.ChunkID{LSN: s.head.LSN + 1, Checksum: wire.ComputeChunkChecksum(payload)}

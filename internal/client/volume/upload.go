@@ -1,18 +1,39 @@
 package volume
 
 import (
+	"fmt"
+
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// maxUploadPassCount bounds a commit during which one member after another stops.
+const maxUploadPassCount = 5
+
 // uploadChunks stores the dirty blocks in chunks, and returns the payload that indexes them.
+func (c *committer) uploadChunks() ([]byte, error) {
+	for range maxUploadPassCount {
+		payload, err := c.runUploadPass()
+		if err != nil {
+			return nil, err
+		}
+		if isComplete, err := c.session.ConfirmChunks(c.ctx); err != nil || isComplete {
+			return payload, err
+		}
+		c.dirtyBlocks.preuploader.reset()
+	}
+	return nil, fmt.Errorf("%w: holders of the transaction's chunks have stopped during each of %d uploads", quorum.ErrUnavailable, maxUploadPassCount)
+}
+
+// runUploadPass uploads the blocks that no early chunk holds.
 //
 // A chunk holds blocks of one shard, so that a checkpoint reads it once. Where
 // possible it ends at a multiple of transferBlockCount, as read-ahead requests do.
-func (c *committer) uploadChunks() ([]byte, error) {
+func (c *committer) runUploadPass() ([]byte, error) {
 	transferBlockCount := uint64(c.manager.limits.TransferBlockCount)
 	if err := c.dirtyBlocks.preuploader.stopUploads(); err != nil {
 		return nil, err
