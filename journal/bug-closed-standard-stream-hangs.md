@@ -9,7 +9,7 @@ registration failed. `ServeHandoffs` discarded that error and returned, and the 
 
 ## Fix
 
-Before the runtime starts, also in a forked child, and before each open, `descriptors.c` puts a read-only `/dev/null` on each closed standard descriptor, as SQLite's own VFS does.
+At the load, before the runtime starts, also in a forked child, and before each open, `descriptors.c` puts a read-only `/dev/null` on each closed standard descriptor, as SQLite's own VFS does.
 Moving only the eventfd would have left the same descriptors to the poller, sockets and spill files, and the log would have been written into one of them.
 If the poller refuses the eventfd for another reason, `ServeHandoffs` logs that and polls the queue every millisecond. No test reaches that path.
 

@@ -20,11 +20,12 @@ int sqlite3_picket_init(sqlite3 *connection, char **message, const abi_function 
     abi_routines routines = {ABI_ROUTINES(LOAD_FIELD)};
     routines.serialize = slots[SLOT_serialize];
     routines.find_caller = picket_find_caller;
-    const char *failure = picket_add_copy(slots) ? picket_start_runtime() : "out of memory";
+    const char *failure = picket_add_copy(slots) ? picket_check_address_space() : "out of memory";
     if (failure != NULL) {
         *message = routines.mprintf("picket: %s", failure);
         return ABI_ERROR;
     }
+    picket_reserve_standard_descriptors();
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, picket_prepare_for_fork);
     int code = picket_register_vfs(&routines);

@@ -32,6 +32,7 @@ typedef struct {
 
 __thread bool picket_is_runtime_thread;
 
+static _Atomic bool is_started;
 static thread_routine *initialize_runtime; // Of the runtime's first thread.
 static thread_routine *enter_runtime;      // Of all others.
 static start_record start_records[START_RECORD_COUNT];
@@ -164,13 +165,24 @@ int __wrap_pthread_create(pthread_t *thread, const pthread_attr_t *attributes,
     return request_thread(argument);
 }
 
-static const char *start_first_thread(void) {
+const char *picket_check_address_space(void) {
+    if (is_started) {
+        return NULL;
+    }
     size_t size = (size_t)REQUIRED_ADDRESS_SPACE_MIB << 20;
     void *probe = mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (probe == MAP_FAILED) {
         return "less than 1500 MiB of address space is free: raise RLIMIT_AS (ulimit -v)";
     }
     munmap(probe, size);
+    return NULL;
+}
+
+static const char *start_first_thread(void) {
+    const char *failure = picket_check_address_space();
+    if (failure != NULL) {
+        return failure;
+    }
     if (!picket_enable_handoff()) {
         return "cannot create an eventfd: raise RLIMIT_NOFILE (ulimit -n)";
     }
@@ -185,12 +197,19 @@ static const char *start_first_thread(void) {
 
 const char *picket_start_runtime(void) {
     static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-    static bool is_started;
+    if (is_started) {
+        return NULL;
+    }
     pthread_mutex_lock(&mutex);
     const char *failure = is_started ? NULL : start_first_thread();
     is_started = failure == NULL;
     pthread_mutex_unlock(&mutex);
     return failure;
+}
+
+// The runtime starts at its first call, because a daemon may close all descriptors after the load.
+__attribute__((constructor)) static void defer_start(void) {
+    picket_ensure_runtime = picket_start_runtime;
 }
 
 // A destructor runs after the host's atexit handlers, which may still use a database.

@@ -14,6 +14,8 @@
 extern __thread bool picket_is_runtime_thread __attribute__((tls_model("initial-exec")));
 // Starts the Go runtime unless it has started. Returns NULL, or the reason for a failure.
 const char *picket_start_runtime(void);
+// Returns NULL, or the reason why picket_start_runtime would find too little address space.
+const char *picket_check_address_space(void);
 
 // fork.c
 void picket_prepare_for_fork(void);

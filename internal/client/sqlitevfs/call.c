@@ -25,6 +25,8 @@ static __thread struct {
 picket_request_queue picket_requests = {.descriptor = -1};
 picket_request_queue *picket_current_queue = &picket_requests;
 
+const char *(*picket_ensure_runtime)(void);
+
 bool picket_enable_handoff(void) {
     if (picket_requests.descriptor < 0) {
         picket_reserve_standard_descriptors();
@@ -39,7 +41,7 @@ static int64_t read_boot_time(void) {
     return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
 }
 
-bool picket_are_calls_direct(void) { return picket_requests.descriptor < 0; }
+bool picket_are_calls_direct(void) { return picket_ensure_runtime == NULL; }
 
 static void submit_request(picket_request *request) {
     picket_request_queue *queue = picket_current_queue;
@@ -78,8 +80,23 @@ static void hand_off_request(picket_request *request) {
     *was_slow = history.completion_time - start_time > MAX_SPIN_NANOSECONDS;
 }
 
+// A forked child uses the runtime of a copy, which fork.c has started.
+static bool ensure_runtime(picket_vfs *vfs) {
+    if (picket_are_calls_direct() || picket_current_queue != &picket_requests) {
+        return true;
+    }
+    const char *failure = picket_ensure_runtime();
+    if (failure != NULL) {
+        picket_set_thread_error(failure, strlen(failure) + 1);
+        if (vfs != NULL) {
+            picket_log(vfs, ABI_IOERR, failure);
+        }
+    }
+    return failure == NULL;
+}
+
 int picket_call_go(picket_vfs *vfs, const picket_call *call) {
-    if (picket_is_forked(vfs)) {
+    if (picket_is_forked(vfs) || !ensure_runtime(vfs)) {
         return ABI_IOERR;
     }
     picket_request request; // An initializer would clear the log.

@@ -35,5 +35,9 @@ char *picket_copy_last_error(void) {
     }
     char text[TEXT_CAPACITY];
     int code = CALL_GO(NULL, OP_COPY_LAST_ERROR, .output = text, .size = sizeof text);
+    if (code != ABI_OK && !picket_is_inherited(NULL)) { // The runtime has failed to start.
+        own = has_error_key ? pthread_getspecific(error_key) : NULL;
+        return strdup(own != NULL ? own : "");
+    }
     return strdup(code == ABI_OK ? text : picket_fork_message);
 }

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import signal
 import sqlite3
 import sys
 
@@ -30,6 +31,26 @@ def open_after_descriptor_shortage() -> None:
     with contextlib.suppress(sqlite3.OperationalError):
         sqlite3.connect(URI, uri=True)
         raise AssertionError("the open succeeded without a free descriptor")
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    sqlite3.connect(URI, uri=True).close()
+
+
+def close_descriptors_after_load() -> None:
+    signal.alarm(60)  # The default action ends a process that hangs.
+    load_extension()
+    os.closerange(3, 1024)
+    descriptors = [os.open(f"{index}.txt", os.O_WRONLY | os.O_CREAT) for index in range(8)]
+    sqlite3.connect(URI, uri=True).execute("CREATE TABLE item(value)")
+    assert all(os.fstat(descriptor).st_size == 0 for descriptor in descriptors)
+
+
+def start_after_descriptor_shortage() -> None:
+    loader = load_extension()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    with contextlib.suppress(sqlite3.OperationalError):
+        sqlite3.connect(URI, uri=True)
+    assert "RLIMIT_NOFILE" in loader.execute("SELECT picket_last_error()").fetchone()[0]
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     sqlite3.connect(URI, uri=True).close()
 
