@@ -182,14 +182,11 @@ func TestTwoDatabasesWithSuperJournal(t *testing.T) {
 		for _, schema := range []string{"third", "fourth"} {
 			c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), schema), schema), "PRAGMA "+schema+".user_version=1")
 		}
+		previousLSN := c.getLSN()
 		c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 1, 1), insertItems("entry", 1, 1))
 		c.expectError("COMMIT", sqlite3.ErrIoErr)
-		c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 2, 1))
-		if journalMode == "wal" {
-			c.expectError("COMMIT", sqlite3.ErrIoErr)
-			c.executeStatements("BEGIN", insertItems("item", 2, 1))
-		}
-		c.executeStatements("COMMIT")
+		require.Equal(t, previousLSN, c.getLSN(), "a reader or a crash must not find one half stored")
+		c.executeStatements("BEGIN IMMEDIATE", insertItems("item", 2, 1), "COMMIT")
 		c.close()
 		expectStored(cluster, journalMode, countItems, "3")
 	})

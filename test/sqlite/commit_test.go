@@ -55,7 +55,7 @@ func TestCommitCalls(t *testing.T) {
 		}
 		runScenario(lockingMode, settings+"memory", "no-sync-control", failed, "0")
 		// The commit has more frames than one region of the WAL index, so SQLite allocates after it.
-		runScenario(lockingMode, "PRAGMA cache_size=10000;"+insertItems("item", 5000, 400)+";"+settings+"wal", "out-of-memory", "7 10", "5000")
+		runScenario(lockingMode, "PRAGMA cache_size=10000;"+insertItems("item", 5000, 400)+";"+settings+"wal", "out-of-memory", "7 0", "0")
 	}
 	runScenario("normal", "PRAGMA journal_mode=wal", "no-frames", failed, "0")
 	runScenario("exclusive-memory", "PRAGMA locking_mode=exclusive; PRAGMA journal_mode=memory", "no-commit-controls", failed, "0")

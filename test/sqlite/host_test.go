@@ -66,11 +66,11 @@ func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
 	cluster := startCluster(t)
 	// SQLite 3.40 keeps the journal open at a change to journal_mode=MEMORY, so this links the driver's.
 	programPath := compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/failure.c"))
-	// A transaction whose journal fails is absent. One that runs out of memory after its commit frame is present.
+	// A transaction is absent if its journal fails, or if it runs out of memory after its commit frame.
 	for scenario, expected := range map[string]string{
 		"journal-write": "100|1", "journal-write-and-read": "100|1",
-		"private-index-read": "5100|0", "private-index-write": "5100|0",
-		"shared-index-read": "5100|0", "shared-index-write": "5100|0",
+		"private-index-read": "100|0", "private-index-write": "100|1",
+		"shared-index-read": "100|0", "shared-index-write": "100|1",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), scenario))

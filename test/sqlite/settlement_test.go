@@ -23,9 +23,7 @@ func refuseRequests(proxies []*harness.MessageProxy, refusesRecords, refusesGran
 			switch request := message.(type) {
 			case *wire.Append:
 				for index := 0; refusesRecords && index < len(request.Records); index++ {
-					if record := &request.Records[index]; !strings.HasSuffix(record.Name, truncationName) || len(record.Record.Payload) == 0 {
-						record.Generation = 0
-					}
+					request.Records[index].Generation = 0
 				}
 			case *wire.Acquire, *wire.Seal:
 				if refusesGrants {
@@ -46,15 +44,11 @@ type failedTransaction struct {
 	query, absent, stored string
 }
 
-// truncationName names a transaction whose commit succeeds. The truncation that follows it in a rollback mode gets the unknown outcome.
-const truncationName = "truncation"
-
 var failedTransactions = []failedTransaction{
 	// In WAL mode this leaves page 1 unchanged, so its rollback succeeds and SQLite keeps its page cache.
 	{"update", []string{createItems, insertItems("item", 50, 500)}, []string{"UPDATE item SET value = 'changed' WHERE id = 7"}, describeItems, "50|0|1", "50|1|1"},
 	{"growth", []string{createItems, insertItems("item", 50, 500)}, []string{insertItems("item", 20, 500), "CREATE INDEX item_id ON item(id)"}, describeItems, "50|0|1", "70|0|2"},
 	{"shrink", []string{createItems, insertItems("item", 50, 500)}, []string{"DELETE FROM item WHERE id > 5"}, describeItems, "50|0|1", "5|0|1"},
-	{truncationName, []string{createItems, insertItems("item", 50, 500)}, []string{"DELETE FROM item WHERE id > 5"}, describeItems, "50|0|1", "5|0|1"},
 	// In a rollback mode the journal has no page, so the rollback writes nothing.
 	{"first", nil, []string{createItems}, "SELECT count(*) FROM sqlite_schema", "0", "1"},
 }
@@ -79,7 +73,7 @@ func listSettlementCases(prefix string) (cases []*settlementCase) {
 		setMode := "PRAGMA journal_mode=" + journalMode
 		for index, settings := range [][]string{{setMode}, {setMode}, {setExclusive, setMode}, {setMode, "PRAGMA schema_version", setExclusive}} {
 			for _, transaction := range failedTransactions {
-				if isWAL := journalMode == "wal"; isWAL && transaction.name != truncationName || !isWAL && index < 3 {
+				if journalMode == "wal" || index < 3 {
 					cases = append(cases, &settlementCase{
 						failedTransaction: transaction, database: fmt.Sprintf("%s-%s-%d-%s", prefix, journalMode, index, transaction.name),
 						journalMode: journalMode, isExclusive: index >= 2, settings: settings, startsWithWriter: index > 0,
@@ -93,7 +87,7 @@ func listSettlementCases(prefix string) (cases []*settlementCase) {
 
 func (c *settlementCase) prepareCommit(t *testing.T) {
 	var vacuumSettings []string
-	if c.name == "shrink" || c.name == truncationName {
+	if c.name == "shrink" {
 		vacuumSettings = []string{"PRAGMA auto_vacuum=FULL"}
 	}
 	c.writer.expectOutput(t, c.absent, slices.Concat(vacuumSettings, c.settings, c.setup, []string{c.query})...)
@@ -108,7 +102,7 @@ func (c *settlementCase) prepareCommit(t *testing.T) {
 
 func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
 	expected, connections := c.absent, []executor{c.idle, c.writer}
-	if isStored || c.name == truncationName {
+	if isStored {
 		expected = c.stored
 	}
 	if c.startsWithWriter {
@@ -180,11 +174,7 @@ func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.Messa
 	refuseRequests(proxies[:2], !isStored, false)
 	refuseRequests(proxies[2:], true, false)
 	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) {
-		if c.name == truncationName {
-			c.writer.expectOutput(t, "", "COMMIT")
-		} else {
-			c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT")
-		}
+		c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT")
 		cause, _ := c.writer("PRAGMA picket_last_error")
 		assert.Contains(t, cause, "is unknown")
 	})

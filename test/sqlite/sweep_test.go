@@ -44,7 +44,7 @@ func buildFailingExtension(t *testing.T) string {
 	)
 }
 
-// SQLite's error paths must leave exactly the committed transactions, in its cache and in the volume.
+// SQLite's error paths must leave exactly the commits that it has reported, in its cache and in the volume.
 func TestFailureAtEveryCall(t *testing.T) {
 	t.Parallel()
 	cluster, extensionPath, sourcePath := startCluster(t), buildFailingExtension(t), getSourcePath("test/sqlite/testdata/sweep.c")
@@ -55,11 +55,13 @@ func TestFailureAtEveryCall(t *testing.T) {
 			"PRAGMA journal_mode=MEMORY",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA auto_vacuum=FULL",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=MEMORY",
+			"PRAGMA auto_vacuum=FULL -- with attachments",
+			"PRAGMA journal_mode=WAL -- with attachments",
 			"PRAGMA auto_vacuum=FULL; PRAGMA journal_mode=WAL; PRAGMA cache_size=25",
 			"PRAGMA auto_vacuum=FULL; PRAGMA journal_mode=WAL -- with a reader",
 			"PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL",
 		} {
-			for _, kind := range []string{"full", "io", "memory"} {
+			for _, kind := range []string{"full", "io", "file", "memory"} {
 				name := fmt.Sprintf("%s-%d-%s", version, index, kind)
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

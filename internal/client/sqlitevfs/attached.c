@@ -6,8 +6,10 @@
 enum {
     // https://www.sqlite.org/fileformat2.html#the_rollback_journal
     JOURNAL_PAGE_SIZE_OFFSET = 24,
-    JOURNAL_HEADER_SIZE = 28,
     FIRST_WAL_BYTE = 0x37,
+    // https://www.sqlite.org/fileformat2.html#the_database_header
+    WRITE_VERSION_OFFSET = 18,
+    WAL_WRITE_VERSION = 2,
 };
 
 const char *picket_get_schema(picket_file *file, int index) {
@@ -58,26 +60,50 @@ static bool has_rollback_header(abi_file *journal) {
     return header[0] != FIRST_WAL_BYTE && picket_is_nonzero(header + JOURNAL_PAGE_SIZE_OFFSET);
 }
 
-// Advances writer, initially zero, to the next persistent database on which file's connection has
-// a write transaction. It finds none on a connection without attached databases.
-bool picket_find_next_writer(picket_file *file, picket_writer *writer) {
-    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+// Advances schema, initially zero, to the next database of file's connection.
+bool picket_find_next_schema(picket_file *file, picket_schema *schema) {
+    const char *name = picket_get_schema(file, schema->next_index++);
+    if (name == NULL) {
         return false;
     }
-    const char *schema;
-    while ((schema = picket_get_schema(file, writer->next_index++)) != NULL) {
-        if (file->vfs->sqlite.txn_state(*file->connection, schema) == ABI_TXN_WRITE &&
-            is_persistent(file, schema)) {
-            writer->file = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
-            writer->journal = get_schema_pointer(file, schema, ABI_FCNTL_JOURNAL_POINTER);
-            return true;
-        }
+    schema->file = get_schema_pointer(file, name, PICKET_FCNTL_FILE);
+    schema->database = get_schema_pointer(file, name, ABI_FCNTL_FILE_POINTER);
+    schema->journal = get_schema_pointer(file, name, ABI_FCNTL_JOURNAL_POINTER);
+    schema->is_persistent = schema->file != NULL || is_persistent(file, name);
+    return true;
+}
+
+// Is picket_find_next_schema for the databases with a write transaction.
+bool picket_find_next_writer(picket_file *file, picket_schema *writer) {
+    const char *name;
+    while ((name = picket_get_schema(file, writer->next_index)) != NULL &&
+           file->vfs->sqlite.txn_state(*file->connection, name) != ABI_TXN_WRITE) {
+        writer->next_index++;
     }
-    return false;
+    return picket_find_next_schema(file, writer);
+}
+
+// writer is persistent.
+bool picket_is_in_wal_mode(const picket_schema *writer) {
+    if (writer->file != NULL) {
+        return writer->file->wal != NULL;
+    }
+    unsigned char version = 0;
+    writer->database->pMethods->xRead(writer->database, &version, 1, WRITE_VERSION_OFFSET);
+    return version == WAL_WRITE_VERSION;
+}
+
+unsigned picket_get_data_version(picket_file *file) {
+    const char *schema = picket_find_schema(file);
+    unsigned version = 0;
+    if (schema != NULL) {
+        file->vfs->sqlite.file_control(*file->connection, schema, ABI_FCNTL_DATA_VERSION, &version);
+    }
+    return version;
 }
 
 // Nothing reveals a change in WAL mode before the commit frame, or any with journal_mode=OFF.
-bool picket_has_known_changes(const picket_writer *writer) {
+bool picket_has_known_changes(const picket_schema *writer) {
     return writer->file != NULL && writer->file->wal != NULL ? writer->file->is_deferred
                                                              : has_rollback_header(writer->journal);
 }
@@ -85,50 +111,15 @@ bool picket_has_known_changes(const picket_writer *writer) {
 // An unqualified PRAGMA journal_mode=OFF reaches only the main database's VFS but applies to
 // attached databases too.
 bool picket_is_unjournaled(picket_file *file) {
-    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
+    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        return false;
+    }
+    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
         if (writer.file == file) {
             return writer.journal->pMethods == NULL;
         }
     }
     return false;
-}
-
-// SQLite runs the first phase of a commit on each database in turn, so a later one in WAL mode has
-// yet to show whether it has changes.
-picket_commit_mode picket_choose_commit_mode(picket_file *file) {
-    picket_commit_mode mode = COMMIT_NOW;
-    bool is_later = false;
-    int journal_count = 0; // Of the other databases that may be in a rollback mode.
-    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
-        if (writer.file == file) {
-            is_later = true;
-        } else if (picket_has_known_changes(&writer)) {
-            return COMMIT_REFUSED;
-        } else if (writer.file == NULL || writer.file->wal == NULL) {
-            journal_count++;
-        } else if (is_later) {
-            mode = COMMIT_DEFERRED;
-        }
-    }
-    // With a super-journal, SQLite would ignore the failure of a deferred commit. A WAL is not told
-    // whether there is one, and SQLite cannot undo its commit.
-    bool is_unsafe = mode == COMMIT_DEFERRED && file->wal != NULL && journal_count > 1;
-    return is_unsafe ? COMMIT_REFUSED : mode;
-}
-
-// Follows an error that makes SQLite roll back.
-void picket_revoke_deferred_commits(picket_file *file) {
-    for (picket_writer writer = {0}; picket_find_next_writer(file, &writer);) {
-        if (writer.file == NULL || !writer.file->is_deferred) {
-            continue;
-        }
-        writer.file->is_deferred = false;
-        if (writer.file->wal == NULL) {
-            (void)CALL_FILE(writer.file, OP_DISCARD_WRITES);
-            continue;
-        }
-        (void)CALL_FILE(writer.file, OP_REVOKE_COMMIT);
-    }
 }
 
 // Returns an error if a Picket database of file's connection has failed.

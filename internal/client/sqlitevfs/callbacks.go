@@ -126,15 +126,16 @@ var handlers = [C.OPERATION_COUNT]handler{
 		}
 		return f.continueTransaction()
 	}),
-	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.commit(commitMode(r.call.argument)) }),
+	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.syncTransaction(commitMode(r.call.argument)) }),
 	C.OP_CONFIRM_COMMIT:     handleFile(C.ABI_IOERR_FSYNC, confirmRollbackCommit),
 	C.OP_CONFIRM_WAL_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.wal.confirmCommit(r.getFlag()) }),
 	C.OP_CHECK_SYNCED:       handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error { return f.checkSynced() }),
 	C.OP_REVOKE_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error {
-		f.wal.endDeferredCommit(errTwoDatabases)
-		return errTwoDatabases
+		f.wal.revokeCommit()
+		return nil
 	}),
-	C.OP_REFUSE_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(*file, *request) error { return errTwoDatabases }),
+	C.OP_REFUSE_COMMIT:   handleFile(C.ABI_IOERR_FSYNC, func(*file, *request) error { return errTwoDatabases }),
+	C.OP_REFUSE_ROLLBACK: handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error { return f.discardOnError(errStoredCommit) }),
 	C.OP_DISCARD_WRITES: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.discardTransaction()
 		return nil
@@ -237,19 +238,11 @@ func openFile(r *request) error {
 	return nil
 }
 
-// confirmRollbackCommit stores a deferred commit, or else the truncation that follows
-// a shrinking commit. That commit is durable already, so a failure is only reported.
-func confirmRollbackCommit(f *file, r *request) error {
+func confirmRollbackCommit(f *file, _ *request) error {
 	if err := f.checkSynced(); err != nil {
 		return err
 	}
-	if isDeferred := r.getFlag(); isDeferred {
-		return f.commit(commitNow)
-	}
-	if err := f.commit(commitTruncation); err != nil {
-		r.reportError(f, C.ABI_IOERR_TRUNCATE, err)
-	}
-	return nil
+	return f.commit()
 }
 
 func writeWAL(f *file, r *request) error {

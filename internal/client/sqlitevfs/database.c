@@ -18,11 +18,13 @@ void picket_forget_open_files(void) {
     pthread_mutex_init(&open_files_mutex, NULL);
 }
 
-// Compares addresses, which tell the connections to one database apart. The result may be NULL.
+// Takes the name of a journal or a super-journal, and compares addresses, which tell the
+// connections to one database apart. The result may be NULL.
 picket_file *picket_find_database(const char *journal_name) {
     pthread_mutex_lock(&open_files_mutex);
     picket_file *file = LIST_FIRST(&open_files);
-    while (file != NULL && file->journal_name != journal_name) {
+    while (file != NULL && file->journal_name != journal_name &&
+           LOAD(file->super_journal_name) != journal_name) {
         file = LIST_NEXT(file, link);
     }
     pthread_mutex_unlock(&open_files_mutex);
@@ -101,7 +103,7 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
     }
     // SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
     bool is_unjournaled = offset > 0 && picket_is_unjournaled(file);
-    file->has_writes = true;
+    file->has_writes = file->state->has_unsynced_pages = true;
     picket_mark_written(file, offset, offset + size);
     bool is_queued = !is_unjournaled && file->state->level == ABI_LOCK_EXCLUSIVE &&
                      picket_try_queue_write(file, NULL, data, size, offset);
@@ -114,17 +116,23 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
+    if (file->is_stored) {
+        return ABI_OK; // The commit has included it.
+    }
     file->has_writes = file->wal == NULL;
     picket_mark_written(file, size, INT64_MAX);
-    return CALL_FILE(file, OP_TRUNCATE, .offset = size);
+    int code = CALL_FILE(file, OP_TRUNCATE, .offset = size);
+    file->is_deferred &= code == ABI_OK;
+    return code;
 }
 
 static int sync_database(abi_file *base, int flags) { return picket_check_synced(base); }
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
-    if (file->state->has_transaction || !picket_may_bypass_go(file) ||
-        (file->state->is_reader && !picket_has_lease(file))) {
+    // The size after a stored commit must not fail.
+    if (!file->is_stored && (file->state->has_transaction || !picket_may_bypass_go(file) ||
+                             (file->state->is_reader && !picket_has_lease(file)))) {
         return CALL_FILE(file, OP_GET_SIZE, .output = size);
     }
     *size = LOAD(*file->state->database->volume.size);
@@ -171,39 +179,6 @@ static int handle_pragma(picket_file *file, char **arguments) {
     return code;
 }
 
-// Handles the end of the first phase of a commit, or of a rollback. With a super-journal, SQLite
-// ignores errors of the second phase, so the commit cannot be deferred. If a later database refuses
-// it, the rollback stores the old pages again.
-static int sync_transaction(picket_file *file, bool has_super_journal) {
-    picket_commit_mode mode = file->is_undoable ? COMMIT_NOW : picket_choose_commit_mode(file);
-    if (mode == COMMIT_DEFERRED && has_super_journal) {
-        mode = COMMIT_NOW;
-    }
-    int code = CALL_FILE(file, OP_COMMIT, .argument = mode);
-    picket_trim_queue(file);
-    file->has_writes = false;
-    file->is_deferred = code == ABI_OK && mode == COMMIT_DEFERRED;
-    file->is_undoable = code == ABI_OK && has_super_journal;
-    if (code != ABI_OK) {
-        picket_revoke_deferred_commits(file);
-    }
-    return code;
-}
-
-// Handles the last call before SQLite reports a commit.
-static int confirm_commit(picket_file *file) {
-    bool is_deferred = file->is_deferred, has_writes = file->has_writes;
-    file->has_writes = file->is_deferred = file->is_undoable = false;
-    if (file->wal != NULL) {
-        return file->wal->needs_second_half || file->state->needs_go
-                   ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT,
-                               .argument = file->wal->needs_second_half)
-                   : ABI_OK;
-    }
-    return is_deferred || has_writes ? CALL_FILE(file, OP_CONFIRM_COMMIT, .argument = is_deferred)
-                                     : ABI_OK;
-}
-
 // A negative argument is a query.
 static int access_setting(bool *setting, int *argument) {
     if (*argument < 0) {
@@ -218,9 +193,9 @@ static int control_database(abi_file *base, int opcode, void *argument) {
     picket_file *file = (picket_file *)base;
     switch (opcode) {
     case ABI_FCNTL_SYNC:
-        return file->wal != NULL ? ABI_OK : sync_transaction(file, argument != NULL);
+        return file->wal != NULL ? ABI_OK : picket_sync_transaction(file, argument != NULL);
     case ABI_FCNTL_COMMIT_PHASETWO:
-        return confirm_commit(file);
+        return picket_confirm_commit(file);
     case PICKET_FCNTL_FILE:
         *(picket_file **)argument = file;
         return ABI_OK;
@@ -257,6 +232,9 @@ static int control_database(abi_file *base, int opcode, void *argument) {
 static int map_index(abi_file *base, int region, int size, int extends, void volatile **address) {
     picket_file *file = (picket_file *)base;
     int code = CALL_FILE(file, OP_MAP_INDEX, .offset = region, .size = size, .output = address);
+    if (code == ABI_OK && region >= file->wal->region_count) {
+        file->wal->region_count = region + 1;
+    }
     if (code == ABI_OK && region == 0) {
         file->wal->index = *address;
     }

@@ -17,6 +17,7 @@ var (
 	errLockingMode  = errors.New("an unqualified PRAGMA locking_mode=EXCLUSIVE could not be applied to this attached database: run PRAGMA locking_mode=NORMAL, and then name each schema")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
+	errStoredCommit = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
 	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
 
 	errCallOrder      = fmt.Errorf("%w: SQLite or a VFS that wraps picket used an unknown call order", quorum.ErrFailed)
@@ -26,13 +27,9 @@ var (
 // commitMode is a picket_commit_mode.
 type commitMode int
 
-// commitTruncation is commitNow for the truncation that follows a shrinking commit. SQLite does not learn of its failure.
-const commitTruncation commitMode = -1
-
 // file is one connection's view of a main database file. SQLite serializes its calls.
 //
-// In the rollback modes, writes accumulate in a volume transaction and every
-// SQLITE_FCNTL_SYNC commits it, including the one that ends a rollback.
+// In the rollback modes, writes accumulate in a volume transaction. commit.c decides when that is committed.
 type file struct {
 	database    *Database
 	state       fileState
@@ -59,6 +56,9 @@ type file struct {
 func (f *file) checkLease() error {
 	if f.hasOutage {
 		return errRecentOutage
+	}
+	if f.wal != nil && f.wal.hasRevokedSnapshot {
+		return errRevokedSnapshot
 	}
 	if err := f.continueTransaction(); err != nil {
 		return err
@@ -186,15 +186,11 @@ func (f *file) write(data []byte, offset int64) error {
 func (f *file) writeTransaction(data []byte, offset int64) error {
 	err := f.beginTransaction()
 	if err == nil {
-		f.state.has_unsynced_pages = true
 		_, err = f.transaction.WriteAt(data, offset)
 	}
 	return err
 }
 
-// truncate is also called after the commit point of a shrinking transaction.
-// That truncation must be a commit of its own: SQLite does not journal the
-// removed pages, and it can still undo the transaction until then.
 func (f *file) truncate(size int64) error {
 	if f.wal != nil {
 		return f.wal.finishBackfill()
@@ -230,7 +226,8 @@ func (f *file) checkSynced() error {
 	return nil
 }
 
-func (f *file) commit(mode commitMode) error {
+// syncTransaction handles a call that precedes the second phase of a commit.
+func (f *file) syncTransaction(mode commitMode) error {
 	if err := f.drainQueue(); err != nil {
 		return f.discardOnError(err)
 	}
@@ -238,20 +235,40 @@ func (f *file) commit(mode commitMode) error {
 		return f.checkSynced() // The close of the journal may have discarded the pages.
 	}
 	f.state.has_unsynced_pages = false
-	if mode == commitRefused {
+	switch mode {
+	case commitRefused:
 		return f.discardOnError(errTwoDatabases)
-	}
-	if mode == commitDeferred {
+	case commitDeferred:
 		return nil
+	}
+	if err := f.truncateFreedPages(); err != nil {
+		return f.discardOnError(err)
+	}
+	return f.commit()
+}
+
+// truncateFreedPages anticipates the truncation of a shrinking transaction, which SQLite leaves to the second phase.
+func (f *file) truncateFreedPages() error {
+	size, err := btree.ReadDatabaseSize(f.transaction)
+	if err != nil || size >= f.transaction.GetSize() {
+		return err
+	}
+	if previousSize, err := btree.ReadDatabaseSize(f.database.volume); err != nil || size >= previousSize {
+		return err
+	}
+	return f.transaction.Truncate(size)
+}
+
+func (f *file) commit() error {
+	if err := f.drainQueue(); err != nil || f.transaction == nil {
+		return f.discardOnError(err)
 	}
 	transaction := f.transaction
 	f.transaction = nil
 	f.database.commitMutex.Lock()
 	defer f.database.commitMutex.Unlock()
 	err := f.database.commitLocked(transaction)
-	if err != nil && mode != commitTruncation {
-		f.database.interruptTransactionsLocked(err)
-	}
+	f.database.interruptTransactionsLocked(err)
 	return err
 }
 

@@ -42,16 +42,19 @@ typedef struct picket_file {
     picket_wal *wal;          // NULL in the rollback modes.
     const char *journal_name; // SQLite's own copy.
     LIST_ENTRY(picket_file) link;
-    bool has_writes;   // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
-    bool is_deferred;  // The commit in progress has COMMIT_DEFERRED.
-    bool is_undoable;  // The commit in progress has a super-journal, and is stored.
-    bool is_exclusive; // From PRAGMA locking_mode. SQLite itself stays in normal mode.
-    bool has_checked_build_default;  // See locking_mode.c.
-    int held_level;                  // At least state->level. is_exclusive keeps it from falling.
+    bool has_writes;       // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
+    bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
+    bool is_stored;        // The commit in progress is stored, in a rollback mode.
+    unsigned data_version; // SQLite's, at the first phase of a deferred commit.
+    const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
+    bool is_exclusive;              // From PRAGMA locking_mode. SQLite itself stays in normal mode.
+    bool has_checked_build_default; // See locking_mode.c.
+    int held_level;                 // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;
     picket_write_filter written;
+    struct picket_guard_reference *guards;      // See local_wal.c.
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless Go may be serving one.
 } picket_file;
@@ -62,21 +65,23 @@ enum {
     PICKET_FCNTL_RESET_LOCKING_MODE, // Calls picket_reset_locking_mode.
 };
 
-// What the first phase of a commit does.
+// What the first phase of a commit does. See commit.c.
 typedef enum {
     COMMIT_NOW,
-    COMMIT_DEFERRED, // Until the second phase, because another database may have changes.
-    COMMIT_REFUSED,  // Another database has changes.
+    COMMIT_DEFERRED, // Until SQLite can no longer roll back.
+    COMMIT_REFUSED,  // Another database has changes, or may have.
 } picket_commit_mode;
 
 enum { TEMP_INDEX = 1, FIRST_ATTACHED_INDEX }; // Of a connection's schemas.
 
-// A database on which a connection has a write transaction.
+// One database of a connection.
 typedef struct {
-    picket_file *file; // NULL for a local file.
-    abi_file *journal; // Its rollback journal, which may be closed, or its WAL.
+    picket_file *file;  // NULL unless it is on Picket.
+    abi_file *database; // It is closed while the whole database is in memory.
+    abi_file *journal;  // Its rollback journal, which may be closed, or its WAL.
+    bool is_persistent; // It is false for a temporary or in-memory database.
     int next_index;
-} picket_writer;
+} picket_schema;
 
 // One connection's WAL file. It holds the first half of a frame until the second arrives.
 struct picket_wal {
@@ -89,6 +94,8 @@ struct picket_wal {
     abi_int64 held_offset;     // Of the page of the frame whose half is held, or 0.
     bool needs_second_half;    // False if the half is a page that Go has as a rewrite.
     abi_int64 uncommitted_end; // The offset after the last frame, or 0 if that was a commit frame.
+    bool has_rewrite;          // The transaction has replaced the page of a frame.
+    int region_count;          // Of the WAL index, as far as SQLite has mapped it.
     unsigned char header[WAL_FRAME_HEADER_SIZE];
     void *page;
     int page_size;
@@ -104,6 +111,7 @@ typedef struct {
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
+    const char *name;
     picket_file *member; // Any Picket database of the transaction.
     picket_journal_filter filter;
 } picket_super_journal;
@@ -137,6 +145,19 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
 void picket_finish_scan_report(picket_file *file);
 bool picket_try_read_database(picket_file *file, void *data, int size, int64_t offset);
 bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offset);
+
+// commit.c
+picket_commit_mode picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
+void picket_defer_commit(picket_file *file);
+int picket_sync_transaction(picket_file *file, bool has_super_journal);
+int picket_store_commit(picket_file *file);
+int picket_confirm_commit(picket_file *file);
+void picket_end_writing(picket_file *file);
+
+// local_wal.c
+int picket_guard_earlier_wals(picket_file *file);
+int picket_guard_all_wals(picket_file *file);
+void picket_release_local_wals(picket_file *file);
 
 // locks.c
 int picket_lock_database(abi_file *file, int level);
@@ -184,13 +205,15 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
 const char *picket_get_schema(picket_file *file, int index);
 const char *picket_find_schema(picket_file *file);
 bool picket_has_foreign_main(picket_file *file);
-bool picket_find_next_writer(picket_file *file, picket_writer *writer);
-bool picket_has_known_changes(const picket_writer *writer);
+bool picket_find_next_schema(picket_file *file, picket_schema *schema);
+bool picket_find_next_writer(picket_file *file, picket_schema *writer);
+bool picket_has_known_changes(const picket_schema *writer);
 bool picket_is_unjournaled(picket_file *file);
-picket_commit_mode picket_choose_commit_mode(picket_file *file);
-void picket_revoke_deferred_commits(picket_file *file);
+bool picket_is_in_wal_mode(const picket_schema *writer);
+unsigned picket_get_data_version(picket_file *file);
 int picket_check_connection(picket_file *file);
-int picket_open_super_journal(picket_vfs *vfs, picket_super_journal *super);
+int picket_open_super_journal(picket_vfs *vfs, const char *name, picket_super_journal *super);
+int picket_delete_super_journal(const char *name);
 const void *picket_void_super_record(const void *data, int size);
 
 // Reports whether the 32-bit integer at field is nonzero.

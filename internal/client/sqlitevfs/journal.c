@@ -163,13 +163,34 @@ static bool can_extend_memory(const picket_journal *journal, int size, abi_int64
            (offset <= memory_end || memory_end == journal->size);
 }
 
+static int truncate_journal(abi_file *base, abi_int64 size) {
+    picket_journal *journal = (picket_journal *)base;
+    int sync_code = size == 0 ? picket_check_synced(journal->database) : ABI_OK;
+    if (sync_code != ABI_OK || size >= journal->size) {
+        return sync_code;
+    }
+    if (journal->has_spill) {
+        int code = size == 0 ? close_spill(journal)
+                             : CALL_GO(journal->vfs, OP_TRUNCATE_SPILL, .handle = journal->spill,
+                                       .offset = size);
+        if (code != ABI_OK) { // This can follow a stored commit, which SQLITE_FULL would deny.
+            return ABI_IOERR_TRUNCATE;
+        }
+    }
+    journal->size = size;
+    journal->memory_offset = get_min(journal->memory_offset, size);
+    journal->memory_size = get_min(journal->memory_size, size - journal->memory_offset);
+    return ABI_OK;
+}
+
 static int write_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_journal *journal = (picket_journal *)base;
     if (journal->database != NULL) {
         // SQLite ends a transaction by zeroing the header, or by truncating or closing the journal.
-        int code = offset == 0 ? picket_check_synced(journal->database) : ABI_OK;
-        if (code != ABI_OK) {
-            return code;
+        // A truncation needs no space, and so cannot fail after the commit point.
+        static const char zero_header[JOURNAL_HEADER_SIZE];
+        if (offset == 0 && size == sizeof zero_header && memcmp(data, zero_header, size) == 0) {
+            return truncate_journal(base, 0);
         }
         data = picket_void_super_record(data, size);
     }
@@ -193,26 +214,6 @@ static int write_journal(abi_file *base, const void *data, int size, abi_int64 o
     memcpy(journal->memory + start, data, size);
     journal->memory_size = get_max(journal->memory_size, start + size);
     journal->size = get_max(journal->size, offset + size);
-    return ABI_OK;
-}
-
-static int truncate_journal(abi_file *base, abi_int64 size) {
-    picket_journal *journal = (picket_journal *)base;
-    int sync_code = size == 0 ? picket_check_synced(journal->database) : ABI_OK;
-    if (sync_code != ABI_OK || size >= journal->size) {
-        return sync_code;
-    }
-    if (journal->has_spill) {
-        int code = size == 0 ? close_spill(journal)
-                             : CALL_GO(journal->vfs, OP_TRUNCATE_SPILL, .handle = journal->spill,
-                                       .offset = size);
-        if (code != ABI_OK) {
-            return code;
-        }
-    }
-    journal->size = size;
-    journal->memory_offset = get_min(journal->memory_offset, size);
-    journal->memory_size = get_min(journal->memory_size, size - journal->memory_offset);
     return ABI_OK;
 }
 

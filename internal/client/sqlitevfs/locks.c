@@ -106,10 +106,18 @@ static int check_new_level(picket_file *file, int previous_level) {
 static int raise_level(picket_file *file, int level) {
     int previous_level = file->state->level, previous_held_level = file->held_level;
     int code = hold_level(file, level);
-    if (code == ABI_OK && (code = check_new_level(file, previous_level)) != ABI_OK) {
-        change_held_level(file, previous_held_level);
-    } else if (code == ABI_OK) {
+    if (code != ABI_OK) {
+        return code;
+    }
+    code = check_new_level(file, previous_level);
+    if (code == ABI_OK && level == ABI_LOCK_EXCLUSIVE && file->wal == NULL) {
+        code = picket_guard_earlier_wals(file);
+    }
+    if (code == ABI_OK) {
         set_level(file->state, level);
+    } else {
+        picket_release_local_wals(file);
+        change_held_level(file, previous_held_level);
     }
     return code;
 }
@@ -130,7 +138,9 @@ int picket_lock_database(abi_file *base, int level) {
 int picket_unlock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     picket_file_state *state = file->state;
-    file->is_undoable = false;
+    if (file->wal == NULL && state->level > ABI_LOCK_SHARED) {
+        picket_end_writing(file);
+    }
     picket_drop_page_copy(file);
     int code =
         state->has_transaction || state->has_unsynced_pages || state->is_reader || state->needs_go
@@ -202,12 +212,14 @@ static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
         return picket_ensure_normal_locking(file);
     }
     // A checkpoint and a recovery take the write lock without a read lock.
-    bool starts_writing = slot == WRITE_SLOT && held_slots >> FIRST_READ_SLOT != 0;
-    return file->is_exclusive && starts_writing ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
+    if (slot != WRITE_SLOT || held_slots >> FIRST_READ_SLOT == 0) {
+        return ABI_OK;
+    }
+    int code = file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
+    return code == ABI_OK ? picket_guard_earlier_wals(file) : code;
 }
 
 static int change_index_lock(picket_file *file, int slot, int slot_count, int flags) {
-    file->is_deferred = false; // The release of the write lock stores a deferred commit.
     picket_drop_page_copy(file);
     if (slot_count == 1 && slot != CHECKPOINT_SLOT && !file->state->is_reader &&
         picket_may_bypass_go(file) &&
@@ -221,6 +233,9 @@ static int change_index_lock(picket_file *file, int slot, int slot_count, int fl
 int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
     picket_file *file = (picket_file *)base;
     if (flags & ABI_SHM_UNLOCK) {
+        if (slot == WRITE_SLOT) {
+            picket_end_writing(file);
+        }
         int code = change_index_lock(file, slot, slot_count, flags);
         // A transaction ends with its read lock, or with the write lock beside that.
         int held_slots = file->wal->state->held_slots;
@@ -231,5 +246,11 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
         return code;
     }
     int code = prepare_index_lock(file, slot, flags & ABI_SHM_EXCLUSIVE);
-    return code == ABI_OK ? change_index_lock(file, slot, slot_count, flags) : code;
+    if (code == ABI_OK) {
+        code = change_index_lock(file, slot, slot_count, flags);
+    }
+    if (code != ABI_OK && slot == WRITE_SLOT) {
+        picket_release_local_wals(file);
+    }
+    return code;
 }

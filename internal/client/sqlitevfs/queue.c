@@ -37,8 +37,6 @@ bool picket_try_queue_write(picket_file *file, const void *frame_header, const v
     if (frame_header != NULL) {
         memcpy(write->frame_header, frame_header, sizeof write->frame_header);
         file->wal->state->has_written = true;
-    } else {
-        state->has_unsynced_pages = true;
     }
     return true;
 }

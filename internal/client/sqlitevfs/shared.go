@@ -64,7 +64,7 @@ func (f *file) pinState(handle uintptr) uintptr {
 func (f *file) publishState(hasFailed bool) {
 	hasUnfinishedCommit := false
 	if f.wal != nil {
-		hasUnfinishedCommit = f.wal.hasDeferred || f.wal.commitError != nil
+		hasUnfinishedCommit = f.wal.hasDeferred || f.wal.hasRevokedSnapshot || f.wal.commitError != nil
 		if !f.wal.state.has_written {
 			f.dropQueue() // SQLite has rolled its frames back.
 		}

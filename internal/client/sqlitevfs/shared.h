@@ -19,6 +19,7 @@ enum {
     LEAF_TABLE_PAGE = 13,
     MIN_PAGE_SIZE = 512,
     CHANGE_COUNTER_OFFSET = 24,
+    JOURNAL_HEADER_SIZE = 28,
     WAL_HEADER_SIZE = 32,
     WAL_FRAME_HEADER_SIZE = 24,
     // https://www.sqlite.org/walformat.html#wal_locks

@@ -3,7 +3,7 @@
 // SQLite names it after the main database, so it has no local path and is not stored. If the
 // journal of an attached local file named it, recovery would take its absence for a commit and
 // keep a partial write. A commit may therefore change only one database, and that one's journal
-// gets no valid super-journal record.
+// gets no valid super-journal record. Its deletion is SQLite's commit point, and stores the commit.
 #include <stddef.h>
 #include <string.h>
 
@@ -60,8 +60,11 @@ static int sync_super_journal(abi_file *base, int flags) {
         return CALL_GO(super->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     int changed_count = 0;
-    for (picket_writer writer = {0}; picket_find_next_writer(super->member, &writer);) {
-        if (!picket_has_known_changes(&writer)) {
+    for (picket_schema writer = {0}; picket_find_next_writer(super->member, &writer);) {
+        if (writer.file != NULL) {
+            __atomic_store_n(&writer.file->super_journal_name, super->name, __ATOMIC_RELAXED);
+        }
+        if (!writer.is_persistent || !picket_has_known_changes(&writer)) {
             continue;
         }
         if (++changed_count > 1) {
@@ -70,6 +73,20 @@ static int sync_super_journal(abi_file *base, int flags) {
         // SQLite recognizes an in-memory journal by its methods, and writes no record to it.
         if (writer.file == NULL && writer.journal->pMethods->xSectorSize != NULL) {
             install_filter(&super->filter, writer.journal);
+        }
+    }
+    return ABI_OK;
+}
+
+// name may be that of any file.
+int picket_delete_super_journal(const char *name) {
+    picket_file *member = picket_find_database(name);
+    if (member == NULL || LOAD(member->super_journal_name) != name) {
+        return ABI_OK;
+    }
+    for (picket_schema writer = {0}; picket_find_next_writer(member, &writer);) {
+        if (writer.file != NULL && writer.file->is_deferred) {
+            return picket_store_commit(writer.file);
         }
     }
     return ABI_OK;
@@ -92,7 +109,7 @@ static const abi_io_methods methods = {
     PICKET_PRIVATE_FILE_METHODS,
 };
 
-int picket_open_super_journal(picket_vfs *vfs, picket_super_journal *super) {
-    *super = (picket_super_journal){.base.pMethods = &methods, .vfs = vfs};
+int picket_open_super_journal(picket_vfs *vfs, const char *name, picket_super_journal *super) {
+    *super = (picket_super_journal){.base.pMethods = &methods, .vfs = vfs, .name = name};
     return ABI_OK;
 }

@@ -61,7 +61,7 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         return picket_open_wal((picket_file *)database, (picket_wal *)file);
     }
     if (flags & ABI_OPEN_SUPER_JOURNAL) {
-        return picket_open_super_journal(vfs, (picket_super_journal *)file);
+        return picket_open_super_journal(vfs, name, (picket_super_journal *)file);
     }
     abi_file *database =
         flags & ABI_OPEN_MAIN_JOURNAL ? vfs->sqlite.database_file_object(name) : NULL;
@@ -69,7 +69,9 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
 }
 
 // Journals and WALs disappear with their last handle.
-static int delete_file(abi_vfs *base, const char *name, int syncs_directory) { return ABI_OK; }
+static int delete_file(abi_vfs *base, const char *name, int syncs_directory) {
+    return syncs_directory ? picket_delete_super_journal(name) : ABI_OK;
+}
 
 // No journal is ever hot, since the volume holds only whole transactions, and SQLite learns of WAL
 // mode from the database header. It asks about a super-journal only to find an unused name; see

@@ -5,11 +5,15 @@
 #include "glue.h"
 #include "serialize.h"
 
+// https://www.sqlite.org/walformat.html#the_wal_index_file_format
+enum { REGION_FRAME_COUNT = 4096, INDEX_HEADER_WORD_COUNT = 34 };
+
 static int close_wal(abi_file *base) {
     picket_file *file = ((picket_wal *)base)->database;
     free(file->wal->page);
     file->wal = NULL;
     file->is_deferred = false;
+    picket_release_local_wals(file);
     int code = CALL_FILE(file, OP_CLOSE_WAL);
     file->wal_close_count = picket_remove_wal_user(file);
     return code;
@@ -34,32 +38,49 @@ static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
 // Delivers the WAL header, or a new page for an uncommitted frame.
 static int overwrite_bytes(picket_wal *wal, const void *data, int size, abi_int64 offset) {
     picket_file *file = wal->database;
+    wal->has_rewrite |= offset > 0;
     return CALL_FILE(file, OP_WRITE_WAL, .data = data, .size = size, .offset = offset,
                      .argument = COMMIT_NOW);
 }
 
 static bool is_commit_header(const unsigned char *header) { return picket_is_nonzero(header + 4); }
 
+// After the commit frame, SQLite allocates to recompute checksums, and for a new region of the
+// index.
+static bool may_allocate(const picket_wal *wal, int page_size, abi_int64 offset) {
+    abi_int64 frame_index = offset / (WAL_FRAME_HEADER_SIZE + page_size);
+    return wal->has_rewrite ||
+           (frame_index + INDEX_HEADER_WORD_COUNT) / REGION_FRAME_COUNT >= wal->region_count;
+}
+
 static int append_frame(picket_wal *wal, const void *header, const void *page, int size) {
     picket_file *file = wal->database;
     abi_int64 offset = wal->held_offset;
     wal->held_offset = 0;
     wal->needs_second_half = false;
+    int code = is_commit_header(header) ? picket_guard_all_wals(file) : ABI_OK;
+    if (code != ABI_OK) {
+        return code;
+    }
     picket_drop_replaced_frames(file, offset);
     picket_commit_mode mode =
-        is_commit_header(header) ? picket_choose_commit_mode(file) : COMMIT_NOW;
+        is_commit_header(header)
+            ? picket_choose_wal_commit_mode(file, may_allocate(wal, size, offset))
+            : COMMIT_NOW;
     bool is_queued =
         !is_commit_header(header) && picket_try_queue_write(file, header, page, size, offset);
-    int code = is_queued ? ABI_OK
-                         : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
-                                     .size = size, .offset = offset, .argument = mode,
-                                     .has_successor = !is_commit_header(header));
+    code = is_queued ? ABI_OK
+                     : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
+                                 .size = size, .offset = offset, .argument = mode,
+                                 .has_successor = !is_commit_header(header));
     if (is_commit_header(header)) {
         picket_trim_queue(file);
     }
     if (code == ABI_OK) {
         wal->uncommitted_end = is_commit_header(header) ? 0 : offset + size;
-        file->is_deferred = mode == COMMIT_DEFERRED;
+    }
+    if (code == ABI_OK && mode == COMMIT_DEFERRED) {
+        picket_defer_commit(file);
     }
     return code;
 }
@@ -121,20 +142,13 @@ static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int
 static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_wal *wal = (picket_wal *)base;
     picket_drop_page_copy(wal->database);
-    int code;
     if (offset == 0) {
         wal->uncommitted_end = 0;
         picket_drop_replaced_frames(wal->database, offset);
-        code = overwrite_bytes(wal, data, size, offset);
-    } else if (size == WAL_FRAME_HEADER_SIZE) {
-        code = write_frame_header(wal, data, offset);
-    } else {
-        code = write_frame_page(wal, data, size, offset);
+        return overwrite_bytes(wal, data, size, offset);
     }
-    if (code != ABI_OK) {
-        picket_revoke_deferred_commits(wal->database);
-    }
-    return code;
+    return size == WAL_FRAME_HEADER_SIZE ? write_frame_header(wal, data, offset)
+                                         : write_frame_page(wal, data, size, offset);
 }
 
 // SQLite needs the size only to recover a WAL, and a WAL is empty when its first user opens it.
@@ -168,6 +182,5 @@ int picket_open_wal(picket_file *database, picket_wal *wal) {
                         .state = state,
                         .is_exclusive = database->is_exclusive};
     database->wal = wal;
-    database->is_deferred = false;
     return ABI_OK;
 }

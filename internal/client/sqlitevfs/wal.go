@@ -11,8 +11,8 @@ import (
 
 // sharedWAL is the WAL of a database, from its first handle to its last.
 //
-// Every transaction is committed to the volume when its commit frame is
-// written, so the volume is ahead of the main file that readers with older
+// Every transaction is committed to the volume before another connection can
+// see it, so the volume is ahead of the main file that readers with older
 // snapshots expect. That file, the base, is the volume overlaid with pre-images.
 //
 // Whenever no other connection holds a snapshot, the frames are folded: the
@@ -55,8 +55,10 @@ type walHandle struct {
 	page   []byte // Scratch space for commits.
 	// stream, unless it is nil, has the pages of all uncommitted frames, and frames has none of them.
 	stream      *volume.Transaction
-	hasDeferred bool  // The deferred commit is this handle's.
-	commitError error // Of the last commit, if SQLite has not received it yet.
+	hasDeferred bool // The deferred commit is this handle's.
+	// hasRevokedSnapshot lasts from revokeCommit to the release of the read lock.
+	hasRevokedSnapshot bool
+	commitError        error // Of the last commit, if SQLite has not received it yet.
 }
 
 func (w *sharedWAL) openHandle() *walHandle {

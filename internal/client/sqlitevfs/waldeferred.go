@@ -1,10 +1,16 @@
 package sqlitevfs
 
-import "slices"
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+)
 
-// deferredCommit is a commit frame that is not stored until the connection's later databases have
-// shown that they are unchanged. SQLite publishes it in the index meanwhile, so the other
-// connections wait for the outcome before they take any lock. See journal/sqlite-call-order.md.
+var errRevokedSnapshot = errors.New("the statement has outlasted a failed commit: reset it")
+
+// deferredCommit is a commit frame that is not stored until SQLite can no longer roll back. SQLite publishes it in the index
+// meanwhile, so the other connections wait for the outcome before they take any lock. See commit.c.
 type deferredCommit struct {
 	size int64
 	// indexHeader precedes the commit.
@@ -49,4 +55,20 @@ func (h *walHandle) endDeferredCommit(cause error) {
 	h.deferred, h.hasDeferred = nil, false
 	h.publishLockRulesLocked()
 	h.published.Broadcast()
+}
+
+// revokeCommit follows SQLite's rollback of the deferred commit. If that is published, the rollback has kept it in the connection's snapshot.
+func (h *walHandle) revokeCommit() {
+	if !h.hasDeferred {
+		return
+	}
+	h.mutex.Lock()
+	header, region := h.deferred.indexHeader, h.index.regions[0]
+	if h.hasRevokedSnapshot = !bytes.Equal(header, region[:indexHeadersSize]); h.hasRevokedSnapshot {
+		// The change counter passes the revoked commit's, so that no later header equals the connection's copy.
+		copy(header[indexChangeCounterOffset:][:4], region[indexChangeCounterOffset:])
+		raiseChangeCounter(header, binary.NativeEndian.Uint32(header[indexPageCountOffset:]))
+	}
+	h.mutex.Unlock()
+	h.endDeferredCommit(errRevokedSnapshot)
 }

@@ -152,6 +152,7 @@ func (h *walHandle) unlockIndex(slots slotSet) (err error) {
 	}
 	h.unlockSlots(slots)
 	h.state.held_slots &^= slots
+	h.hasRevokedSnapshot = h.hasRevokedSnapshot && h.state.held_slots != 0
 	return err
 }
 

@@ -41,7 +41,12 @@ func (w *sharedWAL) refreshIndexLocked() bool {
 
 // rewriteIndexHeaderLocked raises the header's change counter. With a pageCount of 0, SQLite asks for the size of the main file.
 func (w *sharedWAL) rewriteIndexHeaderLocked(pageCount uint32) {
-	order, region := binary.NativeEndian, w.index.regions[0]
+	raiseChangeCounter(w.index.regions[0], pageCount)
+}
+
+// raiseChangeCounter rewrites both copies of the index header at the start of region.
+func raiseChangeCounter(region []byte, pageCount uint32) {
+	order := binary.NativeEndian
 	header := slices.Clone(region[:indexChecksumOffset])
 	order.PutUint32(header[indexChangeCounterOffset:], order.Uint32(header[indexChangeCounterOffset:])+1)
 	order.PutUint32(header[indexPageCountOffset:], pageCount)

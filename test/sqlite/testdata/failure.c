@@ -1,5 +1,4 @@
-// Injects failures in locking_mode=EXCLUSIVE, where SQLite calls no lock method that would tell the
-// VFS about the end of a transaction. Usage: failure EXTENSION_PATH SCENARIO
+// Injects failures in locking_mode=EXCLUSIVE. Usage: failure EXTENSION_PATH SCENARIO
 #include <sqlite3-binding.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -75,7 +74,7 @@ static void fail_allocation(const char *settings, const char *next_statement) {
     expect_result("COMMIT", SQLITE_NOMEM);
     fails_allocations = false;
     failing_methods = original_methods;
-    expect_result(next_statement, SQLITE_IOERR);
+    expect_result(next_statement, SQLITE_OK);
 }
 
 int main(int argument_count, char **arguments) {
@@ -100,7 +99,7 @@ int main(int argument_count, char **arguments) {
     if (strncmp(scenario, "journal", strlen("journal")) == 0) {
         fail_journal(strstr(scenario, "read") != NULL);
     } else {
-        // The order of the PRAGMAs decides who allocates the WAL index.
+        // The order of the PRAGMAs decides when the exclusive lock is taken.
         fail_allocation(
             strstr(scenario, "private") ? "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL"
                                         : "PRAGMA journal_mode=WAL; SELECT * FROM marker;"

@@ -1,0 +1,144 @@
+// The commit point. SQLite runs the first phase of a commit on each database of the connection in
+// turn, deletes the super-journal if it has one, and then runs the second phases. It rolls back
+// after any error before the second phases, so a commit is stored as late as SQLite still reports
+// its failure. See journal/bug-failed-commit-is-stored.md.
+#include <stddef.h>
+
+#include "glue.h"
+
+// The other databases of a transaction.
+typedef struct {
+    bool has_changes;  // A persistent one is known to have changes.
+    bool has_later;    // The first phase of one is still to come.
+    bool has_later_io; // That phase may write to a file, or be refused.
+    bool has_earlier_temporary;
+    int journal_count; // Of the persistent ones in a rollback mode.
+} other_writers;
+
+static other_writers inspect_other_writers(picket_file *file) {
+    other_writers others = {0};
+    bool is_later = false;
+    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (writer.file == file) {
+            is_later = true;
+            continue;
+        }
+        others.has_later |= is_later;
+        if (!writer.is_persistent) {
+            others.has_earlier_temporary |= !is_later;
+            others.has_later_io |= is_later && writer.database->pMethods != NULL;
+        } else if (picket_has_known_changes(&writer)) {
+            others.has_changes = true;
+        } else if (picket_is_in_wal_mode(&writer)) {
+            others.has_later_io |= is_later;
+        } else {
+            others.journal_count++;
+        }
+    }
+    return others;
+}
+
+// The VFS gets no call for a super-journal beside a local main database, and SQLite then ignores
+// the errors of the second phase. So the first phase is the last one that can store the commit.
+static picket_commit_mode choose_mode(picket_file *file, const other_writers *others,
+                                      bool has_super_journal, bool prefers_deferral) {
+    if (others->has_changes) {
+        return COMMIT_REFUSED;
+    }
+    if (LOAD(file->super_journal_name) != NULL) {
+        return COMMIT_DEFERRED;
+    }
+    if (has_super_journal) {
+        return others->has_later_io ? COMMIT_REFUSED : COMMIT_NOW;
+    }
+    return others->has_later || prefers_deferral ? COMMIT_DEFERRED : COMMIT_NOW;
+}
+
+// Other connections wait for a deferred commit before they start a transaction. may_allocate says
+// that SQLite can run out of memory after the commit frame.
+picket_commit_mode picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
+    other_writers others = inspect_other_writers(file);
+    // A WAL is not told whether there is a super-journal.
+    return choose_mode(file, &others, others.journal_count > 1 && picket_has_foreign_main(file),
+                       may_allocate);
+}
+
+void picket_defer_commit(picket_file *file) {
+    file->is_deferred = true;
+    file->data_version = picket_get_data_version(file);
+}
+
+// Handles the end of the first phase of a commit in a rollback mode, or the end of a rollback. The
+// latter is deferred too, and never stored.
+int picket_sync_transaction(picket_file *file, bool has_super_journal) {
+    if (file->is_stored) {
+        return CALL_FILE(file, OP_REFUSE_ROLLBACK); // SQLite then discards its page cache.
+    }
+    other_writers others = inspect_other_writers(file);
+    // An error of the second phase could not undo that of an earlier database.
+    picket_commit_mode mode =
+        choose_mode(file, &others, has_super_journal, !others.has_earlier_temporary);
+    int code = picket_guard_all_wals(file);
+    if (code != ABI_OK) {
+        return code;
+    }
+    if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
+        file->state->has_unsynced_pages = false;
+    } else {
+        code = CALL_FILE(file, OP_COMMIT, .argument = mode);
+        picket_trim_queue(file);
+    }
+    file->has_writes = file->is_deferred = false;
+    file->is_stored = code == ABI_OK && mode == COMMIT_NOW;
+    if (code == ABI_OK && mode == COMMIT_DEFERRED) {
+        picket_defer_commit(file);
+    }
+    return code;
+}
+
+// Stores a deferred commit before its second phase.
+int picket_store_commit(picket_file *file) {
+    file->is_deferred = false;
+    if (file->wal != NULL) {
+        return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
+    }
+    int code = CALL_FILE(file, OP_COMMIT, .argument = COMMIT_NOW);
+    picket_trim_queue(file);
+    file->is_stored = code == ABI_OK;
+    return code;
+}
+
+// Handles the last call before SQLite reports a commit.
+int picket_confirm_commit(picket_file *file) {
+    bool has_commit = file->is_deferred || file->has_writes;
+    file->has_writes = file->is_deferred = file->is_stored = false;
+    if (file->wal != NULL) {
+        bool has_partial_frame = file->wal->needs_second_half;
+        return has_partial_frame || file->state->needs_go
+                   ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = has_partial_frame)
+                   : ABI_OK;
+    }
+    int code = has_commit ? CALL_FILE(file, OP_CONFIRM_COMMIT) : ABI_OK;
+    picket_trim_queue(file);
+    return code;
+}
+
+// Precedes the release of the lock that excludes other writers, which stores a deferred WAL commit.
+// A second phase makes the same calls as a rollback until then, but raises the data version.
+void picket_end_writing(picket_file *file) {
+    bool is_committing = file->is_deferred && picket_get_data_version(file) != file->data_version;
+    if (file->wal == NULL) {
+        file->state->has_unsynced_pages |=
+            is_committing; // SQLITE_FCNTL_COMMIT_PHASETWO is missing.
+    } else if (file->is_deferred && !is_committing) {
+        (void)CALL_FILE(file, OP_REVOKE_COMMIT);
+        // A statement that outlasts the rollback would read the revoked pages from the page cache.
+        file->vfs->sqlite.db_release_memory(*file->connection);
+    }
+    if (file->wal != NULL) {
+        file->wal->has_rewrite = false;
+    }
+    file->is_deferred = file->is_stored = false;
+    picket_release_local_wals(file);
+    __atomic_store_n(&file->super_journal_name, NULL, __ATOMIC_RELAXED);
+}
