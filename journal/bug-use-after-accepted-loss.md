@@ -25,7 +25,7 @@ An owner recognized a successor by a higher LSN, and every check asked only whet
 4. `db check` and the audit read the shards, then the logs, and report a shard that is ahead, also one without a lock object. The audit also reports a moved log without one.
 5. `db check` reads a log beside its owner, instead of waiting for the lease and skipping it. A gap counts once two reads end at the same record.
 
-`status` and `db check` gave different counts. The audit counted a clone twice if it had lost both a shard and a record, and `db check` listed shards that hints restore. Both are corrected, by reading.
+`status` and `db check` gave different counts. The audit counted a clone twice if it had lost both a shard and a record, and `db check` listed [shards that hints restore](bug-check-ignores-hints.md). Both causes come from reading, and the reported run was not repeated.
 
 ## Options that were rejected
 

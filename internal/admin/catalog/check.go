@@ -46,45 +46,51 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	if err != nil {
 		return nil, err
 	}
-	highestVersions := computeRestorableVersions(shardLists)
-	findLostShards := func(state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int) {
-		for shard := range placement.ShardIndex(clusterMap.Layout.CountShards(min(checkpoint.Size, state.Last.Size))) {
-			if highestVersions[shardKey{checkpoint.GetShardName(state.Name), shard}] < checkpoint.GetShardVersion(shard) {
-				shards = append(shards, int(shard))
-			}
-		}
-		return shards
-	}
-	results := make([]Damage, len(lockStates))
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(logCheckConcurrency)
-	for index, state := range lockStates {
-		damage := &results[index]
-		damage.LostShards = findLostShards(&state, &state.Checkpoint)
-		if state.Last.LSN > state.Checkpoint.LSN {
-			readers.Go(func() error {
-				bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name, state.Last.LSN)
-				// A later bulk load may have followed the listing of the shards.
-				if bulkLoadCheckpoint != nil && bulkLoadCheckpoint.LSN <= state.Last.LSN {
-					damage.LostShards = findLostShards(&state, bulkLoadCheckpoint)
-				}
-				if damage.HasBrokenLog = errors.Is(err, commitlog.ErrBrokenChain); damage.HasBrokenLog {
-					return nil
-				}
-				return err
-			})
-		}
-	}
-	if err := readers.Wait(); err != nil {
+	logs, err := c.verifyLogs(ctx, lockStates)
+	if err != nil {
 		return nil, err
 	}
-	for index, damage := range results {
-		if name := lockStates[index].Name; len(damage.LostShards) > 0 || damage.HasBrokenLog {
-			damage.HasBrokenLog = damage.HasBrokenLog || damages[name].HasBrokenLog
-			damages[name] = damage
+	finder := shardFinder{client: c.client, layout: clusterMap.Layout, versions: computeRestorableVersions(shardLists), isSearched: map[placement.GroupIndex]bool{}}
+	for index, state := range lockStates {
+		damage := Damage{HasBrokenLog: logs[index].isBroken || damages[state.Name].HasBrokenLog}
+		if damage.LostShards, err = finder.findLostShards(ctx, &state, logs[index].checkpoint); err != nil {
+			return nil, err
+		}
+		if len(damage.LostShards) > 0 || damage.HasBrokenLog {
+			damages[state.Name] = damage
 		}
 	}
 	return sortDamages(damages), nil
+}
+
+type verifiedLog struct {
+	isBroken bool
+	// checkpoint is the stored one, or the one that a bulk load in the log implies.
+	checkpoint *wire.Checkpoint
+}
+
+func (c *Catalog) verifyLogs(ctx context.Context, states []wire.LockState) ([]verifiedLog, error) {
+	logs := make([]verifiedLog, len(states))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(logCheckConcurrency)
+	for index := range states {
+		state, log := &states[index], &logs[index]
+		if log.checkpoint = &state.Checkpoint; state.Last.LSN <= state.Checkpoint.LSN {
+			continue
+		}
+		readers.Go(func() error {
+			bulkLoadCheckpoint, err := c.client.VerifyLog(ctx, state.Name, state.Last.LSN)
+			// A later bulk load may have followed the listing of the shards.
+			if bulkLoadCheckpoint != nil && bulkLoadCheckpoint.LSN <= state.Last.LSN {
+				log.checkpoint = bulkLoadCheckpoint
+			}
+			if log.isBroken = errors.Is(err, commitlog.ErrBrokenChain); log.isBroken {
+				return nil
+			}
+			return err
+		})
+	}
+	return logs, readers.Wait()
 }
 
 func sortDamages(damagesByLockName map[string]Damage) []Damage {
@@ -121,28 +127,4 @@ func (c *Catalog) findLostLogEnds(ctx context.Context, shardLists []*wire.ShardL
 		}
 	}
 	return damages, nil
-}
-
-type shardKey struct {
-	name  string
-	index placement.ShardIndex
-}
-
-// computeRestorableVersions returns the highest version of each shard that repair can build from the replicas and the hints in lists.
-func computeRestorableVersions(lists []*wire.ShardList) map[shardKey]uint64 {
-	versions, hints := map[shardKey]uint64{}, map[shardKey][]wire.HintRange{}
-	for _, list := range lists {
-		for _, state := range list.Shards {
-			key := shardKey{state.Name, state.Shard}
-			versions[key] = max(versions[key], state.AppliedLSN)
-		}
-		for _, hint := range list.Hints {
-			key := shardKey{hint.Name, hint.Shard}
-			hints[key] = append(hints[key], hint)
-		}
-	}
-	for key, ranges := range hints {
-		versions[key] = wire.ComputeReachableVersion(versions[key], ranges)
-	}
-	return versions
 }

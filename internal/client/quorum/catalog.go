@@ -116,21 +116,46 @@ func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (b
 // ListShards returns the shards and the hints of each group, from each of its members. The holders of its shards and
 // the standbys that are up must all answer, except for a leaving node that is down. It needs an admin certificate.
 func (c *Client) ListShards(ctx context.Context) ([]*wire.ShardList, error) {
-	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) (lists []*wire.ShardList, err error) {
+	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]*wire.ShardList, error) {
 		nodes := placement.ListNodes(group.Members[:placement.ReplicaCount])
 		for _, node := range append(placement.ListNodes(group.Members), group.ListShardHolders()...) {
 			if view.GetNode(node).IsUp && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
 		}
-		collector := c.cluster.SendToNodes(view, nodes, &wire.ListShards{Groups: []placement.GroupIndex{group.Index}})
-		collector.Check = fanout.RequireBody[*wire.ShardList]
-		err = collector.AwaitSuccesses(ctx, collector.CountPending())
-		for _, success := range collector.Successes {
-			lists = append(lists, success.Reply.Body.(*wire.ShardList))
-		}
-		return lists, err
+		return c.fetchShardLists(ctx, view, nodes, group.Index)
 	})
+}
+
+// SearchShards is ListShards for one group on every node that is up, which includes its former members. It fails while a node has not read its hints.
+func (c *Client) SearchShards(ctx context.Context, group placement.GroupIndex) (lists []*wire.ShardList, err error) {
+	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		lists, err = c.fetchShardLists(ctx, view, listUpNodes(view), group)
+		if err == nil && slices.ContainsFunc(lists, func(list *wire.ShardList) bool { return !list.IsInspected }) {
+			return fmt.Errorf("a node is still reading its shards and hints, which may include group %d", group)
+		}
+		return err
+	})
+	return lists, err
+}
+
+func (c *Client) fetchShardLists(ctx context.Context, view *cluster.View, nodes []placement.NodeID, group placement.GroupIndex) (lists []*wire.ShardList, err error) {
+	collector := c.cluster.SendToNodes(view, nodes, &wire.ListShards{Groups: []placement.GroupIndex{group}})
+	collector.Check = fanout.RequireBody[*wire.ShardList]
+	err = collector.AwaitSuccesses(ctx, len(nodes))
+	for _, success := range collector.Successes {
+		lists = append(lists, success.Reply.Body.(*wire.ShardList))
+	}
+	return lists, err
+}
+
+func listUpNodes(view *cluster.View) (nodes []placement.NodeID) {
+	for _, node := range view.Nodes {
+		if node.IsUp {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
 }
 
 // readGroups returns the concatenated results of read for all groups. It repeats a call that fails.

@@ -22,12 +22,7 @@ import (
 // they all answer and are a majority of each group. Otherwise it skips a node that fails or is late.
 func listVersions(ctx context.Context, client *cluster.Client, request *wire.ListVersions, needsAllNodes bool) (versions wire.VersionList, err error) {
 	err = client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
-		var nodes []placement.NodeID
-		for _, node := range view.Nodes {
-			if node.IsUp {
-				nodes = append(nodes, node.ID)
-			}
-		}
+		nodes := listUpNodes(view)
 		collector := client.SendToNodes(view, nodes, request)
 		collector.Check = fanout.RequireBody[*wire.VersionList]
 		collector.AwaitAll(ctx)

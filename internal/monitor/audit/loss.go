@@ -28,27 +28,38 @@ func listShards(ctx context.Context, network transport.Network, clusterMap *plac
 		}
 	}
 	nodes := listUpNodes(clusterMap)
-	lists, failures := make([]*wire.ShardList, len(nodes)), make([]error, len(nodes))
+	lists, failures := make([][]wire.ShardState, len(nodes)), make([]error, len(nodes))
 	var requests errgroup.Group
 	requests.SetLimit(readConcurrency)
 	for index, node := range nodes {
 		requests.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, servertiming.InventoryPageTimeout)
-			defer cancel()
-			endpoint, request := transport.GetNodeEndpoint(clusterMap.GetNode(node)), &wire.ListShards{Groups: groupsByNode[node]}
-			lists[index], failures[index] = transport.Fetch[*wire.ShardList](ctx, network, endpoint, transport.ClassBulk, request)
+			lists[index], failures[index] = fetchShards(ctx, network, clusterMap.GetNode(node), groupsByNode[node])
 			return nil
 		})
 	}
 	_ = requests.Wait() // failures has the errors.
 	for index, err := range failures {
 		if err == nil {
-			states = append(states, lists[index].ListStates()...)
+			states = append(states, lists[index]...)
 		} else if !errors.Is(err, wire.StatusDenied) { // Release 0.2.0 gives a monitor no list.
 			silentNodes = append(silentNodes, nodes[index])
 		}
 	}
 	return states, silentNodes
+}
+
+// fetchShards asks for one group at a time, because a reply has no pages.
+func fetchShards(ctx context.Context, network transport.Network, node *placement.Node, groups []placement.GroupIndex) (states []wire.ShardState, err error) {
+	for _, group := range groups {
+		groupCtx, cancel := context.WithTimeout(ctx, servertiming.InventoryPageTimeout)
+		request := &wire.ListShards{Groups: []placement.GroupIndex{group}}
+		list, err := transport.Fetch[*wire.ShardList](groupCtx, network, transport.GetNodeEndpoint(node), transport.ClassBulk, request)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		states = append(states, list.ListStates()...)
+	}
+	return states, nil
 }
 
 // listLogEnds returns the end of each log, of which it sets only LSN and Exists. With isHomeOnly it ignores the other groups.
