@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -23,14 +24,20 @@ func PlanDirectoryImport(directory, namePrefix, pattern string) ([]Transfer, err
 		if err != nil || entry.IsDir() {
 			return nil
 		}
+		// The import reports a file that cannot be read.
+		info, statErr := os.Stat(path)
+		if statErr == nil && info.IsDir() {
+			// Following it could import a database under two names.
+			transfers = append(transfers, Transfer{Path: path, planErr: errors.New("it is a symbolic link to a directory, which needs an import of its own")})
+			return nil
+		}
 		isSelected, _ := filepath.Match(pattern, entry.Name()) // The pattern is well-formed.
 		if _, isAuxiliary := findDatabaseOf(path); isAuxiliary || !isSelected {
 			return nil
 		}
 		relativePath, err := filepath.Rel(directory, path)
 		transfer := Transfer{Path: path, Name: namePrefix + relativePath}
-		// The import reports a file that cannot be read.
-		if info, err := os.Stat(path); err == nil {
+		if statErr == nil {
 			transfer.Size = info.Size()
 		}
 		transfers = append(transfers, transfer)
