@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -15,8 +14,6 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-var runsScripts = flag.Bool("scripts", false, "run TestScriptedFaults, a round of which takes about two minutes")
-
 // scripts overlap their faults. They require five nodes.
 var scripts = []fault{
 	{"settle on the nodes that lack the commits", func(i *injector) { i.settleOnMajority(3, 4) }},
@@ -28,19 +25,15 @@ var scripts = []fault{
 	{"kill nodes during their recovery", (*injector).interruptRecoveries},
 }
 
-// The run has no snapshots, because one that is created beside a late replica does not survive the loss of the other two.
 func TestScriptedFaults(t *testing.T) {
-	if !*runsScripts {
-		t.Skip("the test needs -scripts")
-	}
 	cluster, network := startFaultCluster(t, placement.MaxMemberCount)
 	stopSampling := startCounterSampling(t, cluster)
-	events, roundCount := recordHistory(t, cluster, network, scripts, recorder.Options{DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
+	events, roundCount := recordHistory(t, cluster, network, scripts, recorder.Options{PicketPath: harness.BuildPicket(t), DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
 	t.Logf("node counters: %v", stopSampling())
 	scale := *databaseCount * roundCount
 	checkHistory(t, events, history.Options{
-		Lease: *lease, TimeScale: getTimeScale(), MinCommitCount: minCommitCount * scale, MinTakeoverCount: minTakeoverCount * scale,
-		MinReadOnlyViewCount: minReadOnlyViewCount * scale, MinSettlementCount: roundCount,
+		Lease: *lease, MinCommitCount: minCommitCount * scale, MinTakeoverCount: minTakeoverCount * scale,
+		MinReadOnlyViewCount: minReadOnlyViewCount * scale, MinCopyViewCount: minCopyViewCount * scale, MinSettlementCount: roundCount,
 	})
 }
 

@@ -169,19 +169,21 @@ func TestGoodputReturnsAfterOutage(t *testing.T) {
 
 // A commit takes 1.3 s, which is longer than the client's first timeouts.
 func TestOverloadAddsNoCopies(t *testing.T) {
-	runScenarioWith(t, useOverloadSettings, func(s *scenario) {
-		s.visitNodes(limitServiceRate)
-		load := s.offerLoad(64, 5*commitCapacity)
-		defer load.stopLoad()
-		time.Sleep(15 * time.Second)
-		recordCount := s.sumMessages(countRecords)
-		_, acquisitionCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.Acquire{}))
-		s.requireGoodput(load, commitCapacity, 25*time.Second)
-		percent := 100 * recordCount.Load() / placement.ReplicaCount / load.commitCount.Load()
-		t.Logf("the copies are %d%% of three for each commit", percent)
-		s.requireAtMost("percent of additional copies", percent-100, 5)
-		s.requireAtMost("requests for an epoch", acquisitionCount.Load(), 0)
-	})
+	for _, factor := range []int64{2, 5} {
+		runScenarioWith(t, useOverloadSettings, func(s *scenario) {
+			s.visitNodes(limitServiceRate)
+			load := s.offerLoad(64, factor*commitCapacity)
+			defer load.stopLoad()
+			time.Sleep(15 * time.Second)
+			recordCount := s.sumMessages(countRecords)
+			_, acquisitionCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.Acquire{}))
+			s.requireGoodput(load, commitCapacity, 25*time.Second)
+			percent := 100 * recordCount.Load() / placement.ReplicaCount / load.commitCount.Load()
+			t.Logf("the copies are %d%% of three for each commit", percent)
+			s.requireAtMost("percent of additional copies", percent-100, 5)
+			s.requireAtMost("requests for an epoch", acquisitionCount.Load(), 0)
+		})
+	}
 }
 
 // Each open gets one page of payloads.

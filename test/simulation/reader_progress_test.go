@@ -88,9 +88,11 @@ func TestReaderProceedsBesideContinuousCheckpoints(t *testing.T) {
 				}
 				return err
 			})
-			s.requireSuccess("begin a read", reader.beginRead())
+			for range 3 {
+				s.requireSuccess("begin a read", reader.beginRead())
+				reader.requireState()
+			}
 			stopOwner()
-			reader.requireState()
 			s.requireSuccess("commit", waitForOwner())
 		})
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	scalingNodeCountFlag     = flag.Int("scaling-nodes", 32, "the nodes of the larger cluster of TestTrafficPerNodeIsIndependentOfTheClusterSize")
+	scalingNodeCountFlag     = flag.Int("scaling-nodes", 48, "the nodes of the larger cluster of TestTrafficPerNodeIsIndependentOfTheClusterSize")
 	scalingGroupCountFlag    = flag.Int("scaling-groups", 1, "its groups per node")
 	scalingIdleFlag          = flag.Duration("scaling-idle", 0, "the length of its idle stage")
 	scalingDatabaseCountFlag = flag.Int("scaling-databases", 2, "its databases per process; it has one process per node")
@@ -78,7 +78,9 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 			s.nodes[0].killProcess()
 			s.nodes[0].startProcess()
 		})
-		runStage("3 lost node", 20*time.Second, s.nodes[1].killProcess)
+		// At each size the lost node must be one that a process uses, or only one of the clusters would look for another group.
+		usedGroup := s.monitors.getMap().Groups[sessions[0][0].volume.GetStatus().LogGroup]
+		runStage("3 lost node", 20*time.Second, s.getNode(usedGroup.Members[0].Node).killProcess)
 		runStage("4 takeover", 15*time.Second, func() {
 			visitProcesses(func(index int) func() error {
 				sessions[index][0].client.killProcess()

@@ -172,16 +172,23 @@ func TestRepairAndMoveKeepSnapshotsShared(t *testing.T) {
 }
 
 // The clone's creator has fenced the shards of the name's former database with the epoch that is still the latest.
+// No new replica copies them, so a drained node must drop them by itself.
 func TestRegressionShardsOfFormerOriginAreDropped(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		creator, clone := s.startLimitedClient(memberLetters), &derived{Reference: catalog.Reference{Name: "clone"}}
-		former := creator.requireSession(s.addDatabase(clone.Name))
-		s.requireSuccess("use the name", errors.Join(former.fillBlocks(0, 8, 'f'), former.deleteDatabase(), former.closeSession()))
-		s.requireSuccess("clone", creator.cloneDatabase(s.model, clone))
-		s.requireSuccess("drop the shard", s.waitUntil(func() error {
-			state, err := s.readShardState(s.getMember('A').id, clone.Name, 0)
-			return errors.Join(err, checkEqual(state, wire.ShardState{}))
-		}))
-	})
+	for _, drains := range []bool{false, true} {
+		runScenario(t, func(s *scenario) {
+			s.createStripes()
+			creator, clone := s.startLimitedClient(memberLetters), &derived{Reference: catalog.Reference{Name: "clone"}}
+			former := creator.requireSession(s.addDatabase(clone.Name))
+			s.requireSuccess("use the name", errors.Join(former.fillBlocks(0, 8, 'f'), former.deleteDatabase(), former.closeSession()))
+			s.requireSuccess("clone", creator.cloneDatabase(s.model, clone))
+			if drains {
+				s.drainMember('B')
+				s.requireHealth()
+			}
+			s.requireSuccess("drop the shard", s.waitUntil(func() error {
+				state, err := s.readShardState(s.getMember('A').id, clone.Name, 0)
+				return errors.Join(err, checkEqual(state, wire.ShardState{}))
+			}))
+		})
+	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-var interleavingSeedCount = flag.Uint64("interleaving-seeds", 1, "the number of seeds of TestConcurrentOperationsSurviveCrashes")
+var interleavingSeedCount = flag.Uint64("interleaving-seeds", 2, "the number of seeds of TestConcurrentOperationsSurviveCrashes")
 
 const (
 	interleavingRoundCount = 40

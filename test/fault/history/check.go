@@ -14,8 +14,6 @@ const (
 	TakeoverTimeout = 30 * time.Second
 	// OperationTimeout is P4's limit for one operation, in addition to one lease.
 	OperationTimeout = 45 * time.Second
-	// MaxShortTimeScale is the largest time scale at which neither a live owner nor one outage outlasts TakeoverTimeout.
-	MaxShortTimeScale = 4 * time.Second
 )
 
 // Rule is a promise, or a condition for a run to count.
@@ -36,8 +34,6 @@ const (
 // Options describe the run that a history is from.
 type Options struct {
 	Lease time.Duration
-	// TimeScale is the unit of the durations of sessions and faults. Up to MaxShortTimeScale, nothing extends P5's limit.
-	TimeScale time.Duration
 	// HasThreeNodes allows commits with two copies.
 	HasThreeNodes bool
 	// ClockTolerance bounds the difference between the clocks of two recorders.
@@ -93,7 +89,8 @@ func Check(events []*Event, options Options) (Summary, []Violation) {
 			c.checkResult(event)
 		}
 		owners := c.listOwners(databaseEvents)
-		c.checkTakeovers(databaseEvents, owners)
+		c.countTakeovers(databaseEvents, owners)
+		c.checkTakeoverTimes(databaseEvents, owners)
 		c.checkHandovers(databaseEvents, owners)
 		c.countSettlements(databaseEvents)
 		if log := c.buildLog(name, databaseEvents, owners); log != nil {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -16,7 +15,7 @@ import (
 type testHistory map[string]*Event
 
 func (h testHistory) addEvent(label string, startSecond int, event Event) {
-	event.Database = "orders"
+	event.Database, event.Process = "orders", event.Session
 	event.Start = time.Duration(startSecond) * time.Second
 	event.End = event.Start + time.Second/2
 	h[label] = &event
@@ -55,15 +54,11 @@ func (h testHistory) addOutage(startSecond, endSecond time.Duration) {
 }
 
 func (h testHistory) checkEvents() (Summary, []Violation) {
-	return h.checkEventsAtScale(2 * time.Second)
-}
-
-func (h testHistory) checkEventsAtScale(timeScale time.Duration) (Summary, []Violation) {
 	var events []*Event
 	for _, event := range h {
 		events = append(events, event)
 	}
-	return Check(events, Options{Lease: 2 * time.Second, TimeScale: timeScale, MinCommitCount: 2, MinTakeoverCount: 2})
+	return Check(events, Options{Lease: 2 * time.Second, MinCommitCount: 2, MinTakeoverCount: 2})
 }
 
 func TestCheckAcceptsValidHistory(t *testing.T) {
@@ -137,36 +132,6 @@ func TestCheckRejectsInvalidHistories(t *testing.T) {
 	}
 }
 
-func TestOnlyLongFaultsExtendTheTakeoverLimit(t *testing.T) {
-	for name, test := range map[string]struct {
-		timeScale              time.Duration
-		kind                   Kind
-		startSecond, endSecond time.Duration
-		isValid                bool
-	}{
-		"disruption":                       {10 * time.Second, Disruption, 30, 70, true},
-		"disruption at a short time scale": {MaxShortTimeScale, Disruption, 30, 70, false},
-		"late open after an outage":        {10 * time.Second, Outage, 30, 60, false},
-		"no open before a disruption":      {10 * time.Second, Disruption, 60, 90, false},
-	} {
-		h := createValidHistory()
-		h["kill 1"].End = 20 * time.Second
-		h["fault"] = &Event{Kind: test.kind, Start: test.startSecond * time.Second, End: test.endSecond * time.Second}
-		if _, violations := h.checkEventsAtScale(test.timeScale); (len(violations) == 0) != test.isValid {
-			t.Errorf("%s: violations are %v, expected isValid to be %t", name, violations, test.isValid)
-		}
-	}
-}
-
-func TestViewDoesNotExtendTheTakeoverLimit(t *testing.T) {
-	h := createValidHistory()
-	h["kill 1"].End = 40 * time.Second
-	h.addEvent("view", 70, Event{Kind: View, Source: ReadOnly, Transaction: 12, Digest: 5})
-	if _, violations := h.checkEventsAtScale(10 * time.Second); len(violations) != 1 || violations[0].Rule != P5 {
-		t.Errorf("violations are %v, expected one of P5", violations)
-	}
-}
-
 func TestLoadFilesMergesHistoriesAndRejectsTruncatedLines(t *testing.T) {
 	h, directory := createValidHistory(), t.TempDir()
 	for name, content := range map[string]string{"a": h["open 1"].String(), "b": h["audit"].String(), "truncated": h["audit"].String()[:20]} {
@@ -180,21 +145,5 @@ func TestLoadFilesMergesHistoriesAndRejectsTruncatedLines(t *testing.T) {
 	}
 	if _, err := LoadFiles(filepath.Join(directory, "truncated")); err == nil {
 		t.Error("LoadFiles accepted a truncated line")
-	}
-}
-
-// The recorder closes after every failed open. No fault of the cluster occurs in these 80 s.
-func TestFailedOpensDoNotExtendTheTakeoverLimit(t *testing.T) {
-	h := createValidHistory()
-	h["kill 1"].End = 20 * time.Second
-	for second := 21; second < 99; second += 2 {
-		h.addEvent(fmt.Sprint("failed open ", second), second, Event{Kind: Open, Session: int64(100 + second), Code: sqlclient.CodeIOError})
-		h.addEvent(fmt.Sprint("close ", second), second+1, Event{Kind: Close, Session: int64(100 + second)})
-	}
-	for _, timeScale := range []time.Duration{MaxShortTimeScale, 10 * time.Second} {
-		_, violations := h.checkEventsAtScale(timeScale)
-		if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == P5 }) {
-			t.Errorf("time scale %v: no P5 violation after 80 s without an open; violations are %v", timeScale, violations)
-		}
 	}
 }

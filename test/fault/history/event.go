@@ -74,6 +74,8 @@ const (
 type Event struct {
 	Kind     Kind   `json:"kind"`
 	Database string `json:"database,omitempty"`
+	// Process identifies the writer's process.
+	Process int64 `json:"process,omitempty"`
 	// Session identifies one ownership, and Connection is 0 or 1 within it.
 	Session    int64 `json:"session,omitempty"`
 	Connection int   `json:"connection,omitempty"`

@@ -2,10 +2,8 @@ package history
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // ownerList is the sequence of a database's successful opens.
@@ -64,20 +62,16 @@ func (c *checker) checkFences(events []*Event, log *commitLog, owners ownerList)
 	}
 }
 
-// checkTakeovers counts the opens whose predecessor had neither handed over nor started to close, and checks the time
-// from each kill to the next open. A contender that is killed in its open may hold a new lease, so it restarts the limit.
-func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
+// countTakeovers counts the opens whose predecessor had neither handed over nor started to close.
+func (c *checker) countTakeovers(events []*Event, owners ownerList) {
 	closes := map[int64]*Event{}
 	isHandedOver := map[int64]bool{}
-	var opensAndKills []*Event
 	for _, event := range events {
 		if strings.Contains(event.Cause, handoverCause) {
 			isHandedOver[event.Session] = true
 		}
 		if event.Kind == Close {
 			closes[event.Session] = event
-		} else if event.Kind == Kill || event.Kind == Open && event.Code == CodeOK {
-			opensAndKills = append(opensAndKills, event)
 		}
 	}
 	endsOutsideHome := c.countMoves(events)
@@ -92,32 +86,4 @@ func (c *checker) checkTakeovers(events []*Event, owners ownerList) {
 			}
 		}
 	}
-	slices.SortStableFunc(opensAndKills, func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
-	for index := 1; index < len(opensAndKills); index++ {
-		kill, next := opensAndKills[index-1], opensAndKills[index]
-		if kill.Kind != Kill {
-			continue
-		}
-		delay := next.End - kill.End
-		if limit := c.Lease + TakeoverTimeout; delay > limit && (c.TimeScale <= MaxShortTimeScale || c.measureOpenableTime(events, owners, kill.End, next.End) > limit) {
-			c.addViolation(P5, fmt.Sprintf("no open succeeded for %v after a writer was killed, expected at most %v", delay, limit), kill, next)
-		}
-		c.summary.MaxKillToOpenTime = max(c.summary.MaxKillToOpenTime, delay)
-	}
-}
-
-// measureOpenableTime returns the longest interval between start and end in which P5 applies: the cluster
-// has no disruption, no writer of the database is paused, and no operation succeeds, as one of a live owner would.
-func (c *checker) measureOpenableTime(events []*Event, owners ownerList, start, end time.Duration) (longest time.Duration) {
-	exemptions := slices.DeleteFunc(slices.Concat(c.disruptions, events), func(event *Event) bool {
-		isOverlapping := event.End > start && event.Start < end
-		_, isOwner := owners.indexes[event.Session]
-		return !isOverlapping || event.Code != CodeOK || event.Kind == Open || event.Kind == Kill || event.Kind == Diagnose || event.Kind == View ||
-			event.Kind == Close && !isOwner
-	})
-	slices.SortFunc(exemptions, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
-	for _, exemption := range exemptions {
-		longest, start = max(longest, exemption.Start-start), max(start, exemption.End)
-	}
-	return max(longest, end-start)
 }

@@ -18,6 +18,7 @@ import (
 
 // process is a client process with one writer for each of its databases.
 type process struct {
+	id       int64
 	recorder *Recorder
 	handle   *os.Process
 	writers  []*writer
@@ -73,7 +74,7 @@ func startProcess(recorder *Recorder, databases []database) (*process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start a process for databases %v: %w", databases, err)
 	}
-	p := &process{recorder: recorder, handle: command.Process}
+	p := &process{id: generateID(), recorder: recorder, handle: command.Process}
 	for index, database := range databases {
 		p.writers = append(p.writers, &writer{p, database, [2]*sqlclient.Client(clients[2*index:]), requestsHandover[index]})
 	}
@@ -90,7 +91,7 @@ func (w *writer) executeOperation(event *history.Event, handleOutput func(string
 	watchdog := time.AfterFunc(w.recorder.getWatchdogTimeout(), client.Kill)
 	defer watchdog.Stop()
 	initialPausedTime := w.getPausedTime()
-	event.Database, event.IsSharedProcess, event.Start = w.database.name, len(w.writers) > 1, w.recorder.GetTime()
+	event.Database, event.Process, event.IsSharedProcess, event.Start = w.database.name, w.id, len(w.writers) > 1, w.recorder.GetTime()
 	output, err := client.Execute(statements...)
 	event.PausedTime = w.getPausedTime() - initialPausedTime
 	if err != nil {
@@ -122,7 +123,7 @@ func (p *process) recordFault(kind history.Kind, inject func()) {
 	start := p.recorder.GetTime()
 	inject()
 	for _, w := range p.writers {
-		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database.name, Start: start})
+		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database.name, Process: p.id, Start: start})
 	}
 }
 
