@@ -10,8 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// In exclusive mode no call reports a rollback, so its frames are still in the write queue. The checkpoint
-// frees the pages that VACUUM retained for the reader, which ends the volume transaction of those frames.
+// The frames of a rollback are still in the write queue when a checkpoint follows.
 func TestRolledBackFramesAreNotApplied(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -27,7 +26,7 @@ func TestRolledBackFramesAreNotApplied(t *testing.T) {
 	expectStored(cluster, "orders", "SELECT count(*), sum(value GLOB '*A') FROM item", "499|0")
 }
 
-// A read of a queued frame applies the queue. Its error must end with the transaction, which no call reports in exclusive mode.
+// A read of a queued frame applies the queue. Its error must end with the transaction.
 func TestQueueErrorEndsWithItsTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

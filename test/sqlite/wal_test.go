@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -104,4 +105,37 @@ func TestWALFramesOfSoleConnection(t *testing.T) {
 	writer.executeStatements("COMMIT")
 	reader.expectOutput(sumItems, previous)
 	writer.expectOutput("SELECT count(*) FROM item WHERE value GLOB '*A'", "300")
+}
+
+// SQLite writes no frame for a page that it truncates, so secure_delete leaves its content.
+func TestShrinkingWALCommitKeepsNoDeletedRows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"idle", "reading"}, func(t *testing.T, name string) {
+		database := name + "?_auto_vacuum=FULL&_journal_mode=WAL&_secure_delete=ON&_cache_size=5"
+		writer := openConnection(t, cluster, database)
+		writer.executeStatements(createItems, insertItems("item", 300, 1000), "UPDATE item SET value = 'secret' || value")
+		writer.close()
+		writer, other := openConnection(t, cluster, database), openConnection(t, cluster, database)
+		expected := other.executeStatements(sumItems)
+		if name == "reading" {
+			other.executeStatements("BEGIN", sumItems)
+		}
+		writer.executeStatements("DELETE FROM item")
+		require.False(t, bytes.Contains(exportDatabase(t, cluster, name), []byte("secret")), "the export has a deleted row")
+		if name == "reading" {
+			other.expectOutput(sumItems, expected)
+			// The database grows again by free pages, which have no frames.
+			writer.executeStatements("PRAGMA secure_delete=OFF", "PRAGMA auto_vacuum=INCREMENTAL", "PRAGMA cache_size=1000", "BEGIN", insertItems("item", 400, 1000), "DELETE FROM item", "COMMIT")
+			other.expectOutput(sumItems, expected)
+			other.expectOutput("PRAGMA integrity_check", "ok")
+		}
+	})
+}
+
+// Beside an empty WAL, SQLite takes the database's size from the file, after its read lock.
+func TestShrinkingWALCommitKeepsSizeOfSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/wrapper.c")), harness.BuildExtension(t), "shrink"))
 }

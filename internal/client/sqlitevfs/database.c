@@ -136,6 +136,10 @@ static int get_database_size(abi_file *base, abi_int64 *size) {
         return CALL_FILE(file, OP_GET_SIZE, .output = size);
     }
     *size = LOAD(*file->state->database->volume.size);
+    if (file->wal != NULL && !file->state->is_reader) {
+        abi_int64 retained_size = LOAD(file->wal->state->shared->retained_size);
+        *size = retained_size > *size ? retained_size : *size;
+    }
     return ABI_OK;
 }
 

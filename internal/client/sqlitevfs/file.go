@@ -161,6 +161,9 @@ func (f *file) getSize() int64 {
 	if f.transaction != nil {
 		size = f.transaction.GetSize()
 	}
+	if f.wal != nil && !f.database.isReader {
+		size = max(size, f.wal.getRetainedSize())
+	}
 	if f.wal == nil {
 		for write := range f.listQueuedWrites {
 			size = max(size, write.offset+int64(len(write.data)))
@@ -193,7 +196,8 @@ func (f *file) writeTransaction(data []byte, offset int64) error {
 
 func (f *file) truncate(size int64) error {
 	if f.wal != nil {
-		return f.wal.finishBackfill()
+		f.wal.finishBackfill()
+		return nil
 	}
 	err := f.drainQueue()
 	if err == nil {

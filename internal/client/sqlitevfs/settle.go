@@ -24,7 +24,6 @@ type unknownCommit struct {
 }
 
 // interruptTransactionsLocked follows an error of commitLocked that SQLite will receive. It returns the commit if its outcome is unknown.
-// A commit that only frees unused pages needs no such call, because no connection can see a difference.
 func (d *Database) interruptTransactionsLocked(err error) *unknownCommit {
 	if !errors.Is(err, quorum.ErrUnknownOutcome) || d.unsettledCommit == nil {
 		return nil

@@ -79,6 +79,11 @@ func (w *sharedWAL) publishCountsLocked() {
 	getAtomic(&w.shared.page_size).Store(uint32(w.pageSize))
 	getAtomic(&w.shared.folded_count).Store(uint32(w.foldedCount))
 	getAtomic(&w.shared.committed_count).Store(uint32(w.committedCount))
+	atomic.StoreInt64((*int64)(&w.shared.retained_size), w.retainedSize)
+}
+
+func (w *sharedWAL) getRetainedSize() int64 {
+	return atomic.LoadInt64((*int64)(&w.shared.retained_size))
 }
 
 // publishFramesLocked precedes the commit of the uncommitted frames to the volume.
@@ -92,9 +97,14 @@ func (w *sharedWAL) publishFramesLocked() {
 	}
 }
 
-func (w *sharedWAL) retractFramesLocked() {
+// publishTruncationLocked precedes a commit that removes pages from the volume. They can return without a frame.
+func (w *sharedWAL) publishTruncationLocked() { w.setClassFrameCounts(len(w.framePages)) }
+
+func (w *sharedWAL) retractFramesLocked() { w.setClassFrameCounts(0) }
+
+func (w *sharedWAL) setClassFrameCounts(frameCount int) {
 	for class := range w.shared.class_frame_counts {
-		getAtomic(&w.shared.class_frame_counts[class]).Store(0)
+		getAtomic(&w.shared.class_frame_counts[class]).Store(uint32(frameCount))
 	}
 }
 

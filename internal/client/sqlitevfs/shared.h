@@ -79,10 +79,12 @@ typedef struct {
     uint32_t locks_need_go;
     // New connections wait from the start of a commit without pre-images until it is published.
     uint32_t open_state;
+    int64_t retained_size; // An owner's main file has this size, unless the volume is larger.
     uint32_t page_size, folded_count, committed_count;
     uint32_t frame_pages[SHARED_FRAME_COUNT]; // The page index of each committed frame.
     // A page's class is its index modulo PAGE_CLASS_COUNT. Each element is the number of frames up
-    // to the last one of that class that may have reached the volume.
+    // to the last one of that class that may have reached the volume. A truncation counts for every
+    // class.
     uint32_t class_frame_counts[PAGE_CLASS_COUNT];
 } picket_wal_state;
 

@@ -70,6 +70,7 @@ func (w *sharedWAL) openHandle() *walHandle {
 	if w.handleCount == 0 {
 		w.latestSize = w.database.volume.GetSize()
 		w.retainedSize = w.latestSize
+		w.publishCountsLocked()
 	}
 	w.handleCount++
 	handle := &walHandle{sharedWAL: w, state: walHandleState{shared: &w.shared}}
@@ -119,9 +120,8 @@ func (h *walHandle) endWritingLocked() {
 }
 
 func (w *sharedWAL) foldLocked() {
-	w.foldedCount = w.committedCount
+	w.foldedCount, w.retainedSize = w.committedCount, w.latestSize
 	w.publishCountsLocked()
-	w.retainedSize = w.latestSize
 	w.frames.reset()
 	w.preImages.reset()
 	if len(w.preImageSlots) > maxStoreChunkCount {
@@ -257,22 +257,23 @@ func (w *sharedWAL) readFrame(data []byte, offset int64) (baseOffset int64, isFo
 // a concurrent commit saves a page's pre-image before it changes the volume.
 func (w *sharedWAL) readBase(data []byte, offset int64) error {
 	volumeError := readPadded(w.database.volume, data, offset)
-	if volumeError != nil && !isShortRead(volumeError) {
-		return volumeError
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	needsVolume := len(w.preImageSlots) == 0
 	for len(data) > 0 && len(w.preImageSlots) > 0 {
 		pageOffset := offset % w.pageSize
 		size := min(int64(len(data)), w.pageSize-pageOffset)
-		if slot, exists := w.preImageSlots[uint32(offset/w.pageSize)]; exists {
-			if err := w.preImages.read(data[:size], int64(slot)*w.pageSize+pageOffset); err != nil {
-				return err
-			}
+		if slot, exists := w.preImageSlots[uint32(offset/w.pageSize)]; !exists {
+			needsVolume = true
+		} else if err := w.preImages.read(data[:size], int64(slot)*w.pageSize+pageOffset); err != nil {
+			return err
 		}
 		data, offset = data[size:], offset+size
 	}
-	return volumeError
+	if needsVolume {
+		return volumeError
+	}
+	return nil
 }
 
 // backfillPage handles a checkpoint's write to the main file. A page without a pre-image is current already.

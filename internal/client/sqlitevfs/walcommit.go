@@ -17,13 +17,13 @@ func (h *walHandle) commit(size int64) error {
 	if err := h.database.GetFailure(); err != nil {
 		return err
 	}
-	isShared, volumeSize := h.beginPublishing(size)
+	isShared := h.beginPublishing(size)
 	transaction, err := h.collectFrames(size, isShared)
 	if err != nil {
 		return err
 	}
-	if transaction.GetSize() != volumeSize {
-		if err := transaction.Truncate(volumeSize); err != nil {
+	if transaction.GetSize() != size {
+		if err := transaction.Truncate(size); err != nil {
 			transaction.Rollback()
 			return err
 		}
@@ -37,7 +37,7 @@ func (h *walHandle) commit(size int64) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committedCount = len(h.framePages)
-	h.latestSize, h.retainedSize = size, volumeSize
+	h.latestSize, h.retainedSize = size, max(size, h.retainedSize)
 	h.publishCountsLocked()
 	if !isShared {
 		h.stream = nil
@@ -60,18 +60,20 @@ func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
 }
 
 // beginPublishing reports whether other connections can read during the commit.
-// The volume then keeps the pages beyond size that their snapshots contain.
 // Otherwise the commit needs no pre-images, and new connections wait for it.
-func (h *walHandle) beginPublishing(size int64) (isShared bool, volumeSize int64) {
+func (h *walHandle) beginPublishing(size int64) (isShared bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.state.is_publishing = true
 	h.publishFramesLocked()
+	if size < h.database.volume.GetSize() {
+		h.publishTruncationLocked()
+	}
 	if h.handleCount > 1 {
-		return true, max(size, h.retainedSize)
+		return true
 	}
 	getAtomic(&h.shared.open_state).CompareAndSwap(opensAllowed, opensBlocked)
-	return false, size
+	return false
 }
 
 // collectFrames returns a transaction with the pages of the uncommitted frames.
@@ -96,6 +98,12 @@ func (h *walHandle) getScratchPage() []byte {
 }
 
 func (h *walHandle) copyFrames(transaction *volume.Transaction, size int64, isShared bool) error {
+	// The truncated pages leave the volume in this commit, because they can hold rows that secure_delete has not overwritten.
+	for offset := size; isShared && offset < h.database.volume.GetSize(); offset += h.pageSize {
+		if err := h.savePreImage(uint32(offset / h.pageSize)); err != nil {
+			return err
+		}
+	}
 	for frameIndex := h.committedCount; frameIndex < len(h.framePages); frameIndex++ {
 		pageIndex := h.framePages[frameIndex]
 		offset := int64(pageIndex) * h.pageSize
@@ -139,23 +147,9 @@ func (h *walHandle) savePreImage(pageIndex uint32) error {
 	return nil
 }
 
-// finishBackfill handles the truncation that ends a complete checkpoint. It
-// frees the pages that a shrinking commit retained for older snapshots.
-func (h *walHandle) finishBackfill() error {
-	if !h.database.commitMutex.TryLock() {
-		return nil // A later commit frees them.
-	}
-	defer h.database.commitMutex.Unlock()
+// finishBackfill handles the truncation that ends a complete checkpoint.
+func (h *walHandle) finishBackfill() {
 	h.mutex.Lock()
-	isFolded, size := h.tryFoldLocked(), h.latestSize
-	h.mutex.Unlock()
-	if !isFolded || h.database.GetFailure() != nil || h.database.unsettledCommit != nil || h.database.volume.GetSize() <= size {
-		return nil
-	}
-	transaction := h.database.volume.Begin()
-	if err := transaction.Truncate(size); err != nil {
-		transaction.Rollback()
-		return err
-	}
-	return h.database.commitLocked(transaction)
+	defer h.mutex.Unlock()
+	h.tryFoldLocked()
 }

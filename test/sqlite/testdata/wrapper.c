@@ -1,4 +1,4 @@
-// Scenarios that intercept the VFS. Usage: wrapper EXTENSION_PATH wrap|restart
+// Scenarios that intercept the VFS. Usage: wrapper EXTENSION_PATH wrap|restart|shrink
 #include <string.h>
 
 #include "connection.h"
@@ -82,12 +82,38 @@ static void restart_in_checkpoint(void) {
     expect_result(checkpointer, "UPDATE item SET value = value + 1", SQLITE_OK);
 }
 
+static const sqlite3_io_methods *original_methods;
+
+static int shrink_before_size(sqlite3_file *file, sqlite3_int64 *size) {
+    file->pMethods = original_methods;
+    expect_result(writer, "DELETE FROM item; VACUUM", SQLITE_OK);
+    return file->pMethods->xFileSize(file, size);
+}
+
+static void shrink_in_read(void) {
+    expect_result(writer, "INSERT INTO item VALUES (zeroblob(100000))", SQLITE_OK);
+    sqlite3_close(writer);
+    writer = open_database("shrink", "picket");
+    sqlite3 *reader = open_database("shrink", "picket");
+    expect_result(reader, "SELECT * FROM item; PRAGMA shrink_memory", SQLITE_OK);
+    sqlite3_file *file;
+    sqlite3_file_control(reader, "main", SQLITE_FCNTL_FILE_POINTER, &file);
+    original_methods = file->pMethods;
+    intercepted_methods = *original_methods;
+    intercepted_methods.xFileSize = shrink_before_size;
+    file->pMethods = &intercepted_methods;
+    expect_result(reader, "SELECT hex(value) FROM item", SQLITE_OK);
+    expect_equal("the commit has run", file->pMethods == original_methods, 1);
+}
+
 int main(int argument_count, char **arguments) {
     load_extension(arguments[1]);
     writer = open_database(arguments[2], "picket");
     expect_result(writer,
                   "PRAGMA journal_mode=WAL; CREATE TABLE item(value); INSERT INTO item VALUES (0)",
                   SQLITE_OK);
-    (strcmp(arguments[2], "wrap") == 0 ? wrap_vfs : restart_in_checkpoint)();
+    (strcmp(arguments[2], "wrap") == 0     ? wrap_vfs
+     : strcmp(arguments[2], "shrink") == 0 ? shrink_in_read
+                                           : restart_in_checkpoint)();
     return 0;
 }

@@ -1,0 +1,24 @@
+# Exports, clones and snapshots contained rows that `secure_delete` had deleted
+
+A model that tested the extension found it with `auto_vacuum=FULL`, WAL mode and a second, idle connection. A model that tested the clients later showed the same after a kill during a shrinking commit in a rollback mode.
+
+## Cause
+
+SQLite does not overwrite the pages that it truncates. Beside another connection, a WAL commit left them in the volume for older snapshots, until a later commit or checkpoint.
+In a rollback mode the truncation was a second commit. Exports, clones and snapshots copy the whole volume.
+
+## Fix
+
+Each commit includes its truncation; [bug-failed-commit-is-stored.md](bug-failed-commit-is-stored.md) has the rollback modes. In WAL mode the truncated pages become pre-images in the owner's process,
+and the main file keeps its size for older snapshots. The checkpoint no longer commits anything.
+
+Cutting the copy at the header's page count was rejected: an export must equal an imported file byte for byte, and a clone shares the source's blocks.
+A tail that release 0.2.0 has left therefore stays until a `VACUUM`.
+
+## Cost
+
+Beside another connection, a shrinking WAL commit reads the pages that it truncates, and spills them to `TMPDIR`, as it does the pages that it changes. This was not measured.
+
+## Tests
+
+`TestShrinkingWALCommitKeepsNoDeletedRows` and `TestShrinkingTransactionIsOneCommit` fail without the fix. `TestShrinkingWALCommitKeepsSizeOfSnapshot` commits between a reader's lock and its `xFileSize`.
