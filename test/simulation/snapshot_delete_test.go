@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -83,4 +85,52 @@ func TestSnapshotSucceedsAfterFailedDelete(t *testing.T) {
 		unblockReleases()
 		s.requireSuccess("create the snapshot", createSnapshot(s, creator))
 	})
+}
+
+// createSnapshotAfterDeletionOnA returns whether the snapshot exists without its database, after an open that reads A.
+func (s *scenario) createSnapshotAfterDeletionOnA(afterDelete func()) (isOrphaned bool) {
+	s.createStripes()
+	databases := s.startOperator()
+	defer databases.Close()
+	unblockLists := s.blockMessages(selectTypes("A", &wire.ListLocks{}))
+	unblockDeletion := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if request, isAppend := message.Request.(*wire.Append); isAppend && !request.Records[0].Record.Exists && message.Server != s.getMember('A').name {
+			return simnet.Reset
+		}
+		return simnet.Deliver
+	})
+	s.requireError("delete", databases.DeleteDatabase(s.ctx, s.model.name, false), quorum.ErrUnknownOutcome)
+	unblockDeletion()
+	reconnectA := s.blockMessages(selectTypes("A", &wire.Probe{}, &wire.Acquire{}, &wire.Renew{}, &wire.Append{}, &wire.ReadLog{}, &wire.ProbeLog{}))
+	afterDelete()
+	_, err := databases.CreateSnapshot(s.ctx, s.model.name, "nightly")
+	s.requireSuccess("create the snapshot", err)
+	reconnectA()
+	unblockLists()
+	s.blockMessages(selectTypes("DE", &wire.Probe{}, &wire.Acquire{}))
+	database, err := databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+	if errors.Is(err, quorum.ErrNotFound) {
+		return true
+	}
+	s.requireSuccess("open", err)
+	s.requireSuccess("close", database.Close(s.ctx))
+	return false
+}
+
+func TestSnapshotSettlesFailedDelete(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireEqual("the snapshot has outlived its database", s.createSnapshotAfterDeletionOnA(func() {}), false)
+	})
+}
+
+// The contender's epoch hides that of the deleter.
+func TestSnapshotSettlesFailedDeleteAfterAbandonedTakeover(t *testing.T) {
+	var violation error
+	runScenario(t, func(s *scenario) {
+		violation = checkEqual(s.createSnapshotAfterDeletionOnA(func() {
+			s.abandonTakeover(memberLetters, 0)
+			time.Sleep(2 * s.Lease)
+		}), false)
+	})
+	knownbug.ExpectFailure(t, "a snapshot outlives its database after a failed delete and a failed open", violation)
 }

@@ -116,7 +116,14 @@ func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
 		return err
 	}
 	// This open fences a dead deleter. It does not wait, because a live one may be waiting for the snapshot's lease.
-	return c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
+	openErr := c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
+	if !errors.Is(openErr, quorum.ErrLocked) {
+		return openErr
+	}
+	if hasDeleter, err = c.client.HasDeleter(ctx, name); err != nil || !hasDeleter {
+		return err // Another owner has taken over.
+	}
+	return openErr
 }
 
 // listSettledSnapshots first ends each unfinished creation or deletion of a snapshot. It wraps quorum.ErrLocked if one goes on.

@@ -13,8 +13,8 @@ import (
 // deleterHostSuffix ends the wire.Owner.Host of an open with OpenOptions.AnnouncesDeletion.
 const deleterHostSuffix = " (db delete)"
 
-// HasDeleter reports whether an open with OpenOptions.AnnouncesDeletion has the latest epoch of name, and has not released it.
-// Its lease may have lapsed, after which it can still regain it.
+// HasDeleter reports whether an open with OpenOptions.AnnouncesDeletion has the latest epoch of name.
+// Even without its lease it may delete the database: it can regain a lapsed one, and a takeover can commit a record that it has left on a minority.
 func (c *Client) HasDeleter(ctx context.Context, name string) (hasDeleter bool, err error) {
 	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		probes := c.cluster.ProbeMembers(view, cluster.GetHomeAddress(name))
@@ -22,7 +22,7 @@ func (c *Client) HasDeleter(ctx context.Context, name string) (hasDeleter bool, 
 		states := lease.ListStates(probes.Successes)
 		latest := lease.MergeStates(states).Lock
 		// Contenders can choose the same epoch.
-		hasDeleter = !latest.IsReleased && slices.ContainsFunc(states, func(state *wire.LockState) bool {
+		hasDeleter = slices.ContainsFunc(states, func(state *wire.LockState) bool {
 			return state.Lock.Epoch == latest.Epoch && strings.HasSuffix(state.Lock.Owner.Host, deleterHostSuffix)
 		})
 		return err
