@@ -98,7 +98,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	row := n.clusterMap.Load().Groups[request.Group]
 	list.Generation, list.Floors = row.Generation, catchup.SkipLostRanks(row, n.locks.GetFloors(request.Group))
 	if peer.Role == transport.RoleNode {
-		list.Disks = n.getDiskEvidence()
+		list.Disks, list.WasVoter = n.getDiskEvidence(), g.WasVoter(row, n.options.ID)
 	}
 	now := n.options.Clock()
 	for _, database := range n.locks.ListDatabases(request.Group) {

@@ -61,6 +61,8 @@ func classifyResponses(collector *fanout.Collector) catchup.Answers {
 			answers[response.Node] = catchup.Failed
 		case response.Reply.Body.(*wire.LockList).IsVoter:
 			answers[response.Node] = catchup.Voter
+		case response.Reply.Body.(*wire.LockList).WasVoter:
+			answers[response.Node] = catchup.FormerVoter
 		default:
 			answers[response.Node] = catchup.Restarted
 		}

@@ -47,6 +47,12 @@ func (m *Member) IsVoter(row *placement.Group, node placement.NodeID) bool {
 	return isMember && m.CatchUpGeneration >= member.Joined
 }
 
+// WasVoter reports whether node is the only one that the unfinished change has swapped out, and the process had caught up before.
+// It then has all that node has acknowledged. Of several such nodes, the others may have voted in its stead.
+func (m *Member) WasVoter(row *placement.Group, node placement.NodeID) bool {
+	return len(row.Replaced) == 1 && row.Replaced[0].Node == node && m.CatchUpGeneration >= row.Replaced[0].Joined
+}
+
 // NeedsCatchUp reports whether node, which is a member of row, must catch up. After a
 // removal even a voter must, so that each record is on a quorum of the smaller group.
 func (m *Member) NeedsCatchUp(row *placement.Group, node placement.NodeID) bool {

@@ -15,6 +15,8 @@ const (
 	Pending Answer = iota
 	// Voter means that the node has listed its locks, and votes.
 	Voter
+	// FormerVoter means that the node has listed its locks, and has voted until it was swapped out. Its disk cannot be old.
+	FormerVoter
 	// Restarted means that the node has listed the locks on its disk, and does not vote yet.
 	Restarted
 	// Blank means that the node has no complete copy of the group.
@@ -26,7 +28,7 @@ const (
 )
 
 // HasCopy reports whether the node has listed its locks.
-func (a Answer) HasCopy() bool { return a == Voter || a == Restarted }
+func (a Answer) HasCopy() bool { return a == Voter || a == FormerVoter || a == Restarted }
 
 // Answers holds the answers so far. A missing node is Pending.
 type Answers map[placement.NodeID]Answer
@@ -78,12 +80,12 @@ func (q *Quorum) listUnknown(answers Answers) []placement.NodeID {
 // SelectSources returns the candidates whose copies count.
 func (q *Quorum) SelectSources(answers Answers) []placement.NodeID {
 	candidates, sufficientCount := q.ListCandidates()
-	copies := q.selectCandidates(answers, Voter, Restarted)
+	copies := q.selectCandidates(answers, Voter, FormerVoter, Restarted)
 	switch {
 	case len(q.listUnknown(answers)) == 0 || len(q.selectCandidates(answers, Restarted)) == 0:
 		return copies
 	case len(copies) < sufficientCount:
-		return q.selectCandidates(answers, Voter)
+		return q.selectCandidates(answers, Voter, FormerVoter)
 	case CountUpNodes(q.Map, candidates) < len(candidates):
 		return copies
 	}

@@ -242,6 +242,8 @@ type LockList struct {
 	IsLastPage bool
 	// IsVoter is false if the member answers from its disk and has not caught up since its restart.
 	IsVoter bool
+	// WasVoter says that the node has been swapped out of the group, and that this process has voted until then.
+	WasVoter bool
 	// Disks is set in the answer to a node.
 	Disks DiskEvidence
 	// Generation is that of the group in the member's map.
@@ -267,6 +269,9 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	l.Disks.CodeFields(c)
 	codec.CodeInteger(c, &l.Generation)
 	l.Floors.CodeFields(c)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &l.WasVoter)
+	}
 }
 
 // GetType implements Message.
