@@ -35,8 +35,7 @@ Both are a *watermark*. It proves a group's copy under three conditions, each of
 A member with a proven copy equals a process that has paused, so it keeps its stored catch-up generation. A removal still waits for its real catch-up.
 It has only lost its leases and its unflushed grants. It therefore copies two other members, which with itself intersect every majority, and assumes a full lease.
 
-A normal catch-up comes first wherever it is possible, because it learns when leases end. A disk that is behind its watermark is not recorded as old. That would narrow
-the window for two restored disks, but a whole cluster that is restored in place would then wait for an operator.
+A normal catch-up comes first wherever it is possible, because it learns when leases end. A disk that is behind its watermark [is recorded as old](bug-restored-disks-hide-commits.md).
 
 ## Result
 

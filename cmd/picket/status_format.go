@@ -95,6 +95,9 @@ func formatSummary(cluster *status.Cluster) string {
 			addLine("Warning", "the disk of %s is older than what the node has reported; if groups wait for it, see `picket node accept-old-disk --help`",
 				describeNode(node.ID))
 		}
+		if node.Counters["diverged_logs"] > 0 {
+			addLine("Warning", "%s has found commits that were lost with restored disks; its log names the databases", describeNode(node.ID))
+		}
 		if node.IsDiskFull {
 			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))
 		}

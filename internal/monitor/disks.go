@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxWitnessCount is the number of other nodes that keep a copy of a node's disk position.
-	maxWitnessCount = 8
 	// A quiet cluster's positions are saved as they arrive, and a busy one's at diskSavesPerSecond.
 	diskSavesPerSecond = 1
 	diskSaveBurst      = 20
@@ -47,28 +45,10 @@ func (r *diskRegistry) recordHeartbeat(heartbeat *wire.Heartbeat) {
 
 func (r *diskRegistry) isSaveDue() bool { return r.isUnsaved && r.saveLimiter.Tokens() >= 1 }
 
-// The directions of listWitnessPeers.
-const (
-	toWitnessed = 1
-	toWitnesses = -1
-)
-
-// listWitnessPeers returns the nodes that node witnesses, or those that witness it. They
-// are spread over all IDs, because the nodes of one host or rack tend to have consecutive ones.
-func listWitnessPeers(m *placement.Map, node placement.NodeID, direction int) []placement.NodeID {
-	nodeCount := max(len(m.Nodes), int(node))
-	peers := make([]placement.NodeID, min(maxWitnessCount, nodeCount-1))
-	for index := range peers {
-		offset := direction * ((index + 1) * nodeCount / (len(peers) + 1))
-		peers[index] = placement.NodeID((int(node)-1+offset+nodeCount)%nodeCount + 1)
-	}
-	return peers
-}
-
 // listRecords returns wire.MapUpdate.Disks for node.
 func (r *diskRegistry) listRecords(m *placement.Map, node placement.NodeID) wire.DiskRecords {
 	records := wire.DiskRecords{{Node: node, Position: r.positions[node]}}
-	for _, witnessed := range listWitnessPeers(m, node, toWitnessed) {
+	for _, witnessed := range m.ListWitnessedNodes(node) {
 		records = append(records, wire.DiskRecord{Node: witnessed, Position: r.positions[witnessed]})
 	}
 	return records
@@ -77,7 +57,7 @@ func (r *diskRegistry) listRecords(m *placement.Map, node placement.NodeID) wire
 // awaitsWitness reports whether the term is younger than timeout, and a witness of node that
 // was up has not reported yet. The saved positions are old if the monitors have been restored.
 func (r *diskRegistry) awaitsWitness(m *placement.Map, node placement.NodeID, timeout time.Duration) bool {
-	return time.Since(r.startTime) < timeout && slices.ContainsFunc(listWitnessPeers(m, node, toWitnesses), func(witness placement.NodeID) bool {
+	return time.Since(r.startTime) < timeout && slices.ContainsFunc(m.ListWitnesses(node), func(witness placement.NodeID) bool {
 		return m.GetNode(witness).IsUp && !r.hasReported[witness]
 	})
 }

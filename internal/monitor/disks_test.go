@@ -25,11 +25,11 @@ func TestEveryNodeHasDistinctWitnesses(t *testing.T) {
 	for _, nodeCount := range []int{3, 5, 9, 10, 17, 1000} {
 		m := createRunningMap(nodeCount)
 		for _, node := range m.Nodes {
-			witnesses := listWitnessPeers(m, node.ID, toWitnesses)
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(witnesses))), min(nodeCount-1, maxWitnessCount))
+			witnesses := m.ListWitnesses(node.ID)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(witnesses))), min(nodeCount-1, placement.MaxWitnessCount))
 			require.NotContains(t, witnesses, node.ID)
 			for _, witness := range witnesses {
-				require.Contains(t, listWitnessPeers(m, witness, toWitnessed), node.ID)
+				require.Contains(t, m.ListWitnessedNodes(witness), node.ID)
 			}
 		}
 	}
@@ -43,7 +43,7 @@ func TestNewLeaderAwaitsWitnessesBeforeRegistration(t *testing.T) {
 			require.NoError(t, err)
 			return isRegistering
 		}
-		for _, witness := range listWitnessPeers(current.current, 1, toWitnesses) {
+		for _, witness := range current.current.ListWitnesses(1) {
 			require.False(t, sendHeartbeat(1))
 			sendHeartbeat(witness)
 		}

@@ -23,6 +23,10 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		return cmp.Or(authorizeName(peer, request.Name), authorizeName(peer, cmp.Or(request.Part.Source.Name, request.Name)))
 	case interface{ GetRoute() *wire.Route }:
 		return authorizeName(peer, request.GetRoute().Name)
+	case *wire.Heartbeat:
+		if peer.Role != transport.RoleNode {
+			return fmt.Errorf("%w: %T needs a node certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
+		}
 	case *wire.GetInventory, *wire.RepairGroup:
 		if peer.Role != transport.RoleMonitor {
 			return fmt.Errorf("%w: %T needs a monitor certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)

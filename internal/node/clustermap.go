@@ -48,6 +48,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 		recovered := n.startShardRecovery()
 		n.clusterMap.Store(clusterMap)
+		n.checkDiskAgainstWatermarks()
 		n.startTask(func() { n.runRepairs(recovered) })
 		n.startTask(n.loadHints)
 		n.startTask(n.runAntiEntropy)

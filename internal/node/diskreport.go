@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // A flush of the commit log triggers a heartbeat, so that the monitors know of a commit on a quiet
@@ -47,6 +48,20 @@ func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 	// The first reply arrived before the shard log was open.
 	n.checkDisk(wire.DiskPosition{})
 	heartbeat.Disks, heartbeat.HasOldDisk = append(heartbeat.Disks, n.getDiskRecord()), n.diskCheck.isOld.Load()
+}
+
+// notifyWitnesses sends the disk's position directly, for as long as no monitor passes it on.
+func (n *Node) notifyWitnesses() {
+	clusterMap := n.getRegisteredMap()
+	if clusterMap == nil {
+		return
+	}
+	request := &wire.Heartbeat{Report: wire.NodeReport{Node: n.options.ID, BootID: n.bootID}, Disks: wire.DiskRecords{n.getDiskRecord()}}
+	for _, id := range clusterMap.ListWitnesses(n.options.ID) {
+		if row := clusterMap.GetNode(id); row.IsInitialized {
+			n.options.Network.Send(transport.GetNodeEndpoint(row), transport.ClassControl, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+		}
+	}
 }
 
 // handleDiskRecords takes wire.MapUpdate.Disks.

@@ -41,6 +41,11 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.replyInBackground(func() (wire.Message, error) { return n.answerReportRequest(peer, request), nil })
 		return
 	}
+	if request, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat {
+		n.witness.raisePosition(peer.Node, request.Disks)
+		c.queueReply(nil, nil)
+		return
+	}
 	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && (!isGetMap || n.mapBackup == nil) {
 		c.queueReply(nil, errNoMap)
 		return

@@ -29,6 +29,9 @@ func (n *Node) runHeartbeats() {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		n.addDiskReport(request, trigger)
+		if failureCount > 0 {
+			n.notifyWitnesses()
+		}
 		if silentIndex >= 0 && silentIndex != monitorIndex {
 			// It may only be overloaded, and would count the search for another leader as silence.
 			n.sendHeartbeat(n.options.Monitors[silentIndex], request, updates)

@@ -166,6 +166,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	readTime := time.Now()
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
+		c.reportDiscardedCommit(state.Name, union)
 		c.omitReplicated(ctx, database, union, time.Since(readTime))
 		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
 	}
@@ -184,6 +185,14 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		return fmt.Errorf("copy %q: %w", state.Name, err)
 	}
 	return nil
+}
+
+// reportDiscardedCommit exposes a loss that no position has revealed, when a member returns with the commits.
+func (c *logCopier) reportDiscardedCommit(name string, union *commitlog.Union) {
+	if lsn, isFound := union.FindDiscardedCommit(); isFound {
+		c.node.counters.divergedLogs.Add(1)
+		c.node.options.Logger.Error("a database has lost commits: it has continued without them, as after a restore of several disks", "database", name, "lsn", lsn)
+	}
 }
 
 func (c *logCopier) createSource(endpoint transport.Endpoint, name string) commitlog.Source {

@@ -21,6 +21,7 @@ type counters struct {
 	rejectedStaleEpoch      atomic.Uint64
 	rejectedLeaseExpired    atomic.Uint64
 	rejectedDeadlineExpired atomic.Uint64
+	divergedLogs            atomic.Uint64
 }
 
 // countFrame counts a frame of recordCount records, of which the node has refused refusalCount.
@@ -66,6 +67,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 			wire.Counter{Name: "rejected_stale_epoch", Value: n.counters.rejectedStaleEpoch.Load()},
 			wire.Counter{Name: "rejected_lease_expired", Value: n.counters.rejectedLeaseExpired.Load()},
 			wire.Counter{Name: "rejected_deadline_expired", Value: n.counters.rejectedDeadlineExpired.Load()},
+			wire.Counter{Name: "diverged_logs", Value: n.counters.divergedLogs.Load()},
 		),
 	}
 	var err error

@@ -69,6 +69,15 @@ func (n *Node) listWatermarks() []catchup.Watermark {
 	return []catchup.Watermark{n.options.WatermarkMemory.getWatermark(), n.storedWatermark}
 }
 
+// checkDiskAgainstWatermarks recognizes a disk that lacks only writes which no heartbeat has reported.
+func (n *Node) checkDiskAgainstWatermarks() {
+	for _, watermark := range n.listWatermarks() {
+		if watermark.Registration.BootVersion != 0 {
+			n.checkDisk(watermark.Position)
+		}
+	}
+}
+
 // extendWatermark keeps the proof valid if the monitors register this process after that of self, and it ends before it learns of that.
 func (n *Node) extendWatermark(self *placement.Node) {
 	for _, watermark := range n.listWatermarks() {

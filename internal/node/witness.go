@@ -14,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -59,6 +60,20 @@ func (w *witness) assignRecords(records wire.DiskRecords) {
 	if merged := table.ListRecords(); !slices.Equal(merged, w.records) {
 		w.records = merged
 		channels.Notify(w.saveRequest)
+	}
+}
+
+// raisePosition takes the position of sender from records, if it is a witnessed node.
+func (w *witness) raisePosition(sender placement.NodeID, records wire.DiskRecords) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := slices.IndexFunc(w.records, func(known wire.DiskRecord) bool { return known.Node == sender })
+	for _, record := range records {
+		if index >= 0 && record.Node == sender && w.records[index].Position.IsBehind(record.Position) {
+			w.records = slices.Clone(w.records)
+			w.records[index].Position = w.records[index].Position.MergePosition(record.Position)
+			channels.Notify(w.saveRequest)
+		}
 	}
 }
 

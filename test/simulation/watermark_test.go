@@ -86,7 +86,18 @@ func TestRuleUnprovenDiskDoesNotResume(t *testing.T) {
 		time.Sleep(registrationDelay)
 		host.killProcess()
 	}
-	for name, afterRestore := range map[string]func(*nodeHost){"crash": keepRunning, "power loss": (*nodeHost).cutPower, "second restart": restartNode} {
+	for name, test := range map[string]struct {
+		afterRestore func(*nodeHost)
+		isFoundOld   bool
+	}{
+		"crash":          {keepRunning, true},
+		"power loss":     {(*nodeHost).cutPower, false},
+		"second restart": {restartNode, true},
+		"second restart after a power loss": {func(host *nodeHost) {
+			host.cutPower()
+			restartNode(host)
+		}, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.createStripes()
@@ -97,8 +108,8 @@ func TestRuleUnprovenDiskDoesNotResume(t *testing.T) {
 				s.applyToMembers("DE", (*nodeHost).killProcess)
 				restoreDisk()
 				unblock()
-				afterRestore(s.getMember('C'))
-				s.requireWaitForD(owner)
+				test.afterRestore(s.getMember('C'))
+				s.requireWaitForD(owner, test.isFoundOld)
 			})
 		})
 	}
@@ -125,7 +136,7 @@ func (s *scenario) loseProcessOfC() (owner *session, restoreMonitors func()) {
 func TestRuleWatermarkOfEarlierProcessProvesNothing(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		owner, _ := s.loseProcessOfC()
-		s.requireWaitForD(owner)
+		s.requireWaitForD(owner, false)
 	})
 }
 
@@ -192,11 +203,11 @@ func TestPromiseThirdMemberResumesUnderNewLeader(t *testing.T) {
 }
 
 // requireWaitForD starts C, which must vote only once D has started too.
-func (s *scenario) requireWaitForD(owner *session) {
+func (s *scenario) requireWaitForD(owner *session, isFoundOld bool) {
 	s.getMember('C').startProcess()
 	time.Sleep(registrationDelay)
-	s.requireEqual("version at which the monitors found the disk of C old", s.monitors.getMap().GetNode(s.getMember('C').id).OldDisk.Version, uint64(0))
 	s.requireFailedOpen("ABC", quorum.ErrUnavailable)
+	s.requireEqual("the monitors have found the disk of C old", s.monitors.getMap().GetNode(s.getMember('C').id).OldDisk.Version != 0, isFoundOld)
 	s.getMember('D').startProcess()
 	s.verifyOn("ABC", owner)
 }
@@ -272,7 +283,8 @@ func listWatermarkMutations() []mutation {
 	const path, lostCommits = "internal/node/catchup/watermark.go", "open on ABC"
 	return []mutation{
 		{"position check of a watermark", harness.Patch{
-			Path: path, Function: "isReachedBy", Statement: "return true",
+			Path: "internal/node/watermark.go", Function: "listWatermarks",
+			Statement: "w := n.options.WatermarkMemory.getWatermark(); w.Position = wire.DiskPosition{}; return []catchup.Watermark{w}",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},
 		{"process check of a watermark", harness.Patch{
 			Path: path, Function: "describesPredecessor", Statement: "return w.Registration.BootVersion != 0",

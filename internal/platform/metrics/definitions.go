@@ -48,6 +48,7 @@ var definitions = map[string]definition{
 	"shared_frames":             defineCounter("Frames with more than one record."),
 	"partially_refused_frames":  defineCounter("Frames with both accepted and refused records."),
 	"rejected_stale_epoch":      defineCounter("Writes refused because a later owner has the lock."),
+	"diverged_logs":             defineCounter("Copies of a commit log that have found commits without which the database has continued."),
 	"rejected_lease_expired":    defineCounter("Writes refused because the lease had expired."),
 	"rejected_deadline_expired": defineCounter("Writes refused because they arrived after their deadline."),
 	"lock_objects":              defineGauge("Locks and commit logs that the node stores."),

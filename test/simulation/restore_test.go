@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// Only A, B and C have the commits, and no monitor runs between the snapshots and the restore.
+func TestPromiseWitnessesLearnPositionsWithoutMonitors(t *testing.T) {
+	for _, restored := range []string{"AB", "ABC"} {
+		t.Run(restored, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				s.blockCheckpoints()
+				startMonitors := s.cutPower(nil)
+				restoreDisks := s.copyDisks(restored)
+				s.commitAndCrash("ABC")
+				time.Sleep(witnessDelay)
+				s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+				restoreDisks()
+				startMonitors()
+				s.applyToMembers(restored+"DE", (*nodeHost).startProcess)
+				s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+			})
+		})
+	}
+}
+
+// loseUnreportedCommits leaves A, B and C stopped after commits that only they know of, and restores the disks of A and B.
+func (s *scenario) loseUnreportedCommits() (owner *session) {
+	s.createStripes()
+	s.blockCheckpoints()
+	owner = s.openOn("ABC")
+	defer s.blockMessages(selectTypes("", &wire.Heartbeat{}))()
+	time.Sleep(monitorDelay)
+	restoreDisks := s.copyDisks("AB")
+	for block := range 5 {
+		owner.requireCommit(block, "after the snapshot")
+	}
+	owner.client.killProcess()
+	s.getMember('C').killProcess()
+	restoreDisks()
+	return owner
+}
+
+func TestPromiseWatermarksExposeRestoredDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.loseUnreportedCommits()
+		s.applyToMembers("AB", (*nodeHost).startProcess)
+		s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+		s.getMember('C').startProcess()
+		s.verifyOn("ABD", owner)
+	})
+}
+
+// checkUnmodeledOpen returns an error if an open succeeds without the last commit of previous. It bypasses the history, which would end the run.
+func (s *scenario) checkUnmodeledOpen(previous *session) error {
+	contender := s.startLimitedClient(memberLetters)
+	defer contender.killProcess()
+	opened, err := contender.manager.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+	if err != nil {
+		return nil //nolint:nilerr // A failed open keeps the promise.
+	}
+	defer func() { contender.killProcess(); _ = opened.Close(contender.ctx) }()
+	header := make([]byte, headerSize)
+	_, err = opened.ReadAt(header, 0)
+	s.requireSuccess("read the header", err)
+	state, _, err := s.model.findState(header)
+	s.requireSuccess("find the state", err)
+	return checkEqual(state, previous.state)
+}
+
+// A and B boot without watermarks, as they would after a power loss. C exposes the loss when it returns.
+func TestKnownBugRestoredDisksHideLastWrites(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.loseUnreportedCommits()
+		s.applyToMembers("AB", (*nodeHost).cutPower)
+		s.applyToMembers("AB", (*nodeHost).startProcess)
+		knownbug.ExpectFailure(t, "restored disks hide their last writes", s.checkUnmodeledOpen(owner))
+		s.getMember('C').startProcess()
+		time.Sleep(registrationDelay)
+		s.requireEqual("C has found the loss", wire.GetCounterValue(s.getMember('C').getReport().Counters, "diverged_logs") > 0, true)
+	})
+}
+
+func TestKnownBugRestoreOfAllMachinesHidesCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		owner := s.openOn("ABC")
+		time.Sleep(witnessDelay)
+		restoreDisks, restoreMonitors := s.copyDisks(memberLetters), s.monitors.store.TakeSnapshot()
+		owner.requireCommit(0, "after the snapshot")
+		owner.client.killProcess()
+		time.Sleep(witnessDelay)
+		restorePower := s.cutPower(s.nodes[:s.NodeCount])
+		restoreDisks()
+		restoreMonitors()
+		restorePower()
+		knownbug.ExpectFailure(t, "a restore of all machines hides later commits", s.checkUnmodeledOpen(owner))
+	})
+}
+
+func listRestoreMutations() []mutation {
+	return []mutation{
+		{"heartbeats to the witnesses", harness.Patch{
+			Path: "internal/node/diskreport.go", Function: "notifyWitnesses", Statement: "return",
+		}, "TestPromiseWitnessesLearnPositionsWithoutMonitors", "open on ABCDE"},
+		{"comparison of a disk with its watermark", harness.Patch{
+			Path: "internal/node/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
+		}, "TestPromiseWatermarksExposeRestoredDisks", "open on ABCDE"},
+	}
+}
