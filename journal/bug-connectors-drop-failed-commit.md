@@ -18,7 +18,7 @@ The hook also sees a commit that fails for a lock or a deferred constraint, whic
 - My first version looked only for `sqlite3_blob_close` on the stack, and missed Python: the compiler turns its last call, `sqlite3_finalize`, into a jump.
 - A deferred `sqlite3_close_v2` also rolls back in `sqlite3_finalize`. The check of autocommit mode excludes that.
 
-Python's functions are in its stable ABI. The three functions of Node.js are looked up by their C++ names, and the hook does nothing if one is missing. This was run with Python 3.11, Node.js 20 and better-sqlite3 12.11.1.
+Python's functions are in its stable ABI. The three functions of Node.js are looked up by their C++ names, and the hook does nothing if one is missing. This was run with Python 3.11 to 3.13, Node.js 20, 22 and 24, and better-sqlite3 12.11.1.
 The cost is a few walks of the stack at a rollback in autocommit mode.
 
 ## The shell
@@ -28,10 +28,14 @@ reaches the automatic extension. A failed `ATTACH` runs within `sqlite3_step`, a
 
 ## What remains
 
+With Node.js 22 and 24, an iterator over `RETURNING` rows that ends early still hides a failed commit. The hook throws as it does for `get()`, but the exception never reaches the script.
+Unlike `get()`, the iterator builds its result through V8's interface after the reset, which evidently clears a pending exception in those versions. No code of SQLite or Picket runs after that.
+A refusal at the first row would also refuse every loop that runs to its end. The connector must check `sqlite3_reset`.
+
 For a URI that SQLite rejects, the shell still continues in memory. `sqlite3ParseUri` fails before SQLite looks for the VFS, logs anything or runs an automatic extension, so no code of Picket runs.
 The shell then opens `:memory:` with the name, flags and VFS of an intended `.open :memory:`, after the same close of the previous connection. The extension gets the same calls in both cases.
 It could refuse only both, which would break every in-memory database in a shell that has loaded it.
 
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit`, and `TestShellStoresNothingAfterAFailedOpen`, whose last case is expected to fail.
+`TestConnectorsReportEveryFailedCommit`, whose iterator is expected to fail from Node.js 22 on, and `TestShellStoresNothingAfterAFailedOpen`, whose last case is expected to fail.

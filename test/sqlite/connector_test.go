@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -34,9 +35,21 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 			if _, err := os.Stat(modulePath); err != nil {
 				harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
 			}
-			command := cluster.NewCommand(harness.RequireTool(t, "node"), getSourcePath("test/sqlite/testdata/commits.js"), modulePath, extensionPath, mode)
-			command.Env = append(command.Env, "SQLITE_USE_URI=1")
-			runCommand(t, command)
+			nodePath := harness.RequireTool(t, "node")
+			isNewNode := runCommand(t, harness.NewCommand(t, nodePath, "--print", "parseInt(process.versions.node) >= 22")) == "true\n"
+			for _, method := range []string{"get", "all", "run", "iterate"} {
+				command := cluster.NewCommand(nodePath, getSourcePath("test/sqlite/testdata/commits.js"), modulePath, extensionPath, mode, method)
+				command.Env = append(command.Env, "SQLITE_USE_URI=1")
+				var violation error
+				if code := runCommand(t, command); code != "EIO\n" && !strings.HasPrefix(code, "SQLITE_IOERR") {
+					violation = fmt.Errorf("%s gave %q, expected an I/O error", method, code)
+				}
+				if method == "iterate" && isNewNode {
+					knownbug.ExpectFailure(t, "an iterator that ends early hides a failed commit", violation)
+				} else {
+					require.NoError(t, violation)
+				}
+			}
 		})
 		expectStored(cluster, "refused"+mode, "SELECT * FROM item", "1|old")
 	})

@@ -69,7 +69,8 @@ func TestReaderNoticesReplacedSchema(t *testing.T) {
 func importStatements(t *testing.T, cluster *harness.Cluster, name string, statements ...string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "source.db")
-	runCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), append([]string{"-bail", path}, statements...)...))
+	const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])" // The driver lacks FTS5.
+	runCommand(t, harness.NewCommand(t, harness.RequirePython(t), "-c", script, path, strings.Join(statements, ";")))
 	cluster.MustRunPicket("db", "import", path, name, "--overwrite")
 }
 

@@ -1,32 +1,32 @@
-// Commits through each method of better-sqlite3, also those that ignore the result.
-// Usage: commits.js MODULE_PATH EXTENSION_PATH SUFFIX
+// Commits through a method of a better-sqlite3 statement, and prints the code of the refused commit.
+// Usage: commits.js MODULE_PATH EXTENSION_PATH SUFFIX METHOD
 // Commits to the database "refused" + SUFFIX fail, and those to "accepted" + SUFFIX succeed.
 "use strict";
 
 const assert = require("node:assert");
 
-const [modulePath, extensionPath, suffix] = process.argv.slice(2);
+const [modulePath, extensionPath, suffix, method] = process.argv.slice(2);
 const Database = require(modulePath);
 new Database(":memory:").loadExtension(extensionPath).close();
 
-const writes = [
-  (statement) => statement.get(),
-  (statement) => statement.all(),
-  (statement) => statement.run(),
-  (statement) => {
-    const [firstRow] = statement.iterate();
-    return firstRow;
-  },
-];
-for (const write of writes) {
-  const writeTo = (name) => {
-    const database = new Database(`file:${name}${suffix}?vfs=picket`);
-    try {
-      return write(database.prepare("INSERT INTO item(value) VALUES ('new') RETURNING id"));
-    } finally {
-      database.close();
+function insertRow(name) {
+  const database = new Database(`file:${name}${suffix}?vfs=picket`);
+  try {
+    const result = database.prepare("INSERT INTO item(value) VALUES ('new') RETURNING id")[method]();
+    if (method !== "iterate") {
+      return result;
     }
-  };
-  assert.ok(writeTo("accepted"));
-  assert.throws(() => writeTo("refused"), { code: /^(EIO|SQLITE_IOERR)/ }, String(write));
+    const [firstRow] = result;
+    return firstRow;
+  } finally {
+    database.close();
+  }
+}
+
+assert.ok(insertRow("accepted"));
+try {
+  insertRow("refused");
+  console.log("success");
+} catch (error) {
+  console.log(error.code);
 }
