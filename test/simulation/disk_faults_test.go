@@ -154,7 +154,7 @@ func (in *injector) corruptDisk() func() {
 	in.corruptHosts = append(in.corruptHosts, host)
 	isOffline, payload := in.random.drawBool(0.5), in.observer.getLastPayload(host.name)
 	corruptFiles := func(fileSystem *memdisk.FileSystem) {
-		host.damageTime = time.Now().Add(time.Hour)
+		host.damageTime, host.corruptedProcess = time.Now().Add(time.Hour), host.process
 		host.diskVersion++
 		fileSystem.SetFaultHook(nil)
 		if in.random.drawBool(0.5) {

@@ -44,6 +44,8 @@ type nodeHost struct {
 	isRetired bool
 	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
 	damageTime time.Time
+	// corruptedProcess ran when the disk was last corrupted. Only a later process must find all of the damage.
+	corruptedProcess *process
 	// diskVersion increases when the disk is replaced or corrupted. initializedVersion is
 	// the latest on which a process has completed its start, and so has created all of its files.
 	diskVersion, initializedVersion uint64
@@ -79,6 +81,7 @@ func (h *nodeHost) startProcess() {
 		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},
 	}
 	options.WatermarkMemory, options.RepairOptions.RepairRate = h.memory, h.cluster.RepairRate
+	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
 	diskVersion := h.diskVersion

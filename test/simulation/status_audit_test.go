@@ -76,8 +76,10 @@ type topology struct {
 	clusterMap   *placement.Map
 	processes    [maxNodeCount]*process
 	diskVersions [maxNodeCount]uint64
-	// mayBeCorrupt says that the disk can have damage that only a read reveals.
+	// mayBeCorrupt says that the disk was corrupted under its running process, and so can have lost blocks that only a read reveals.
 	mayBeCorrupt [maxNodeCount]bool
+	// loweredVersionCounts increase when such a process finds an invalid file.
+	loweredVersionCounts [maxNodeCount]uint64
 }
 
 func (c *cluster) captureTopology() topology {
@@ -85,8 +87,13 @@ func (c *cluster) captureTopology() topology {
 	for index, host := range c.nodes {
 		host.mutex.Lock()
 		captured.processes[index], captured.diskVersions[index] = host.process, host.diskVersion
-		captured.mayBeCorrupt[index] = host.damageTime.After(time.Now())
+		captured.mayBeCorrupt[index] = host.process != nil && host.process == host.corruptedProcess
+		running := host.node
 		host.mutex.Unlock()
+		if running != nil && captured.mayBeCorrupt[index] {
+			counters := append(running.GetReport(false).Counters, wire.Counter{Name: "shard_lowered_versions"}) // A starting node lacks it.
+			captured.loweredVersionCounts[index] = wire.GetCounterValue(counters, "shard_lowered_versions")
+		}
 	}
 	return captured
 }
@@ -126,13 +133,17 @@ func (a *statusAuditor) checkStatus(current topology) error {
 	for index, model := range a.databases {
 		if collected.Health == status.Healthy {
 			errs = append(errs, a.checkShardCopies(current, "healthy", model.name, checkpoints[model.name], placement.ReplicaCount),
-				a.checkCommitCopies(current, model.name, commits[index]))
+				a.checkCommitCopies(model.name, commits[index]))
 		} else if collected.CountNodesByState()[status.NodeDrained] > 0 {
 			errs = append(errs, a.checkShardCopies(current, "drained", model.name, checkpoints[model.name], 1))
 		}
 	}
 	if err = errors.Join(errs...); err == nil && collected.Health == status.Healthy {
-		a.verifiedDiskVersions = current.diskVersions[:]
+		for index := range a.verifiedDiskVersions {
+			if !current.mayBeCorrupt[index] {
+				a.verifiedDiskVersions[index] = current.diskVersions[index]
+			}
+		}
 		a.addCount(auditedStatusesName, 1)
 	}
 	return err
@@ -162,7 +173,7 @@ func (a *statusAuditor) checkShardCopies(current topology, claim, name string, c
 			if err != nil {
 				return err
 			}
-			if state.AppliedLSN >= version && (!hasLostBlock || expectedCount == 1) || current.mayBeCorrupt[holder-1] {
+			if state.AppliedLSN >= version && (!hasLostBlock || expectedCount == 1) {
 				copyCount++
 			}
 		}
@@ -206,8 +217,8 @@ func (c *cluster) findLostBlock(node placement.NodeID, group *placement.Group, s
 	return false, nil
 }
 
-func (a *statusAuditor) checkCommitCopies(current topology, name string, record committedRecord) error {
-	if record.lsn == 0 || slices.Contains(current.mayBeCorrupt[:], true) {
+func (a *statusAuditor) checkCommitCopies(name string, record committedRecord) error {
+	if record.lsn == 0 {
 		return nil
 	}
 	// A member that does not answer in time may have a copy.

@@ -13,7 +13,8 @@ type Health string
 
 // The health values, from best to worst.
 const (
-	// Healthy means that every member votes and has free space, and that an audit has found three copies of all data.
+	// Healthy means that every member votes and has free space, and that an audit has found three copies of all data,
+	// each of which its node has written or verified since its start.
 	Healthy Health = "healthy"
 	// Rebalancing means that data is moving and has all its copies.
 	Rebalancing Health = "rebalancing"
@@ -90,6 +91,8 @@ type GroupSummary struct {
 	Colocated int `json:"colocated"`
 	// Unverified counts the groups whose copies no audit could count.
 	Unverified int `json:"unverified"`
+	// Verifying counts the groups that are degraded only because a holder has Node.UnverifiedSize.
+	Verifying int `json:"verifying"`
 }
 
 // Monitor is the status of one monitor.
@@ -134,6 +137,8 @@ type Node struct {
 	DiskAvailable   uint64            `json:"disk_available"`
 	IsDiskFull      bool              `json:"is_disk_full"`
 	Counters        map[string]uint64 `json:"counters,omitempty"`
+	// UnverifiedSize is the bytes of blocks that the node has yet to read since its start.
+	UnverifiedSize uint64 `json:"unverified_bytes"`
 	// IsUnreachableByPeer says that another node could not compare its shards with this one.
 	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
 	// HasMissedAudit says that the node is up, and did not answer the leading monitor.

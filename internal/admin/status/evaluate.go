@@ -63,6 +63,7 @@ func describeNode(row *placement.Node, report Report) Node {
 		for _, counter := range report.Counters {
 			node.Counters[counter.Name] = counter.Value
 		}
+		node.UnverifiedSize = node.Counters["unverified_bytes"]
 	}
 	return node
 }
@@ -130,6 +131,9 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		c.Groups.Unavailable++
 	case hasFinding || isImpaired || isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
+	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
+		c.Groups.Degraded++
+		c.Groups.Verifying++
 	case group.ChangeGeneration != 0 || group.Leaving != 0:
 		c.Groups.Rebalancing++
 	default:
@@ -172,7 +176,8 @@ func computeSlowLatency(nodes []Node) time.Duration {
 
 func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
 	switch {
-	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0 && !c.mayNeedFormerHolders():
+	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0 &&
+		!c.mayNeedFormerHolders() && (node.IsReachable || !c.isVerifying()):
 		return NodeDrained
 	case state == placement.NodeDraining:
 		return NodeDraining

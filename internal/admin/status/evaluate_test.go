@@ -78,6 +78,9 @@ func TestEvaluate(t *testing.T) {
 			s.audit = &wire.AuditReport{Findings: []wire.Finding{{HasLostData: true, ShardCount: 1}}, DamagedDatabaseCount: 1}
 			delete(s.reports, 3)
 		}, NodeDraining, Unavailable, GroupSummary{Unavailable: 1}},
+		{"a replica has unverified blocks", 5, func(s *scenario) {
+			s.reports[3].Counters = []wire.Counter{{Name: "unverified_bytes", Value: 4096}}
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1, Verifying: 1}},
 		{"no audit", 5, func(s *scenario) { s.audit = nil }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unverified: 1}},
 		{"a log lacks a copy", 5, func(s *scenario) { s.audit.Findings = []wire.Finding{{LogCount: 1}} }, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"shards cannot grow", 5, func(s *scenario) {

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"slices"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -45,10 +47,14 @@ func (c *Cluster) addImpairedMembers(group *placement.Group, reports Reports) (i
 
 // HasAllShardCopies reports whether three intact replicas are known to hold what each checkpoint requires.
 func (c *Cluster) HasAllShardCopies() bool {
-	return c.Groups.Unverified == 0 && c.UnderReplicatedShardCount == 0
+	return c.Groups.Unverified == 0 && c.UnderReplicatedShardCount == 0 && !c.isVerifying()
 }
 
 // mayNeedFormerHolders reports whether the last copy of some data may be on a node that the map no longer names for it.
 func (c *Cluster) mayNeedFormerHolders() bool {
 	return c.DamagedDatabaseCount > 0 || c.Groups.Unverified > 0 || c.lacksIntactReplica
+}
+
+func (c *Cluster) isVerifying() bool {
+	return slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.UnverifiedSize > 0 })
 }

@@ -42,7 +42,8 @@ func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *group
 		return
 	}
 	ownList := r.ListShards([]placement.GroupIndex{group.Index})
-	own := listing{node: clusterMap.GetNode(r.options.NodeID), shards: ownList.Shards, list: ownList}
+	own := newListing(clusterMap.GetNode(r.options.NodeID), ownList)
+	own.shards = ownList.Shards
 	obsoleteVersions, replicaVersions := make(map[shardstore.Key]uint64), make(map[shardstore.Key][]uint64)
 	for _, answer := range append([]listing{own}, inventory.listings...) {
 		for _, state := range answer.shards {

@@ -10,16 +10,14 @@ import (
 )
 
 const (
-	// inspectedBlockCount is the number of blocks that a new process verifies without a sign of damage: 256 MiB.
-	// It bounds the delay of a restart, and leaves the other blocks to the scrubber.
-	inspectedBlockCount  = 256 << 20 / placement.BlockSize
-	inspectionRetryDelay = time.Second
+	defaultInspectedBlockCount = 256 << 20 / placement.BlockSize
+	inspectionRetryDelay       = time.Second
 )
 
 // inspectShards finds the files that were removed, replaced or truncated while the node was stopped.
 // The node's replicas do not count as copies until it has finished.
 func (r *Repairer) inspectShards(ctx context.Context) {
-	remainingCount := inspectedBlockCount
+	remainingCount := r.options.InspectedBlockCount
 	for _, state := range r.store.ListShards(r.store.ListGroups()) {
 		for ctx.Err() == nil {
 			verifiedCount, err := r.inspectShard(ctx, shardstore.GetKey(&state), remainingCount)

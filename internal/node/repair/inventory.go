@@ -24,12 +24,22 @@ type listing struct {
 	mapVersion uint64
 	shards     []wire.ShardState
 	hints      []wire.HintRange
-	// list is the peer's whole answer, for all groups.
-	list *wire.ShardList
+	// isInspected and isDamaged are from the peer's whole answer, for all groups.
+	isInspected bool
+	isDamaged   map[shardstore.Key]bool
+}
+
+// newListing omits the shards and hints of list.
+func newListing(node *placement.Node, list *wire.ShardList) listing {
+	result := listing{node: node, isInspected: list.IsInspected, isDamaged: make(map[shardstore.Key]bool, len(list.DamagedShards))}
+	for _, state := range list.DamagedShards {
+		result.isDamaged[shardstore.GetKey(&state)] = true
+	}
+	return result
 }
 
 func (l *listing) isIntact(key shardstore.Key) bool {
-	return l.list.IsInspected && !slices.ContainsFunc(l.list.DamagedShards, func(damaged wire.ShardState) bool { return shardstore.GetKey(&damaged) == key })
+	return l.isInspected && !l.isDamaged[key]
 }
 
 // groupInventory is what the peers of a group have answered, in node order.
@@ -134,8 +144,10 @@ func (r *Repairer) listPeer(
 		r.options.Logger.Debug("listing shards failed", "peer", node.ID.GetName(), "error", err)
 		return
 	}
+	answer := newListing(node, list)
+	answer.mapVersion = mapVersion
 	for _, group := range request.Groups {
-		listings[group] = &listing{node: node, mapVersion: mapVersion, list: list}
+		listings[group] = new(answer)
 	}
 	for _, state := range list.Shards {
 		if target := listings[layout.GetShardGroup(state.Name, state.Shard)]; target != nil {
@@ -166,7 +178,7 @@ func (s *groupInventory) isComplete() bool {
 
 // hasAllHints reports whether every peer has answered, and had read its hints by then.
 func (s *groupInventory) hasAllHints() bool {
-	return s.isComplete() && !slices.ContainsFunc(s.listings, func(answer listing) bool { return !answer.list.IsInspected })
+	return s.isComplete() && !slices.ContainsFunc(s.listings, func(answer listing) bool { return !answer.isInspected })
 }
 
 // listUnreachableMembers returns the other members that are up and have not answered.

@@ -11,6 +11,13 @@ import (
 // ListShards returns the answer to a wire.ListShards.
 func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
 	list := &wire.ShardList{IsInspected: r.isInspected.Load() && r.options.Hints.IsLoaded(), Shards: r.store.ListShards(groups)}
+	// These are read first, because a shard leaves them only once its damage is listed.
+	for _, remaining := range r.store.ListUnverifiedRanges() {
+		if remaining.HasVersion && slices.Contains(groups, r.options.Layout.GetShardGroup(remaining.Name, remaining.Shard)) {
+			state, _ := r.store.GetState(remaining.Key)
+			list.DamagedShards = append(list.DamagedShards, state)
+		}
+	}
 	for _, group := range groups {
 		list.Hints = append(list.Hints, r.options.Hints.ListRanges(group)...)
 		for _, key := range r.store.ListDamagedShards(group) {

@@ -58,6 +58,9 @@ type Options struct {
 	// ScrubPosition is the last argument of SaveScrubPosition in an earlier process, or nil.
 	ScrubPosition     []byte
 	SaveScrubPosition func([]byte) error
+	// InspectedBlockCount is the number of blocks that a new process verifies without a sign of damage, before its
+	// replicas count as copies. It leaves the other blocks to runVerification. The default is 256 MiB.
+	InspectedBlockCount int
 	// CoreCount is the number of cores that the node may use. The default is 1.
 	CoreCount int
 	// ScrubPause is the minimum time before each pass of the scrubber. The default is 30 s.
@@ -104,6 +107,7 @@ func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Interval = cmp.Or(options.Interval, servertiming.DefaultRepairInterval)
 	options.RepairRate = cmp.Or(options.RepairRate, math.MaxInt)
+	options.InspectedBlockCount = cmp.Or(options.InspectedBlockCount, defaultInspectedBlockCount)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	if options.GetFlushLatency == nil {
@@ -131,6 +135,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	defer goroutines.Wait()
 	goroutines.Go(func() {
 		r.inspectShards(ctx)
+		goroutines.Go(func() { r.runVerification(ctx) })
 		r.runScrubber(ctx)
 	})
 	goroutines.Go(func() { r.runObsoleteChecks(ctx) })
@@ -188,5 +193,6 @@ func (r *Repairer) GetCounters() []wire.Counter {
 		{Name: "repair_replayed_hints", Value: r.replayCount.Load()},
 		{Name: "repair_dropped_shards", Value: r.dropCount.Load()},
 		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
+		{Name: "unverified_bytes", Value: r.measureUnverifiedBytes()},
 	}
 }

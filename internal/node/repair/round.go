@@ -134,16 +134,14 @@ func (r *Repairer) isDamaged(key shardstore.Key) bool {
 // dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.
 func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, inventory *groupInventory, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
-	isDamagedOnReplica := make(map[shardstore.Key]bool)
+	var replicas []*listing
 	for index := range replicaVersions {
 		// In a newer map the replica may have given its role to this node.
 		answer := inventory.findListing(inventory.group.Members[index].Node)
-		if answer == nil || answer.mapVersion > clusterMap.Version || !answer.list.IsInspected {
+		if answer == nil || answer.mapVersion > clusterMap.Version || !answer.isInspected {
 			return
 		}
-		for _, state := range answer.list.DamagedShards {
-			isDamagedOnReplica[shardstore.GetKey(&state)] = true
-		}
+		replicas = append(replicas, answer)
 		replicaVersions[index] = make(map[shardstore.Key]uint64, len(answer.shards))
 		for _, state := range answer.shards {
 			replicaVersions[index][shardstore.GetKey(&state)] = state.AppliedLSN
@@ -154,7 +152,7 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 			return
 		}
 		key := shardstore.GetKey(&state)
-		if isDamagedOnReplica[key] {
+		if slices.ContainsFunc(replicas, func(replica *listing) bool { return !replica.isIntact(key) }) {
 			continue
 		}
 		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}

@@ -43,6 +43,8 @@ type fork struct {
 	sourceState wire.ShardState
 	runs        []*run
 	damage      []span
+	// isUnverified says that the source may have more damage.
+	isUnverified bool
 }
 
 var errAlreadyApplied = errors.New("the part is already applied")
@@ -163,6 +165,7 @@ func (f *fork) captureSource(source *shard) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	_, f.isUnverified = s.unverified[source]
 	f.damage = slices.Clone(source.damage)
 	return nil
 }
@@ -231,7 +234,9 @@ func (f *fork) installFiles(shard *shard) error {
 	shard.mutex.Lock()
 	shard.extent = shard.countSlots(f.blockCount)
 	shard.mutex.Unlock()
-	shard.stream = f.getStream()
+	if shard.stream = f.getStream(); f.isUnverified {
+		s.markUnverified(shard, next.FileExtent)
+	}
 	s.mutex.Lock()
 	shard.damage = f.damage
 	s.mutex.Unlock()

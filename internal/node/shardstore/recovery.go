@@ -50,6 +50,7 @@ func (s *Store) discardReplayedState() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(s.groups)
+	clear(s.unverified)
 }
 
 func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.Location, err error) {
@@ -124,6 +125,7 @@ func (s *Store) reconcileShards() error {
 			}
 			continue
 		}
+		s.markUnverified(shard, state.FileExtent)
 		if cause := s.restoreParts(shard); cause != nil && !errors.Is(cause, wal.ErrCorrupt) {
 			return fmt.Errorf("reload the unfolded parts of %v: %w", shard.key, cause)
 		} else if cause != nil {

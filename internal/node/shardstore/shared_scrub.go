@@ -39,7 +39,7 @@ func (s *Store) scrubWindow(w *window, blocks span) error {
 	if _, err := w.findUnreadableBlock(); err != nil && !w.reportsUnreadableBlocks() {
 		return err
 	}
-	if isVerifier {
+	if s.markVerified(w.shard, blocks); isVerifier {
 		// The shard's own deltas and size can hide damage that another user would see.
 		clear(w.deltas)
 		w.span, w.deltas, w.reportsDamage = getWindowSpan(slot(windowIndex)*windowSize, w.frozen.extent), w.deltas[:0], false

@@ -103,18 +103,21 @@ type Store struct {
 	// bufferedShardCount is the number of shards with runs.
 	bufferedShardCount atomic.Int64
 	// runCount counts the runs that were ever added.
-	runCount     atomic.Uint64
-	pauseLock    ioLock
-	foldSignal   chan struct{}
-	urgentSignal chan struct{}
-	trimSignal   chan struct{}
-	repairSignal chan struct{}
-	stopTasks    context.CancelFunc
-	tasks        sync.WaitGroup
+	runCount           atomic.Uint64
+	pauseLock          ioLock
+	foldSignal         chan struct{}
+	urgentSignal       chan struct{}
+	trimSignal         chan struct{}
+	repairSignal       chan struct{}
+	verificationSignal chan struct{}
+	stopTasks          context.CancelFunc
+	tasks              sync.WaitGroup
 
 	// mutex guards the following fields. No other lock is acquired under it.
 	mutex  sync.Mutex
 	groups map[placement.GroupIndex]map[Key]*shard
+	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
+	unverified map[*shard]span
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
 	memoryFreed chan struct{}
 }
@@ -148,19 +151,21 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 	}
 	options.setDefaults(capacity)
 	s := &Store{
-		options:       options,
-		fileSystem:    fileSystem,
-		diskCapacity:  int64(capacity),
-		fileDirectory: directory + "/files",
-		logDirectory:  directory + "/log",
-		references:    newFileReferences(),
-		foldSignal:    make(chan struct{}, 1),
-		repairSignal:  make(chan struct{}, 1),
-		urgentSignal:  make(chan struct{}, 1),
-		trimSignal:    make(chan struct{}, 1),
-		descriptors:   descriptorCache{shards: make([]*shard, options.OpenFileCount)},
-		pauseLock:     make(ioLock, 1),
-		groups:        make(map[placement.GroupIndex]map[Key]*shard),
+		options:            options,
+		fileSystem:         fileSystem,
+		diskCapacity:       int64(capacity),
+		fileDirectory:      directory + "/files",
+		logDirectory:       directory + "/log",
+		references:         newFileReferences(),
+		foldSignal:         make(chan struct{}, 1),
+		repairSignal:       make(chan struct{}, 1),
+		verificationSignal: make(chan struct{}, 1),
+		unverified:         make(map[*shard]span),
+		urgentSignal:       make(chan struct{}, 1),
+		trimSignal:         make(chan struct{}, 1),
+		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
+		pauseLock:          make(ioLock, 1),
+		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
 	s.SetMemorySize(0)
 	s.windows.New = func() any { return new(window) }

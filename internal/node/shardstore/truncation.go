@@ -9,8 +9,8 @@ func (s *Store) noteTruncation(shard *shard, file *shardFile, extent slot) error
 	if err != nil {
 		return s.reportOpenError(shard, err)
 	}
-	if extent > 0 && size < getFileSize(extent) {
-		shard.wasTruncated.Store(true)
+	if extent > 0 && size < getFileSize(extent) && !shard.wasTruncated.Swap(true) {
+		s.markUnverified(shard, maxBlockCount)
 	}
 	return nil
 }

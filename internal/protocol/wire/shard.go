@@ -172,7 +172,7 @@ func (*ListShards) GetType() Type { return 35 }
 // ShardList answers ListShards.
 type ShardList struct {
 	Shards []ShardState
-	// DamagedShards repeats those of Shards that are known to have lost blocks.
+	// DamagedShards repeats those of Shards that are known to have lost blocks, or that have unverified blocks or an unreadable file.
 	DamagedShards []ShardState
 	// IsInspected is false until the process has checked its shard files and read its hints.
 	IsInspected bool
