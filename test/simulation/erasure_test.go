@@ -6,10 +6,27 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // erasureDeadline is the promise of docs/guarantees.md, with the default intervals.
 const erasureDeadline = 2 * time.Minute
+
+// The deleter dies before its checkpoint, so the next owner's first batch covers both the deletion and the new database.
+func TestRegressionKilledDeleteIsErasedByNewDatabase(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createSecrets()
+		deleter := s.openOn(memberLetters)
+		s.blockMessages(selector{client: deleter.client.name, types: []wire.Message{&wire.WriteShard{}}})
+		waitForDelete := startOperation(deleter.deleteDatabase)
+		time.Sleep(time.Second)
+		deleter.client.killProcess()
+		_ = waitForDelete() // The commit may have returned before the kill.
+		s.recreateOn(memberLetters, 1)
+		time.Sleep(erasureDeadline)
+		s.requireSuccess("files with deleted bytes", s.checkErasure())
+	})
+}
 
 func TestPromiseDeletedBytesLeaveFiles(t *testing.T) {
 	doNothing := func(*scenario) {}

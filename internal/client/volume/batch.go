@@ -63,7 +63,8 @@ func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint6
 				plans[shard] = &batchPlan{shard: shard, base: shardVersions[shard], target: target}
 			}
 			// A shard that is or was empty depends on no earlier content, so replicas that have lost it can take the batch.
-			if !hasShardBlocks(layout, shard, blockRange{0, min(blockCount, placement.CountBlocks(source.initialSize))}) {
+			// The others erase that content.
+			if !hasShardBlocks(layout, shard, blockRange{0, min(blockCount, placement.CountBlocks(source.minSize))}) {
 				plans[shard].base = 0
 			}
 			plans[shard].cursors = append(plans[shard].cursors, shardCursor)

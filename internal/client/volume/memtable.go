@@ -21,9 +21,9 @@ const (
 type layer struct {
 	// position is that of the last record.
 	position wire.Position
-	// initialSize is the volume size before the records, and maxSize the largest before, between and after them, a bulk load's intent included.
-	initialSize, maxSize uint64
-	chunks               *chunkIndex
+	// minSize and maxSize bound the volume size before, between and after the records. maxSize includes a bulk load's intent.
+	minSize, maxSize uint64
+	chunks           *chunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
 	spill      *spillfile.File
 	memorySize int64
@@ -81,7 +81,7 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 		o.sealLayers()
 	}
 	if o.activeLayer == nil {
-		o.activeLayer = &layer{initialSize: o.head.Size, maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
+		o.activeLayer = &layer{minSize: o.head.Size, maxSize: o.head.Size, latestChanges: map[uint64]*change{}, chunks: content.chunks, spill: content.spill}
 	}
 	active, memorySize := o.activeLayer, int64(recordOverhead)
 	for index := range content.changes {
@@ -92,7 +92,7 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 	}
 	active.memorySize += memorySize
 	o.memorySize += memorySize
-	active.maxSize = max(active.maxSize, position.Size, content.bulkLoadSize)
+	active.minSize, active.maxSize = min(active.minSize, position.Size), max(active.maxSize, position.Size, content.bulkLoadSize)
 	active.position, o.head = position, position
 	if content.chunks != nil {
 		o.chunkedBlockCount += content.chunks.blockCount

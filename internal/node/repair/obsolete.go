@@ -139,7 +139,7 @@ func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 		checks.SetLimit(obsoleteCheckConcurrency)
 		for _, key := range slices.SortedFunc(maps.Keys(candidates), shardstore.Key.Compare) {
 			checks.Go(func() error {
-				if !r.confirmObsolete(ctx, candidates[key]) {
+				if !r.confirmObsolete(ctx, candidates[key], func(*wire.LockState) {}) {
 					return nil
 				}
 				r.options.Hints.DropHints(r.options.GetMap().Layout.GetShardGroup(key.Name, key.Shard), r.obsolete.getObsoleteVersion)
@@ -153,8 +153,8 @@ func (r *Repairer) runObsoleteChecks(ctx context.Context) {
 	}
 }
 
-// confirmObsolete asks the home group about state. Without an answer, the shard stays a candidate.
-func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState) bool {
+// confirmObsolete asks the home group about state. Without an answer, the shard stays a candidate. It passes each answer to observe.
+func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState, observe func(*wire.LockState)) bool {
 	ctx, cancel := context.WithTimeout(ctx, servertiming.ShardListTimeout)
 	defer cancel()
 	clusterMap := r.options.GetMap()
@@ -162,7 +162,10 @@ func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState) b
 		return false
 	}
 	isObsolete, err := commitlog.ConfirmAtHome(ctx, r.options.Network, clusterMap, placement.GetLockName(state.Name),
-		func(home *wire.LockState) bool { return isObsoleteAt(home, &state) })
+		func(home *wire.LockState) bool {
+			observe(home)
+			return isObsoleteAt(home, &state)
+		})
 	if isObsolete {
 		r.obsolete.addConfirmation(&state)
 	} else if err != nil {
@@ -172,9 +175,26 @@ func (r *Repairer) confirmObsolete(ctx context.Context, state wire.ShardState) b
 }
 
 // isTaskObsolete keeps a node that has missed a deletion from spreading the shard to the replicas that have dropped it.
+// If a later checkpoint still has a version for the empty shard, the replica takes that, and the stale node then copies it.
 func (r *Repairer) isTaskObsolete(ctx context.Context, t *task) bool {
 	own, _ := r.store.GetState(t.key)
 	version := wire.ComputeReachableVersion(t.version, t.hints.ranges)
-	return own.AppliedLSN == 0 && version > 0 &&
-		r.confirmObsolete(ctx, wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, Epoch: t.epoch, MaxWrittenLSN: max(version, t.maxWrittenLSN)})
+	if own.AppliedLSN > 0 || version == 0 {
+		return false
+	}
+	listed := wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, Epoch: t.epoch, MaxWrittenLSN: max(version, t.maxWrittenLSN)}
+	var emptyVersion uint64
+	if r.confirmObsolete(ctx, listed, func(home *wire.LockState) { emptyVersion = max(emptyVersion, r.findEmptyVersion(home, t.key)) }) {
+		return true
+	}
+	empty := wire.ShardState{Name: t.key.Name, Shard: t.key.Shard, AppliedLSN: emptyVersion, MaxWrittenLSN: emptyVersion}
+	return emptyVersion > listed.MaxWrittenLSN && r.store.StartTransfer(t.key).ApplyPage(&wire.ChangePage{State: empty, IsLastPage: true}) == nil
+}
+
+// findEmptyVersion returns the shard's version in the checkpoint of home if it has no block there, and otherwise 0.
+func (r *Repairer) findEmptyVersion(home *wire.LockState, key shardstore.Key) uint64 {
+	if home.Checkpoint.GetShardName(home.Name) != key.Name || int(key.Shard) < r.options.Layout.CountShards(home.Checkpoint.Size) {
+		return 0
+	}
+	return home.Checkpoint.GetShardVersion(key.Shard)
 }

@@ -12,6 +12,24 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// Only node 3 still has the shard. The others have dropped it, and have the fence of a new database that keeps the version of the deletion.
+func TestShardOfDeletedDatabaseDoesNotSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, repair.Options{})
+		c.homeState.Store(&wire.LockState{
+			Name: testKey.Name, Lock: wire.Lock{Epoch: 9}, Checkpoint: wire.Checkpoint{Position: wire.Position{LSN: 7}, ShardVersions: []uint64{5}},
+		})
+		c.commitTo(4, 0, 3)
+		c.requireSuccess(c.nodes[1].store.Fence(testKey.Name, testKey.Shard, 9))
+		time.Sleep(time.Minute)
+		for id, node := range c.nodes {
+			state, _ := node.store.GetState(testKey)
+			require.Zero(t, state.BlockCount, "blocks on node %d", id)
+			require.Zero(t, c.getCounter(id, "repair_pulled_bytes"), "copied bytes on node %d", id)
+		}
+	})
+}
+
 // The replicas have version 1 and a part of version 3 of a shard that the checkpoint does not use. Node 4 then replaces node 3.
 // Either all replicas keep the shard or none does, and the move finishes in both cases.
 func TestNodesAgreeWhetherPartlyWrittenShardIsObsolete(t *testing.T) {

@@ -33,8 +33,7 @@ func (s *Store) trackDeltas(shard *shard, hasDeltas bool, location wal.Location)
 		shard.deltaLocations = append([]wal.Location(nil), shard.deltaLocations[foldedCount:]...)
 		shard.replacedSerial.Store(0)
 	}
-	// A fork has replaced the files too.
-	if state.Replacement == replacementWritten && state.Image == nil {
+	if state.Replacement == replacementWritten {
 		shard.replacedSerial.Store(state.Serial)
 		channels.Notify(s.trimSignal)
 	}

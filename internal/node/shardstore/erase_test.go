@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -62,6 +63,22 @@ func TestReplacedContentIsErasedAfterFaultAtEveryOperation(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplacedContentLeavesFrozenFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stale, deleted := createReplica(t, wideBlockCount)
+		secret, history := stale.readSecret(), shardtest.NewHistory(testKey, testLayout, 2)
+		snapshot := stale.requireFork(deleted, placement.GetSnapshotName(testKey.Name, "label"))
+		require.NoError(t, stale.DropShard(snapshot.Key, snapshot.GetLSN()))
+		for _, blockCount := range []int{0, 0, 200} {
+			history.Commit(blockCount)
+		}
+		require.NoError(t, history.WriteBatch(stale.Store, 0))
+		time.Sleep(erasureTimeout)
+		require.Empty(t, stale.fileSystem.FindFiles(secret))
+		require.NoError(t, history.VerifyCurrent(stale.Store))
+	})
 }
 
 // undoObserver keeps the undo file, which has no name.

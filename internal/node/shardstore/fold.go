@@ -23,7 +23,8 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
 		// One small delta would otherwise copy a whole frozen window.
 		mode, fullDiskMode = FoldToRunFiles, FoldToRunFiles
-	} else if shard.replacedSerial.Load() > 0 {
+	}
+	if shard.replacedSerial.Load() > 0 {
 		mode = FoldInPlace
 	}
 	if s.checkSpace() != nil {
