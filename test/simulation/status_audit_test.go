@@ -91,8 +91,11 @@ func (c *cluster) captureTopology() topology {
 		running := host.node
 		host.mutex.Unlock()
 		if running != nil && captured.mayBeCorrupt[index] {
-			counters := append(running.GetReport(false).Counters, wire.Counter{Name: "shard_lowered_versions"}) // A starting node lacks it.
-			captured.loweredVersionCounts[index] = wire.GetCounterValue(counters, "shard_lowered_versions")
+			for _, counter := range running.GetReport(false).Counters {
+				if counter.Name == "shard_lowered_versions" {
+					captured.loweredVersionCounts[index] = counter.Value
+				}
+			}
 		}
 	}
 	return captured
