@@ -29,6 +29,8 @@ func explainHealth(cluster *status.Cluster) string {
 		return fmt.Sprintf("%d of %d groups lack free space, a member or a copy; writes may fail", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Colocated:
 		return fmt.Sprintf("%d of %d groups could lose data with one host; every database is available", groups.Degraded, groups.Total)
+	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
+		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
 	case groups.Degraded > 0:
 		return fmt.Sprintf("%d of %d groups lack a member or a copy; every database is available", groups.Degraded, groups.Total)
 	case cluster.Health == status.Degraded:
@@ -97,6 +99,9 @@ func formatSummary(cluster *status.Cluster) string {
 		}
 		if node.Counters["diverged_logs"] > 0 {
 			addLine("Warning", "%s has found commits that were lost with restored disks; its log names the databases", describeNode(node.ID))
+		}
+		if node.UnverifiedSize > 0 {
+			addLine("Verifying", "%s has yet to read %s since its start", describeNode(node.ID), humanize.IBytes(node.UnverifiedSize))
 		}
 		if node.IsDiskFull {
 			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))

@@ -72,6 +72,7 @@ var definitions = map[string]definition{
 	"repair_patches":        defineCounter("Repairs of corrupt or missing blocks."),
 	"repair_dropped_shards": defineCounter("Shard copies that repair has deleted."),
 	"repair_replayed_hints": defineCounter("Missed checkpoint batches applied from other members."),
+	"unverified_bytes":      defineGauge("Size of the blocks that the node has yet to verify since its start."),
 	"scrubbed_bytes":        defineCounter("Bytes verified by the scrubber."),
 
 	"network_received_bytes": defineCounter("Bytes received on accepted connections."),
