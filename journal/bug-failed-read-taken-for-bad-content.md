@@ -26,8 +26,8 @@ An open or a read now has four results:
 | Any other error on an open, header or run index | The replica counts as damaged, and refuses deltas, which the owner then stores as hints |
 
 A fold fails while it needs an unreadable byte, and a page of changes ends before an unreadable block. A patch supplies whole blocks, so the next fold needs no read.
-A replica whose file stays unreadable for 10 s is emptied only after two peers have each sent all of its blocks at its version, or one peer after 10 minutes. It is rebuilt under a
-new file name, because a damaged inode can also refuse its removal.
+A replica whose file stays unreadable for 10 s is emptied only after two peers have each sent all of its blocks at its version, or one peer after 10 minutes. A damaged inode can
+also refuse its removal, so a replica whose file cannot be created takes another name.
 
 Other places that were checked and changed: the merge of run files, padding blocks, the copy of a frozen window, the size check, the blocks that are saved for a pin, the shared scrub,
 and the image at a start, where a failed read also emptied the replica. A drop of a shard already needed the answers of three replicas or of a home majority.

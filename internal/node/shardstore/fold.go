@@ -143,11 +143,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	var file *shardFile
 	var err error
 	if isNew {
-		// The choice is repeatable, so that the next attempt replaces what a failed one has left.
-		for s.references.isFrozen(state.getOwnFileName(shard.key)) {
-			state.FileID++
-		}
-		file, err = s.createFile(s.getPath(state.getOwnFileName(shard.key)), state.FileGeneration)
+		file, err = s.createOwnFile(shard.key, state)
 	} else {
 		file, err = s.openFile(shard, state, disk.OpenRandom)
 	}
@@ -178,6 +174,21 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	}
 	state.FileExtent = max(state.FileExtent, min(getRunsEnd(runs), end))
 	return nil
+}
+
+// createOwnFile creates the shard file of state, and may change its FileID.
+func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
+	// The choice is repeatable, so that the next attempt replaces what a failed one has left.
+	for s.references.isFrozen(state.getOwnFileName(key)) {
+		state.FileID++
+	}
+	file, err := s.createFile(s.getPath(state.getOwnFileName(key)), state.FileGeneration)
+	if err == nil || isShortage(err) || wire.IsDiskFullError(err) {
+		return file, err
+	}
+	// The name may belong to a damaged inode that has refused its removal.
+	state.FileID = s.createFileID(state)
+	return s.createFile(s.getPath(state.getOwnFileName(key)), state.FileGeneration)
 }
 
 // executePlan writes the deltas of w below end, and replaces the files of plan in state.RunFiles.

@@ -185,7 +185,9 @@ func (s *Store) dropShardLocked(shard *shard) error {
 	key := shard.key
 	s.dropPins(key)
 	// The file goes first: once the drop is published, a new replica can create the same path.
-	if err := s.removeOwnFile(key, &shard.header); err != nil {
+	if err := s.removeOwnFile(key, &shard.header); shard.unreadableSince.Load() != nil {
+		s.reportUnremovedFile(err)
+	} else if err != nil {
 		return fmt.Errorf("remove the file of %v: %w", key, err)
 	}
 	tombstone := header{ShardState: wire.ShardState{Name: key.Name, Shard: key.Shard}, IsDropped: true}

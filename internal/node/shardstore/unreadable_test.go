@@ -106,6 +106,22 @@ func TestShortageReportsNoDamage(t *testing.T) {
 	}
 }
 
+func TestUnremovableFileBlocksNeitherDropNorNextReplica(t *testing.T) {
+	r, history := createReplica(t, 48)
+	path, _, _ := r.GetBlockLocation(testKey, 12)
+	r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+		if operation.Path == path {
+			return syscall.EUCLEAN
+		}
+		return nil
+	})
+	_, err := r.InspectFile(testKey)
+	require.ErrorIs(t, err, syscall.EUCLEAN)
+	require.NoError(t, r.DropShard(testKey, history.GetLSN()))
+	require.NoError(t, history.WriteBatch(r.Store, 0))
+	require.NoError(t, history.VerifyCurrent(r.Store))
+}
+
 // badSectorDisk fails the reads of one byte of a file until that byte is written.
 type badSectorDisk struct {
 	disk.FileSystem
