@@ -50,6 +50,12 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(nil, errNoMap)
 		return
 	}
+	if clusterMap := n.clusterMap.Load(); clusterMap != nil {
+		if err := validateRequest(clusterMap.Layout, request); err != nil {
+			c.queueReply(nil, err)
+			return
+		}
+	}
 	if listsShards(request) && !n.shards.IsRecovered() {
 		c.queueReply(nil, shardstore.ErrRecovering)
 		return

@@ -68,7 +68,9 @@ func (n *Node) purgeTombstones(clusterMap *placement.Map, index placement.GroupI
 		return nil
 	}
 	own := n.listHomeLocks(clusterMap.Layout, index)
-	tombstones := slices.DeleteFunc(own.Locks, func(state wire.LockState) bool { return !state.IsTombstone() || state.RemainingLease > 0 })
+	tombstones := slices.DeleteFunc(own.Locks, func(state wire.LockState) bool {
+		return !state.IsTombstone() || state.RemainingLease > 0 || state.GetRank() > placement.MaxPurgedRank
+	})
 	var rank uint64
 	for _, state := range tombstones {
 		rank = max(rank, state.GetRank(), 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -42,7 +43,8 @@ func RunReclaimer(ctx context.Context, node *config.Node, logger *slog.Logger) {
 	}
 }
 
-func (r *reclaimer) runPass(ctx context.Context) error {
+func (r *reclaimer) runPass(ctx context.Context) (err error) {
+	defer panics.Capture(&err) // One tenant's stored state must not end the node.
 	databases, err := Connect(&config.Client{Credentials: r.node.Credentials, Nodes: []string{r.node.ListenAddress}, MemoryBudgetMiB: reclaimBudgetMiB})
 	if err != nil {
 		return err

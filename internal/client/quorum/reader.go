@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -106,13 +107,14 @@ func (r *Reader) requestTakeover(ctx context.Context, view *cluster.View) error 
 
 // FinishTakeover commits the last record under a new epoch, if readers cannot decide it otherwise. Like a
 // takeover that ends before its barrier, it adds no record. An earlier owner can therefore still regain its lease.
-func (c *Client) FinishTakeover(ctx context.Context, name string) error {
+func (c *Client) FinishTakeover(ctx context.Context, name string) (err error) {
+	defer panics.Capture(&err) // A node calls it for a state that any tenant has stored.
 	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return err
 	}
 	s, progress := c.newSession(name, false), c.logLoader.NewProgress(name)
 	progress.ReportsEveryTakeover = true // The reader may reach fewer members.
-	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
+	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
 		_, err := logreader.FollowLog(ctx, s.lease, Recovery{}, progress)
 		if errors.Is(err, logreader.ErrAbandonedTakeover) {
 			return cluster.MarkPermanent(err)

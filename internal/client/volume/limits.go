@@ -6,7 +6,7 @@ const (
 	// DefaultMemoryBudget is the memory budget in bytes if Options sets none, and the machine has four times as much.
 	DefaultMemoryBudget = 256 << 20
 	// MaxSize is the limit in bytes of a volume.
-	MaxSize = 1 << 40
+	MaxSize = placement.MaxDatabaseSize
 	// MaxTransactionSize is the limit in bytes of the blocks that one transaction
 	// changes. The index of its chunks then fits in one record.
 	MaxTransactionSize = 96 << 30

@@ -10,7 +10,7 @@ import (
 // ResolveGroup returns the index of the group that route names.
 func ResolveGroup(layout placement.Layout, route *wire.Route) (placement.GroupIndex, error) {
 	index := layout.ResolveLogGroup(route.Name, route.Group)
-	if uint32(index) >= layout.GroupCount || route.Group != layout.GetLogGroup(route.Name, index) {
+	if route.Group != layout.GetLogGroup(route.Name, index) {
 		return 0, fmt.Errorf("%w: log group %d of %q, with %d groups", wire.StatusInvalid, route.Group, route.Name, layout.GroupCount)
 	}
 	return index, nil

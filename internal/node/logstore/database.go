@@ -148,6 +148,8 @@ func (d *Database) writeStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, 
 }
 
 func (d *Database) applyStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, location wal.Location, free freeFunc) {
+	// Release 0.2.0 has stored origins of any size, with which no list of the group's locks fits in a message.
+	checkpoint.Origin = checkpoint.Origin[:min(len(checkpoint.Origin), wire.MaxNameSize)]
 	d.lock, d.checkpoint = lock, checkpoint
 	replaceLocation(&d.stateLocation, location, free)
 	d.trimRecordsLocked(checkpoint.LSN, free)

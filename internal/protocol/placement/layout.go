@@ -9,6 +9,9 @@ import (
 // BlockSize is the unit of checksums, deltas and reads, in bytes.
 const BlockSize = 4096
 
+// MaxDatabaseSize is the limit in bytes of a database.
+const MaxDatabaseSize = 1 << 40
+
 // GroupIndex identifies a placement group.
 type GroupIndex uint32
 

@@ -17,10 +17,10 @@ func (l Layout) GetLogGroup(name string, index GroupIndex) LogGroup {
 	return LogGroup(index + 1)
 }
 
-// ResolveLogGroup is the inverse of GetLogGroup.
+// ResolveLogGroup is the inverse of GetLogGroup. Its result is in range also for a group that an earlier release has stored unchecked.
 func (l Layout) ResolveLogGroup(name string, group LogGroup) GroupIndex {
 	if group == HomeGroup {
 		return l.GetLockGroup(name)
 	}
-	return GroupIndex(group - 1)
+	return GroupIndex(uint32(group-1) % l.GroupCount)
 }

@@ -7,6 +7,16 @@ const (
 	maxLossCount     = 1 << 9
 )
 
+const (
+	// MaxRank is the highest epoch or LSN.
+	MaxRank = 1<<48 - 1
+	// MaxPurgedRank is the highest rank that a tombstone passes on to the other names of its group, which leaves them most
+	// of the range before the first loss. A name with a higher one, which 16 years of commits would give it, is not purged.
+	MaxPurgedRank = 3 * rankCountPerLoss / 4
+	// MaxFloor is above every floor that a purge or a loss can cause.
+	MaxFloor = (maxLossCount + 1) * rankCountPerLoss
+)
+
 // CountLosses returns the highest Group.LossCount.
 func (m *Map) CountLosses() (count uint32) {
 	for _, group := range m.Groups {
