@@ -28,6 +28,8 @@ type Database struct {
 	requestsHandover bool
 	// isReader marks the private Database of a read-only connection, which is not in the registry.
 	isReader bool
+	// isSnapshot marks a reader of a snapshot of key.
+	isSnapshot bool
 
 	opened    chan struct{} // Closed once volume or openError is set.
 	volume    *volume.Volume
@@ -68,6 +70,9 @@ func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, 
 	d.volume, d.openError = open()
 	if d.openError == nil {
 		d.publishVolume()
+		if !d.isReader {
+			unsettledCommits.Delete(d.key)
+		}
 	}
 	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
 		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
@@ -176,6 +181,7 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	err := transaction.Commit()
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
 		d.unsettledCommit = &unknownCommit{}
+		unsettledCommits.Store(d.key, d.unsettledCommit)
 		d.getStatus().Or(statusUnsettled)
 	}
 	return err

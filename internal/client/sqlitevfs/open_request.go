@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -135,5 +135,5 @@ func (request OpenRequest) findConfigPath() (string, error) {
 	if path == "" {
 		return "", errors.New("no configuration: set PICKET_CONFIG or the URI parameter config to the path of client.json")
 	}
-	return filepath.Abs(path)
+	return paths.MakeAbsolute(path)
 }

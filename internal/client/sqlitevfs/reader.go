@@ -41,7 +41,7 @@ type readState struct {
 
 func openReader(ctx context.Context, key databaseKey, lockName string) (*Database, error) {
 	database := newDatabase(key)
-	database.referenceCount, database.isReader = 1, true
+	database.referenceCount, database.isReader, database.isSnapshot = 1, true, lockName != key.name
 	database.openVolume(ctx, func() (*volume.Volume, error) { return key.manager.OpenReader(ctx, lockName) })
 	if database.openError != nil {
 		return nil, database.openError
@@ -66,6 +66,9 @@ func (f *file) beginRead() error {
 }
 
 func (f *file) advanceVolume() error {
+	if err := f.database.settleOwnCommit(); err != nil {
+		return err
+	}
 	hasChanged, err := f.database.volume.BeginRead(context.Background())
 	f.isReading, f.hasNewState = err == nil, f.hasNewState || hasChanged
 	return err

@@ -70,6 +70,7 @@ func (d *Database) runSettlement() (err error) {
 		d.wal.adoptStoredCommit(commit.walSize)
 	}
 	d.unsettledCommit = nil
+	unsettledCommits.CompareAndDelete(d.key, commit)
 	d.getStatus().And(^statusUnsettled)
 	return nil
 }
