@@ -76,6 +76,11 @@ func checkNamePrefix(t *testing.T, cluster *harness.Cluster, prefix, foreignName
 	cluster.MustRunPicket("cluster", "add-client", "--dir", cluster.Directory, clientName, "--prefix", prefix)
 	expectedError := fmt.Sprintf("names that start with %q", strings.TrimSuffix(prefix, "/")+"/")
 	checkDatabaseIsInaccessible(t, cluster, filepath.Join(cluster.Directory, clientName+".json"), foreignName, expectedError, ownNames...)
+	// A monitor may list the names and versions of shards, which its audits compare.
+	network := cluster.ConnectNetwork(filepath.Join(cluster.Directory, clientName+".json"))
+	for _, endpoint := range cluster.LoadClientConfig().ListNodeEndpoints() {
+		expectDenied(t, network, endpoint, &wire.ListShards{})
+	}
 }
 
 func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configPath, foreignName, expectedError string, ownNames ...string) {
@@ -115,7 +120,7 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 			&wire.WriteHint{WriteShard: wire.WriteShard{Guard: guard}}, &wire.ReadHint{Name: foreignName}, &wire.ListRecentBlocks{Route: route},
 			&wire.PinShard{Route: route}, &wire.ReadPinnedBlocks{ReadBlocks: wire.ReadBlocks{Route: route}}, &wire.MeasureSnapshots{Route: route},
 			&wire.ListRelatives{Name: foreignName}, &wire.Probe{Route: wire.Route{Name: placement.GetSnapshotName(foreignName, "label")}},
-			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName}, &wire.ListShards{})
+			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName})
 		for _, name := range ownNames {
 			fork := &wire.WriteShard{Part: wire.ShardPart{Source: wire.ForkSource{Name: foreignName}}}
 			fork.Name = placement.GetShardName(name, foreignName)
