@@ -133,6 +133,8 @@ func formatMonitors(monitors []status.Monitor) string {
 		switch {
 		case !monitor.IsReachable:
 			problems += fmt.Sprintf("; %s is down", monitor.Address)
+		case monitor.IsDamaged:
+			problems += fmt.Sprintf("; %s is damaged, so restart it on an empty directory while the others run", monitor.Address)
 		case !monitor.HasMap:
 			problems += fmt.Sprintf("; %s has not joined", monitor.Address)
 		default:

@@ -153,4 +153,7 @@ func TestMonitorRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
 	require.NoError(t, os.RemoveAll(monitor.GetPath("")))
 	require.NoError(t, os.Rename(other.GetMonitor(0).GetPath(""), monitor.GetPath("")))
 	expectFailure(t, cluster, 1, "belongs to another cluster", "cluster", "up", "--detach", "--dir", cluster.Directory)
+	cluster.Stop()
+	require.NoError(t, os.Remove(filepath.Join(monitor.GetPath(""), "cluster_id")))
+	expectFailure(t, cluster, 1, "may belong to another cluster", "cluster", "up", "--detach", "--dir", cluster.Directory)
 }

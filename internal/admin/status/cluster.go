@@ -102,6 +102,8 @@ type Monitor struct {
 	IsLeader    bool   `json:"is_leader"`
 	// HasMap is false for a monitor that has yet to join.
 	HasMap bool `json:"has_map"`
+	// IsDamaged says that the monitor's own copy of the map fails its checks.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 	// MapVersion is known for the leader only.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// IsMapObsolete says that the nodes hold a newer map than the leader.
@@ -162,7 +164,7 @@ type ClientView struct {
 // AreMonitorsHealthy reports whether every monitor has joined and one of them leads.
 func (c *Cluster) AreMonitorsHealthy() bool {
 	return slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return monitor.IsLeader && !monitor.IsMapObsolete }) &&
-		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap })
+		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap || monitor.IsDamaged })
 }
 
 // GetNode returns the status of node id, or nil if the cluster has no such node.

@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
 	"github.com/pumice-fleetworks/picket/internal/platform/release"
@@ -35,9 +36,13 @@ type member struct {
 type daemon struct {
 	settings *config.Monitor
 	logger   *slog.Logger
-	// isBlank says that the data directory was empty when the process started, and that etcd has not restarted since.
-	isBlank atomic.Bool
-	member  atomic.Pointer[member]
+	// isBlank says that the data directory is empty and etcd has yet to start.
+	isBlank        atomic.Bool
+	formationToken atomic.Uint64
+	member         atomic.Pointer[member]
+	heartbeats     heartbeatTable
+	// hasReplacedDamagedStore limits that repair to one for each process, in case its cause is not the disk's content.
+	hasReplacedDamagedStore bool
 
 	revocations        *security.RevocationList
 	revocationsChanged chan struct{}
@@ -68,7 +73,9 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 		return err
 	}
 	d := &daemon{settings: settings, logger: logger, revocations: revocations, revocationsChanged: make(chan struct{}, 1)}
-	d.isBlank.Store(!etcdstore.HasData(settings.DataDirectory))
+	if err := d.inspectDirectory(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	revocations.Subscribe(func() { channels.Notify(d.revocationsChanged) })
 	server := transport.NewServer(tlsConfig, d, logger)
 	server.EnforceRevocations(revocations)
@@ -82,17 +89,18 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "monitor", Source: d.collectMetrics, TLSConfig: tlsConfig})
 	})
 	tasks.Go(func() error {
-		d.keepPeersConnected(ctx, network)
-		return nil
-	})
-	tasks.Go(func() error {
 		defer server.Close()
 		for {
-			if err := d.runMember(ctx, network); !errors.Is(err, errMonitorRevoked) {
+			switch err := d.runMember(ctx, network); {
+			case errors.Is(err, errMonitorRevoked):
+				logger.Info("restarting etcd", "reason", err)
+			case errors.Is(err, errUnusableStore):
+				if err := d.replaceStore(err); err != nil {
+					return err
+				}
+			default:
 				return err
 			}
-			logger.Info("restarting etcd", "reason", errMonitorRevoked)
-			d.isBlank.Store(false)
 		}
 	})
 	return tasks.Wait()
@@ -108,11 +116,15 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 		return nil
 	}
 	options.PeerCommonNames = d.listPeerCommonNames()
+	if err := d.saveFormationToken(options); err != nil {
+		return err
+	}
 	store, err := etcdstore.Start(*options)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	store.VerifyCopy(ctx)
 	timeouts := d.settings.FailureTimeouts
 	running := &member{store: store, monitor: monitor.New(monitor.Options{
 		Store: store, Network: network, InitialMap: initialMap, Logger: d.logger,
@@ -122,9 +134,17 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 	})}
 	d.member.Store(running)
 	defer d.member.Store(nil)
+	d.isBlank.Store(false)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return store.WaitForFailure(ctx) })
 	tasks.Go(func() error { return d.awaitMonitorRevocation(ctx, options.PeerCommonNames) })
+	tasks.Go(func() error { return d.supervisePeers(ctx, network, running) })
+	tasks.Go(func() error {
+		for clock.Sleep(ctx, servertiming.StoreCheckInterval) == nil {
+			store.VerifyCopy(ctx)
+		}
+		return nil
+	})
 	running.monitor.Run(ctx)
 	return tasks.Wait()
 }
@@ -133,6 +153,9 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 func (d *daemon) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
 	sendReply := func(body wire.Message, err error) { transport.SendReply(responder, new(wire.NewReply(body, err))) }
 	running := d.member.Load()
+	if _, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat && peer.Role == transport.RoleNode {
+		d.heartbeats.recordHeartbeat(peer.Node, time.Now())
+	}
 	switch request := request.(type) {
 	case *wire.GetMonitorReport:
 		go func() { sendReply(d.createReport(running)) }()
@@ -153,12 +176,14 @@ func (*daemon) FinishBatch(transport.TrafficClass) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
-		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), Version: release.GetVersion()}, nil
+		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), Version: release.GetVersion(), FormationToken: d.formationToken.Load()}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	report := running.monitor.GetReport()
-	report.Version = release.GetVersion()
+	report.Version, report.FormationToken = release.GetVersion(), d.formationToken.Load()
+	report.StoreID, report.IsDamaged = running.store.GetID(), running.store.IsDamaged()
+	report.HeardNodes = d.heartbeats.listHeardNodes(time.Now())
 	var err error
 	report.HasMap, err = running.store.HasMap(ctx)
 	return &report, err

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
@@ -20,6 +21,13 @@ func claimDirectory(settings *config.Monitor) error {
 	path := filepath.Join(settings.DataDirectory, "cluster_id")
 	actual, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		// Only release 0.1.0 has written a map without that file.
+		if isLater, err := etcdstore.IsWrittenAfterFirstRelease(settings.DataDirectory); err != nil {
+			return err
+		} else if isLater {
+			return fmt.Errorf("%s is missing, so the directory may belong to another cluster: empty it, and the monitor joins again. "+
+				"If it is certain to belong to this cluster, write %q to that file without a line end", path, expected)
+		}
 		if err := durable.CreateDirectory(settings.DataDirectory, 0o700); err != nil {
 			return err
 		}

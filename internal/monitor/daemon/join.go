@@ -61,8 +61,8 @@ func convertPeer(peer config.MonitorPeer) wire.MonitorPeer {
 // monitor, or nil if it may form a new one. That takes a majority without a map,
 // so a monitor that has lost its disk never resumes its old identity.
 func (d *daemon) requestAdmission(ctx context.Context, network transport.Network) ([]wire.MonitorPeer, error) {
-	blankCount, hasMap := 0, false
-	for index, report := range d.fetchReports(ctx, network) {
+	blankCount, hasMap, reports := 0, false, d.fetchReports(ctx, network)
+	for index, report := range reports {
 		switch {
 		case report == nil:
 		case report.IsLeader:
@@ -84,6 +84,7 @@ func (d *daemon) requestAdmission(ctx context.Context, network transport.Network
 	if blankCount <= len(d.settings.Monitors)/2 {
 		return nil, errors.New("a majority of the monitors is unreachable")
 	}
+	d.formationToken.Store(selectFormationToken(reports))
 	return nil, nil
 }
 
@@ -99,7 +100,7 @@ func (d *daemon) fetchReports(ctx context.Context, network transport.Network) []
 	var requests sync.WaitGroup
 	for index, peer := range d.settings.Monitors {
 		if peer.Name == d.settings.Name {
-			reports[index] = &wire.MonitorReport{}
+			reports[index] = &wire.MonitorReport{FormationToken: d.formationToken.Load()}
 			continue
 		}
 		requests.Go(func() {

@@ -4,20 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
-	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 var errMonitorRevoked = errors.New("the certificate of a monitor has been revoked")
-
-// keepPeersConnected keeps a connection open to each other monitor, over which the transport exchanges revocations.
-func (d *daemon) keepPeersConnected(ctx context.Context, network transport.Network) {
-	for clock.Sleep(ctx, servertiming.MonitorContactInterval) == nil {
-		d.fetchReports(ctx, network)
-	}
-}
 
 // listPeerCommonNames returns the common names of the monitors' certificates that are not revoked.
 func (d *daemon) listPeerCommonNames() []string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pumice-fleetworks/picket/internal/monitor"
@@ -30,21 +31,34 @@ func getEntryKey(version uint64) string { return fmt.Sprintf("%s%016x", entryPre
 // HasMap reports whether this member's own copy holds a map. It needs no quorum.
 func (s *Store) HasMap(ctx context.Context) (bool, error) {
 	response, err := s.client.Get(ctx, versionKey, clientv3.WithSerializable(), clientv3.WithCountOnly())
-	return err == nil && response.Count > 0, err
+	return err == nil && (response.Count > 0 || s.IsDamaged()), err
 }
 
 // LoadMap implements monitor.MapStore.
 func (s *Store) LoadMap(ctx context.Context) (*placement.Map, error) {
-	response, err := s.client.Get(ctx, entryPrefix, clientv3.WithPrefix())
-	if err != nil {
-		return nil, fmt.Errorf("read the map from etcd: %w", err)
-	}
-	var m *placement.Map
-	for index, entry := range response.Kvs {
-		if m, err = m.ApplyEncodedUpdate(entry.Value); err != nil {
-			return nil, fmt.Errorf("read etcd key %s: %w", entry.Key, err)
-		}
+	m, entries, err := s.readCopy(ctx)
+	for index, entry := range entries {
 		s.countEntry(entry.Value, index == 0)
+	}
+	return m, err
+}
+
+// decodeMap returns the map of entries. versions holds the value of versionKey, if it exists.
+func decodeMap(versions, entries []*mvccpb.KeyValue) (m *placement.Map, err error) {
+	for _, entry := range entries {
+		if m, err = m.ApplyEncodedUpdate(entry.Value); err != nil {
+			return nil, fmt.Errorf("read etcd key %q: %w", entry.Key, err)
+		}
+		if string(entry.Key) != getEntryKey(m.GetVersion()) {
+			return nil, fmt.Errorf("etcd key %q holds map version %d", entry.Key, m.GetVersion())
+		}
+	}
+	actual := "0"
+	if len(versions) > 0 {
+		actual = string(versions[0].Value)
+	}
+	if actual != strconv.FormatUint(m.GetVersion(), 10) {
+		return nil, fmt.Errorf("etcd key %s says %q, expected %d", versionKey, actual, m.GetVersion())
 	}
 	return m, nil
 }

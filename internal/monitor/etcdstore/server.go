@@ -9,7 +9,9 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -46,7 +48,10 @@ type Options struct {
 	PeerCommonNames []string
 	// IsJoining says that the members already form a cluster, which has admitted Self.
 	IsJoining bool
-	Logger    *slog.Logger
+	// FormationToken must be the same on all members that form a cluster, and differ from that of each earlier
+	// cluster at these addresses. etcd then rejects the members of those. 0 selects etcd's default.
+	FormationToken uint64
+	Logger         *slog.Logger
 }
 
 // Store is one etcd member. It implements monitor.MapStore; LoadMap and SaveMap must not run concurrently.
@@ -59,6 +64,7 @@ type Store struct {
 	logLevel  zap.AtomicLevel
 	// wholeMapSize and updateSize are the bytes of the first stored entry and of those after it.
 	wholeMapSize, updateSize int
+	isDamaged                atomic.Bool
 }
 
 // HasData reports whether directory holds the state of a member.
@@ -94,6 +100,9 @@ func Start(options Options) (*Store, error) {
 	settings.InitialCluster = strings.Join(members, ",")
 	if options.IsJoining {
 		settings.ClusterState = embed.ClusterStateFlagExisting
+	}
+	if options.FormationToken != 0 {
+		settings.InitialClusterToken = strconv.FormatUint(options.FormationToken, 10)
 	}
 	settings.MaxRequestBytes = wire.MaxMessageSize
 	settings.SnapshotCount, settings.SnapshotCatchUpEntries = raftSnapshotCount, raftSnapshotCount
@@ -152,7 +161,7 @@ func (s *Store) Close() {
 
 // GetLeaderTerm implements monitor.MapStore.
 func (s *Store) GetLeaderTerm() uint64 {
-	if server := s.etcd.Server; server.Leader() == server.MemberID() {
+	if server := s.etcd.Server; server.Leader() == server.MemberID() && !s.IsDamaged() {
 		return server.Term()
 	}
 	return 0
@@ -160,6 +169,24 @@ func (s *Store) GetLeaderTerm() uint64 {
 
 // HasLeader reports whether the member is part of a quorum.
 func (s *Store) HasLeader() bool { return s.etcd.Server.Leader() != 0 }
+
+// GetID returns etcd's cluster ID.
+func (s *Store) GetID() uint64 { return uint64(s.etcd.Server.Cluster().ID()) }
+
+// GetRaftLeader returns the name of the member that leads Raft, or "" if there is none, and the term.
+func (s *Store) GetRaftLeader() (name string, term uint64) {
+	server := s.etcd.Server
+	if member := server.Cluster().Member(server.Leader()); member != nil {
+		name = member.Name
+	}
+	return name, server.Term()
+}
+
+// TakeLeadership asks Raft's leader to transfer the leadership to this member, and waits until it has.
+func (s *Store) TakeLeadership(ctx context.Context) error {
+	server := s.etcd.Server
+	return server.MoveLeader(ctx, server.Lead(), uint64(server.MemberID()))
+}
 
 // AdmitPeer makes peer, whose disk is empty, a member, and returns all members.
 // A member with the same name or address that has ever started is removed first:

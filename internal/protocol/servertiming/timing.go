@@ -19,6 +19,8 @@ const (
 	MinHeartbeatIntervalPerNode = 250 * time.Microsecond
 	// FollowerHeartbeatInterval is the time between two heartbeats to each monitor that does not lead.
 	FollowerHeartbeatInterval = 10 * time.Second
+	// MonitorListInterval is the period at which a node reads the monitors' addresses from its configuration.
+	MonitorListInterval = 2 * time.Second
 	// HeartbeatTimeout is the wait before a node tries the next monitor. Two silent monitors do not make it count as down.
 	HeartbeatTimeout = time.Second
 	// SecondProcessDelay is the wait of a new process whose predecessor may still run. That one sends a heartbeat meanwhile, and the
@@ -73,6 +75,13 @@ const (
 	MonitorStartSpacing = 150 * time.Millisecond
 	// MonitorContactInterval bounds the time until a monitor has connected to a restarted one.
 	MonitorContactInterval = time.Second
+	// LeaderSearchGap bounds the time between two heartbeats to one monitor from a node that searches for the leader
+	// among five monitors. It is below FollowerHeartbeatInterval.
+	LeaderSearchGap = 5 * time.Second
+	// TakeoverDelay is the time for which a follower must find the leader unusable before it takes the leadership.
+	TakeoverDelay = 3 * time.Second
+	// StoreCheckInterval is the time between two checks of a monitor's own copy.
+	StoreCheckInterval = 10 * time.Second
 )
 
 // Catch-up and anti-entropy.

@@ -23,6 +23,15 @@ type MonitorReport struct {
 	MapVersion uint64
 	// Version is the release of the program.
 	Version string
+	// IsDamaged says that the monitor's own copy fails its checks, so that it does not lead.
+	IsDamaged bool
+	// StoreID is etcd's cluster ID, or 0 while etcd does not run.
+	StoreID uint64
+	// FormationToken is the number from which StoreID was derived, or that a monitor with an empty directory proposes.
+	// It matters only without a map. 0 selects the token of release 0.2.0.
+	FormationToken uint64
+	// HeardNodes lists the nodes whose heartbeats have arrived within servertiming.LeaderSearchGap.
+	HeardNodes []placement.NodeID
 }
 
 // CodeFields implements codec.Value.
@@ -31,6 +40,12 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &m.HasMap)
 	codec.CodeInteger(c, &m.MapVersion)
 	codec.CodeString(c, &m.Version)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &m.IsDamaged)
+		codec.CodeFixed64(c, &m.StoreID)
+		codec.CodeFixed64(c, &m.FormationToken)
+		codec.CodeSlice(c, &m.HeardNodes, codec.CodeInteger)
+	}
 }
 
 // GetType implements Message.
