@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -62,23 +63,32 @@ type loadedChunk struct {
 // chunkCache is a direct-mapped cache of the chunks that reads used last.
 type chunkCache [8]atomic.Pointer[loadedChunk]
 
-// chunkFinder looks up ascending blocks of one shard in sealed layers.
+// errChunkSkipped reports a block of a speculative read whose chunk was not downloaded.
+var errChunkSkipped = errors.New("the chunk is not in memory")
+
+// chunkFinder looks up ascending blocks of one shard in one sealed layer after another. It holds one chunk at a time.
 type chunkFinder struct {
 	chunkStore
-	// loaded keeps each chunk that was used, whatever the shared cache evicts.
-	loaded []*loadedChunk
+	// A speculative read downloads no chunk without a slot. If it is also scattered it downloads none, because each block can cost a chunk.
+	isSpeculative, isScattered bool
+	// current is the chunk that was used last, whatever the shared cache evicts.
+	current *loadedChunk
 	// hasWaited is set from the first download on, and hasSlot if the finder has one of manager.chunkReadSlots.
 	hasWaited, hasSlot bool
 }
 
-// waitForSlot limits the chunks that the reads of a process hold in memory. Its timeout
+// admitDownload limits the chunks that the reads of a process hold in memory. Its timeout
 // keeps the reads of an unreachable group from blocking those of other databases.
-func (f *chunkFinder) waitForSlot() {
+func (f *chunkFinder) admitDownload() bool {
+	if f.isSpeculative && f.isScattered {
+		return false
+	}
 	if !f.hasWaited {
 		ctx, cancel := context.WithTimeout(f.ctx, timing.ChunkReadSlotTimeout)
 		defer cancel()
 		f.hasWaited, f.hasSlot = true, f.manager.chunkReadSlots.Acquire(ctx, 1) == nil
 	}
+	return f.hasSlot || !f.isSpeculative
 }
 
 func (f *chunkFinder) releaseSlot() {
@@ -109,15 +119,16 @@ func (f *chunkFinder) findChange(source *layer, block uint64) (*change, error) {
 }
 
 func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) {
-	for _, chunk := range f.loaded {
-		if chunk.id == reference.id {
-			return chunk, nil
-		}
+	if f.current != nil && f.current.id == reference.id {
+		return f.current, nil
 	}
+	f.current = nil
 	slot := &f.manager.recentChunks[reference.id.Checksum%uint64(len(f.manager.recentChunks))]
 	chunk := slot.Load()
 	if chunk == nil || chunk.id != reference.id || chunk.name != f.name {
-		f.waitForSlot()
+		if !f.admitDownload() {
+			return nil, errChunkSkipped
+		}
 		changes, err := f.downloadChunk(f.ctx, reference)
 		if err != nil {
 			return nil, err
@@ -125,6 +136,6 @@ func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) 
 		chunk = &loadedChunk{name: f.name, id: reference.id, changes: changes}
 		slot.Store(chunk)
 	}
-	f.loaded = append(f.loaded, chunk)
+	f.current = chunk
 	return chunk, nil
 }

@@ -71,28 +71,41 @@ func (f *fetch) readBlocks() error {
 
 // readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
 func (f *fetch) readMemtable() error {
-	f.pending = make([]pendingBlock, 0, len(f.activeChanges))
-	chunks := chunkFinder{chunkStore: f.reader.getChunkStore()}
+	f.pending = make([]pendingBlock, len(f.activeChanges))
+	for offset := range f.pending {
+		f.pending[offset].index = f.blocks.getBlock(offset)
+	}
+	err := f.addOlderChanges(func(offset int) (*change, error) { return f.activeChanges[offset], nil })
+	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode == fetchAhead, isScattered: f.blocks.list != nil}
 	defer chunks.releaseSlot()
-	for offset, latest := range f.activeChanges {
-		block := pendingBlock{index: f.blocks.getBlock(offset), history: history(nil).addOlderChanges(latest)}
-		for _, older := range slices.Backward(f.sealedLayers) {
-			if block.history.isComplete() {
-				break
-			}
-			latest, err := chunks.findChange(older, block.index)
-			if err != nil {
-				f.hasChunkError = true
-				return err
-			}
-			block.history = block.history.addOlderChanges(latest)
+	for index := len(f.sealedLayers) - 1; index >= 0 && err == nil; index-- {
+		err = f.addOlderChanges(func(offset int) (*change, error) {
+			return chunks.findChange(f.sealedLayers[index], f.pending[offset].index)
+		})
+	}
+	return err
+}
+
+// addOlderChanges extends the history of each pending block with one layer's changes, which findChange returns for
+// an offset in f.pending. It delivers a block as soon as it is complete, so that no history keeps a chunk in memory.
+func (f *fetch) addOlderChanges(findChange func(offset int) (*change, error)) error {
+	remaining := f.pending[:0]
+	for offset, block := range f.pending {
+		latest, err := findChange(offset)
+		if errors.Is(err, errChunkSkipped) {
+			continue
+		} else if err != nil {
+			f.hasChunkError = true
+			return err
 		}
-		if !block.history.isComplete() {
-			f.pending = append(f.pending, block)
+		if block.history = block.history.addOlderChanges(latest); !block.history.isComplete() {
+			remaining = append(remaining, block)
 		} else if !f.completeBlock(block, nil, 0) {
 			return fmt.Errorf("%w: the commit log's copy of block %d has a wrong checksum", ErrCorrupt, block.index)
 		}
 	}
+	clear(f.pending[len(remaining):])
+	f.pending = remaining
 	return nil
 }
 
