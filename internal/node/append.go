@@ -56,6 +56,9 @@ func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, n
 			return 0, err
 		}
 		hasHandoverRequest = l.HasHandoverRequest(request.Epoch, now)
+		if record.OriginEpoch < request.Epoch {
+			return l.database.PutRecoveredRecord(request.Epoch, record)
+		}
 		return l.database.PutRecord(request.Epoch, record)
 	})
 	return sequence, hasHandoverRequest, err

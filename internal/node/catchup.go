@@ -25,7 +25,7 @@ const (
 // acknowledged before row.Generation, and then makes the node a voter. A source
 // answers only once it has that generation, and so rejects the older ones.
 //
-// With too few sources, a node whose disk is proven complete resumes as the voter that its previous process was.
+// With too few sources or too little space, a node whose disk is proven complete resumes as the voter that its previous process was.
 func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) error {
 	generation, knowsLeases, err := n.copySources(clusterMap, row, false)
 	if errors.Is(err, wire.StatusCorrupt) {
@@ -68,11 +68,11 @@ func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awai
 	if err != nil {
 		return 0, false, err
 	}
-	if generation = row.Generation; isResuming {
+	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
+	isComplete, err := n.copyGroup(clusterMap, request, firstPages)
+	if generation = row.Generation; isResuming || !isComplete {
 		generation = n.locks.GetCatchUpGeneration(row.Index)
 	}
-	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
-	err = n.copyGroup(clusterMap, request, firstPages)
 	return generation, !isResuming && countMissingVoters(row, firstPages) == 0, err
 }
 

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +39,10 @@ type logCopier struct {
 	// listTime is the node's clock after the sources reported their remaining leases.
 	listTime time.Duration
 	// isCatchUp is false in anti-entropy.
-	isCatchUp bool
+	isCatchUp      bool
+	fullDiskAction fullDiskAction
+	// hasSkippedCopy is set once skipCopy has applied.
+	hasSkippedCopy atomic.Bool
 }
 
 // newLogCopier fetches the remaining pages of the members whose responses to request are firstPages.
@@ -54,21 +60,22 @@ func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, f
 }
 
 // copyGroup is the copying of a catch-up. The floors come last, because they deny the databases that the node lacks.
-func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response) error {
+// Unless isComplete, the node has only what its previous process had; see skipCopy.
+func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response) (isComplete bool, err error) {
 	row := clusterMap.Groups[request.Group]
 	c, err := n.newLogCopier(clusterMap, request, firstPages, int(row.SourceCount))
 	if err == nil {
 		err = c.excludePurged(clusterMap.Layout, row)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	c.isCatchUp = true
+	c.isCatchUp, c.fullDiskAction = true, c.selectFullDiskAction(clusterMap)
 	states, floors := commitlog.MergeLockLists(c.lists)
 	if err := c.copyDatabases(states); err != nil {
-		return err
+		return false, err
 	}
-	return n.raiseFloors(row.Index, catchup.SkipLostRanks(row, floors))
+	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, catchup.SkipLostRanks(row, floors))
 }
 
 // excludePurgedStates ignores the home states for which isPurged is true. Only a member that does not vote can have any.
@@ -181,6 +188,10 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	if err == nil && len(chunks) > 0 {
 		err = c.copyCheckpoint(ctx, database, sources)
 	}
+	if wire.IsDiskFullError(err) && c.fullDiskAction == skipCopy {
+		c.hasSkippedCopy.Store(true)
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("copy %q: %w", state.Name, err)
 	}
@@ -223,9 +234,13 @@ func (c *logCopier) storeUnion(database *logstore.Database, union *commitlog.Uni
 	if err := c.runMutator(0, func(*group) (wal.Sequence, error) { return database.SetCheckpoint(union.Checkpoint) }); err != nil {
 		return err
 	}
+	putRecord := database.PutRecord
+	if c.fullDiskAction == useReserve {
+		putRecord = database.PutRecoveredRecord
+	}
 	for index := range union.Entries {
 		entry := &union.Entries[index]
-		err := c.runMutator(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return database.PutRecord(entry.Epoch, &entry.Record) })
+		err := c.runMutator(len(entry.Record.Payload), func(*group) (wal.Sequence, error) { return putRecord(entry.Epoch, &entry.Record) })
 		if err != nil {
 			return err
 		}
@@ -244,28 +259,45 @@ func (c *logCopier) copyCheckpoint(ctx context.Context, database *logstore.Datab
 	return c.storeUnion(database, &commitlog.Union{Checkpoint: latest.Checkpoint})
 }
 
+// copyChunks asks the source with the fastest previous answer first, so that a silent or slow one delays only one chunk.
 func (c *logCopier) copyChunks(ctx context.Context, database *logstore.Database, chunks []wire.ChunkID) error {
-	for _, id := range chunks {
-		if err := c.copyChunk(ctx, database, id); err != nil {
-			return err
+	latencies := make([]time.Duration, len(c.sources))
+	copyEach := func(store func(wire.ChunkID, []byte) error) error {
+		for ; len(chunks) > 0; chunks = chunks[1:] {
+			if err := c.copyChunk(ctx, &wire.ReadChunk{Route: c.getRoute(database.GetName()), ID: chunks[0]}, latencies, store); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return nil
+	err := copyEach(database.PutChunk)
+	if !wire.IsDiskFullError(err) || c.fullDiskAction != useReserve {
+		return err
+	}
+	chunks = c.omitReplicatedChunks(ctx, database.GetName(), chunks)
+	return copyEach(database.PutRecoveredChunk)
 }
 
 // copyChunk skips a chunk that enough intact sources lack. A checkpoint has freed it, or it was never committed.
-func (c *logCopier) copyChunk(ctx context.Context, database *logstore.Database, id wire.ChunkID) error {
-	request := &wire.ReadChunk{Route: c.getRoute(database.GetName()), ID: id}
-	var corruptIndexes []int
+// latencies has the duration of the previous request to each source.
+func (c *logCopier) copyChunk(ctx context.Context, request *wire.ReadChunk, latencies []time.Duration, store func(wire.ChunkID, []byte) error) error {
+	var offsets, corruptIndexes []int
+	for offset := range c.sources {
+		offsets = append(offsets, offset)
+	}
+	slices.SortStableFunc(offsets, func(a, b int) int { return cmp.Compare(latencies[a], latencies[b]) })
 	var failure, corruption error
-	for offset, endpoint := range c.sources {
-		switch chunk, err := fetchFromSource[*wire.Chunk](ctx, c.node, endpoint, request); {
+	for _, offset := range offsets {
+		start := time.Now()
+		chunk, err := fetchFromSource[*wire.Chunk](ctx, c.node, c.sources[offset], request)
+		switch latencies[offset] = time.Since(start); {
 		case err == nil:
-			return database.PutChunk(id, chunk.Payload)
+			return store(request.ID, chunk.Payload)
 		case errors.Is(err, wire.StatusCorrupt):
 			corruptIndexes, corruption = append(corruptIndexes, catchup.LocalIndex+1+offset), err
 		case !errors.Is(err, wire.StatusNotFound):
-			failure = err
+			// A source that has just timed out may fail at once, and then time out again.
+			failure, latencies[offset] = err, math.MaxInt64
 		}
 	}
 	if c.copies.IsSufficientWithout(corruptIndexes) {

@@ -58,7 +58,7 @@ func (n *Node) confirmRecord(request *wire.ConfirmRecord, copied *wire.Record) (
 		if epoch != request.Epoch {
 			return 0, fmt.Errorf("%w: the member is at epoch %d of %q, expected %d for a copy", wire.StatusStaleEpoch, epoch, v.name, request.Epoch)
 		}
-		if _, err := l.database.PutRecord(epoch, copied); err != nil {
+		if _, err := l.database.PutRecoveredRecord(epoch, copied); err != nil {
 			return 0, err
 		}
 	}

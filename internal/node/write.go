@@ -118,6 +118,9 @@ func (n *Node) fenceShard(request *wire.FenceShard) error {
 func (n *Node) writeShard(request *wire.WriteShard) error {
 	return n.storePart(request, func() error {
 		if err := n.shards.WritePart(request.Name, request.Shard, request.Epoch, &request.Part); err != nil {
+			if wire.IsDiskFullError(err) {
+				n.locks.ReclaimIfSpaceIsLow()
+			}
 			return n.counters.countRejection(err)
 		}
 		n.counters.appliedShardParts.Add(1)

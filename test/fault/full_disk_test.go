@@ -23,7 +23,7 @@ func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Se
 	for _, node := range nodes {
 		node.Kill()
 		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", megabytes)); err != nil {
-			t.Skipf("the test needs the permission to mount a tmpfs: %v", err)
+			harness.SkipUnlessCI(t, "the test needs the permission to mount a tmpfs: %v", err)
 		}
 		t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetPath(""), syscall.MNT_DETACH)) })
 		cluster.Start()

@@ -81,5 +81,8 @@ func (l *Lease) AwaitStates(ctx context.Context, group *placement.Group, collect
 	if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
 		return nil, err
 	}
-	return collector.Successes, nil
+	if l.awaitsAllStates {
+		return collector.Successes, nil
+	}
+	return selectRecoverableMajority(ctx, collector, group.CountMajority()), nil
 }

@@ -51,6 +51,8 @@ const (
 	LeaseWaitTimeout = 3 * time.Second
 	// LateProbeTimeout is the wait, within an attempt to regain a lease, for the members outside the first majority.
 	LateProbeTimeout = 50 * time.Millisecond
+	// FullDiskProbeTimeout is the wait for the members outside the first majority if that has no space for its last record.
+	FullDiskProbeTimeout = 250 * time.Millisecond
 	// ReleaseTimeout bounds a release that only saves the next owner a wait.
 	ReleaseTimeout = 200 * time.Millisecond
 	// FailedCloseTimeout bounds the release after a close has failed to write the memtable, or its context has ended.

@@ -22,20 +22,33 @@ type indexedChunk struct {
 
 // PutChunk stores a chunk and blocks until it is durable. It ignores a chunk that the checkpoint has passed.
 func (d *Database) PutChunk(id wire.ChunkID, payload []byte) error {
-	if err := d.putChunk(id, payload); err != nil {
+	return d.wrapChunkError(id, d.putChunk(id, payload, d.store.chunkLog.AppendBlocking))
+}
+
+// PutRecoveredChunk is PutChunk for a chunk that may be committed already. It may use a part of the log's reserve.
+func (d *Database) PutRecoveredChunk(id wire.ChunkID, payload []byte) error {
+	err := d.PutChunk(id, payload)
+	if errors.Is(err, wal.ErrFull) {
+		return d.wrapChunkError(id, d.putChunk(id, payload, d.store.chunkLog.AppendRecovery))
+	}
+	return err
+}
+
+func (d *Database) wrapChunkError(id wire.ChunkID, err error) error {
+	if err != nil {
 		return fmt.Errorf("store chunk %+v of database %q: %w", id, d.name, err)
 	}
 	return nil
 }
 
-func (d *Database) putChunk(id wire.ChunkID, payload []byte) error {
+func (d *Database) putChunk(id wire.ChunkID, payload []byte, appendBytes appendFunc) error {
 	s := d.store
 	// The append waits for space, so it cannot hold the lock. Chunks are immutable and need no order.
 	e := entry{kind: kindChunk, group: d.group, name: d.name, databaseID: d.id, chunkID: id, chunk: payload}
 	stateSequence, chunkSequence, isNeeded, err := d.admitChunk(id, nil)
 	if err == nil && isNeeded {
 		var chunk indexedChunk
-		if chunk.location, chunk.sequence, err = s.appendEntry(e, s.chunkLog.AppendBlocking); err != nil {
+		if chunk.location, chunk.sequence, err = s.appendEntry(e, appendBytes); err != nil {
 			return err
 		}
 		stateSequence, chunkSequence, isNeeded, err = d.admitChunk(id, &chunk)

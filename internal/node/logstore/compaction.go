@@ -121,6 +121,13 @@ func (d *Database) copyRecord(move recordMove, data []byte) error {
 	if record.isCorrupt() {
 		// The header stays: a member must never deny a record that it has acknowledged.
 		data = codec.AppendValue(nil, &entry{kind: kindLostRecord, group: d.group, name: d.name, logEntry: record.getHeader()})
+	} else if record.hasRaisedEpoch {
+		e, err := decodeEntry(data)
+		if err != nil {
+			return err
+		}
+		e.logEntry.Epoch = record.epoch
+		data = codec.AppendValue(nil, e)
 	}
 	location, _, err := d.store.commitLog.AppendCopy(data)
 	if err == nil {

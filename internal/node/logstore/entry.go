@@ -12,7 +12,11 @@ import (
 // in the encoding of package codec. Package wal adds the checksum.
 //
 // Version 1 is the subset without kindDropDatabase and origins, in which each database is only in its home group.
-const formatVersion uint8 = 2
+// Only an entry of kindRecordEpoch has version 3.
+const (
+	formatVersion            uint8 = 2
+	recordEpochFormatVersion uint8 = 3
+)
 
 type entryKind uint8
 
@@ -38,6 +42,8 @@ const (
 	kindFloors
 	// kindLostChunk is a kindChunk whose payload compaction found corrupt.
 	kindLostChunk
+	// kindRecordEpoch has no payload, and raises the epoch of an earlier entry of the same record.
+	kindRecordEpoch
 )
 
 type entry struct {
@@ -58,11 +64,17 @@ type entry struct {
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	version := formatVersion
+	if e.kind == kindRecordEpoch {
+		version = recordEpochFormatVersion
+	}
 	codec.CodeInteger(c, &version)
-	if version == 0 || version > formatVersion {
-		c.Reject("entry has format version %d, expected 1 to %d", version, formatVersion)
+	if version == 0 || version > recordEpochFormatVersion {
+		c.Reject("entry has format version %d, expected 1 to %d", version, recordEpochFormatVersion)
 	}
 	flags := e.codeKind(c)
+	if (e.kind == kindRecordEpoch) != (version == recordEpochFormatVersion) {
+		c.Reject("entry of kind %d has format version %d, expected version %d exactly for kind %d", e.kind, version, recordEpochFormatVersion, kindRecordEpoch)
+	}
 	codec.CodeInteger(c, &e.group)
 	codec.CodeString(c, &e.name)
 	switch e.kind {
@@ -77,7 +89,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		if flags&addressFlag != 0 {
 			codec.CodeString(c, &e.lock.Owner.Address)
 		}
-	case kindRecord, kindLostRecord:
+	case kindRecord, kindLostRecord, kindRecordEpoch:
 		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindCatchUp:
 		codec.CodeInteger(c, &e.generation)

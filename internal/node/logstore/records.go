@@ -28,7 +28,13 @@ type indexedRecord struct {
 	location wal.Location
 	next     placement.LogGroup
 	exists   bool
+	// hasRaisedEpoch says that the entry at location may have an epoch below epoch.
+	hasRaisedEpoch bool
 	payloadCondition
+}
+
+func (r *indexedRecord) raiseEpoch(epoch uint64) {
+	r.epoch, r.hasRaisedEpoch = max(r.epoch, epoch), true
 }
 
 func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) indexedRecord {
@@ -64,9 +70,18 @@ func (d *Database) PrefetchNextRecord() {
 }
 
 // PutRecord is a mutator that copies record. For each LSN the entry with the
-// highest epoch is kept, and an LSN up to the checkpoint is ignored. A record
-// without a payload is accepted on a full disk.
+// highest epoch is kept, and an LSN up to the checkpoint is ignored. A full
+// disk accepts a record without a payload, and a higher epoch for a stored record.
 func (d *Database) PutRecord(epoch uint64, record *wire.Record) (wal.Sequence, error) {
+	return d.putRecord(epoch, record, d.store.commitLog.Append)
+}
+
+// PutRecoveredRecord is PutRecord for a record that may be committed already. It may use a part of the log's reserve.
+func (d *Database) PutRecoveredRecord(epoch uint64, record *wire.Record) (wal.Sequence, error) {
+	return d.putRecord(epoch, record, d.store.commitLog.AppendRecovery)
+}
+
+func (d *Database) putRecord(epoch uint64, record *wire.Record, appendBytes appendFunc) (wal.Sequence, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err := d.ensureStoredLocked(); err != nil || record.LSN <= d.checkpoint.LSN {
@@ -79,9 +94,12 @@ func (d *Database) PutRecord(epoch uint64, record *wire.Record) (wal.Sequence, e
 		}
 	}
 	log := d.store.commitLog
-	appendBytes := log.Append
 	if len(record.Payload) == 0 {
 		appendBytes = log.AppendReserved
+	} else if log.IsDiskFull() {
+		if stored := d.findEqualRecordLocked(record); stored != nil && !stored.isLost {
+			return d.writeEpochLocked(stored, epoch)
+		}
 	}
 	e := entry{kind: kindRecord, group: d.group, name: d.name, logEntry: wire.LogEntry{Epoch: epoch, Record: *record}}
 	location, sequence, err := d.store.appendEntry(e, appendBytes)
@@ -91,6 +109,29 @@ func (d *Database) PutRecord(epoch uint64, record *wire.Record) (wal.Sequence, e
 	d.insertRecordLocked(index, isFound, newIndexedRecord(epoch, record, location), log.Free)
 	d.sequence = sequence
 	return sequence, nil
+}
+
+// writeEpochLocked raises the epoch of a stored record without a copy of its payload.
+func (d *Database) writeEpochLocked(stored *indexedRecord, epoch uint64) (wal.Sequence, error) {
+	e := entry{kind: kindRecordEpoch, group: d.group, name: d.name, logEntry: stored.getHeader()}
+	e.logEntry.Epoch = epoch
+	location, sequence, err := d.store.appendEntry(e, d.store.commitLog.AppendReserved)
+	if err != nil {
+		return 0, fmt.Errorf("store epoch %d for record %d of database %q: %w", epoch, stored.lsn, d.name, err)
+	}
+	// The entry outlives that of the record, and compaction puts the epoch into the record's copy.
+	d.store.commitLog.Free(location)
+	stored.raiseEpoch(epoch)
+	d.sequence = sequence
+	return sequence, nil
+}
+
+// findEqualRecordLocked returns the stored record with the LSN and the checksum of record, or nil.
+func (d *Database) findEqualRecordLocked(record *wire.Record) *indexedRecord {
+	if index, isFound := d.findRecordLocked(record.LSN); isFound && d.records[index].checksum == record.Checksum {
+		return &d.records[index]
+	}
+	return nil
 }
 
 // findRecordLocked returns the index of the first record at or above lsn, and whether it is at lsn.

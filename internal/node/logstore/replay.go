@@ -48,6 +48,13 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 		} else {
 			database.insertRecordLocked(index, isFound, record, r.addDeadLocation)
 		}
+	case kindRecordEpoch:
+		if database := s.GetDatabase(e.name, e.group); database != nil {
+			if record := database.findEqualRecordLocked(&e.logEntry.Record); record != nil {
+				record.raiseEpoch(e.logEntry.Epoch)
+			}
+		}
+		r.addDeadLocation(location)
 	case kindCatchUp:
 		s.ensureGroupLocked(e.group).setCatchUp(e.generation, location, r.addDeadLocation)
 	case kindFloors:

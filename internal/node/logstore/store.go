@@ -90,6 +90,17 @@ func (s *Store) GetFlushLatency() time.Duration { return s.commitLog.GetStatisti
 // IsDiskFull is wal.Log.IsDiskFull for the commit log.
 func (s *Store) IsDiskFull() bool { return s.commitLog.IsDiskFull() }
 
+// ReclaimIfSpaceIsLow is wal.Log.ReclaimIfSpaceIsLow for both logs.
+func (s *Store) ReclaimIfSpaceIsLow() {
+	s.commitLog.ReclaimIfSpaceIsLow()
+	s.chunkLog.ReclaimIfSpaceIsLow()
+}
+
+// GetLiveSize returns the bytes of the live entries of both logs. Checkpoints free nearly all of them.
+func (s *Store) GetLiveSize() uint64 {
+	return s.commitLog.GetStatistics().LiveBytes + s.chunkLog.GetStatistics().LiveBytes
+}
+
 // GetCounters returns the counters of the store and its logs.
 func (s *Store) GetCounters() []wire.Counter {
 	s.mutex.RLock()

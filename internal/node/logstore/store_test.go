@@ -267,8 +267,8 @@ func FuzzDecodeEntry(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := decodeEntry(data); err == nil {
-			if actual, err := decodeEntry(codec.AppendValue(nil, expected)); err != nil || !reflect.DeepEqual(actual, expected) || data[0]&0x7f != 1 && data[0]&0x7f != 2 {
-				t.Errorf("round trip of %x gave %+v and %v, expected %+v in format version 1 or 2", data, actual, err, expected)
+			if actual, err := decodeEntry(codec.AppendValue(nil, expected)); err != nil || !reflect.DeepEqual(actual, expected) || data[0]&0x7f < 1 || data[0]&0x7f > 3 {
+				t.Errorf("round trip of %x gave %+v and %v, expected %+v in format version 1 to 3", data, actual, err, expected)
 			}
 		}
 	})

@@ -12,10 +12,12 @@ import (
 
 // An entry has a manifest, and version 2, only if its shard has run files, has taken part in a fork, or is being replaced.
 // Version 3 has the fields of version 2. It stops a release that would delete a shard file with a random generation as invalid.
+// Version 4 adds CopiedSerial, and is only that of a copy.
 const (
 	entryFormatVersion           = 1
 	manifestEntryFormatVersion   = 2
 	generationEntryFormatVersion = 3
+	copyEntryFormatVersion       = 4
 )
 
 // header is the durable state of a replica.
@@ -47,20 +49,25 @@ type entry struct {
 	header
 	// Stamp is an upper bound of the LSN that last changed the blocks in Deltas.
 	Stamp uint64
-	// Deltas, if not empty, is the run numbered Serial.
+	// CopiedSerial, unless it is 0, makes the entry a copy of the unfolded part with that number; see copyParts.
+	CopiedSerial uint64
+	// Deltas, if not empty, is the run numbered Serial, or CopiedSerial.
 	Deltas []byte
 }
 
 // CodeFields implements codec.Value.
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
-	if e.FileGeneration >= minRandomGeneration {
+	switch {
+	case e.CopiedSerial != 0:
+		formatVersion = copyEntryFormatVersion
+	case e.FileGeneration >= minRandomGeneration:
 		formatVersion = generationEntryFormatVersion
-	} else if !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0 {
+	case !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0:
 		formatVersion = manifestEntryFormatVersion
 	}
-	if codec.CodeInteger(c, &formatVersion); formatVersion < entryFormatVersion || formatVersion > generationEntryFormatVersion {
-		c.Reject("shard log entry has format version %d, expected %d to %d", formatVersion, entryFormatVersion, generationEntryFormatVersion)
+	if codec.CodeInteger(c, &formatVersion); formatVersion < entryFormatVersion || formatVersion > copyEntryFormatVersion {
+		c.Reject("shard log entry has format version %d, expected %d to %d", formatVersion, entryFormatVersion, copyEntryFormatVersion)
 	}
 	codec.CodeString(c, &e.Name)
 	codec.CodeInteger(c, &e.Shard)
@@ -79,6 +86,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &e.FileID)
 		codeImageReference(c, &e.Image)
 		codec.CodeInteger(c, &e.Replacement)
+	}
+	if formatVersion >= copyEntryFormatVersion {
+		codec.CodeInteger(c, &e.CopiedSerial)
 	}
 	codec.CodeInteger(c, &e.Stamp)
 	codec.CodeBytes(c, &e.Deltas)
@@ -133,6 +143,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	obsolete = s.releaseRuns(shard, next, added != nil)
+	keepsOldestPart := len(obsolete) == 0 && len(shard.parts) > 0
 	if shard.headerLocation != nil {
 		obsolete = append(obsolete, *shard.headerLocation)
 	}
@@ -148,7 +159,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 		shard.closePointReadFile() // An open file would keep its space after the removal.
 	}
 	next.Name = shard.key.Name
-	shard.header, shard.headerLocation, shard.oldestSegment = next, nil, location.Segment
+	shard.header, shard.headerLocation = next, nil
 	switch {
 	case next.IsDropped:
 		obsolete = append(obsolete, location)
@@ -159,8 +170,16 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 		s.appendRunLocked(shard, added, location)
 	}
 	s.trackDeltas(shard, added != nil, location)
-	if len(shard.parts) > 0 {
-		shard.oldestSegment = shard.parts[0].location.Segment
+	if !keepsOldestPart {
+		shard.updateOldestSegment(location)
 	}
 	return obsolete
+}
+
+// updateOldestSegment takes the location of the shard's latest entry. The caller holds writeLock and mutex.
+func (h *shard) updateOldestSegment(latest wal.Location) {
+	h.oldestSegment = latest.Segment
+	for _, part := range h.parts {
+		h.oldestSegment = min(h.oldestSegment, part.location.Segment)
+	}
 }

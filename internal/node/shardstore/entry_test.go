@@ -33,7 +33,7 @@ func TestSlotsNumberBlocksOfShardConsecutively(t *testing.T) {
 func FuzzReplayEntry(f *testing.F) {
 	state := header{ShardState: wire.ShardState{Name: "name", AppliedLSN: 1, MaxWrittenLSN: 1, BlockCount: 2}, Serial: 1}
 	f.Add(codec.AppendValue(nil, &entry{header: state}))
-	f.Add(codec.AppendValue(nil, &entry{state, 1, delta.AppendWholeBlock(nil, 1, 1, make([]byte, blockSize))}))
+	f.Add(codec.AppendValue(nil, &entry{header: state, Stamp: 1, Deltas: delta.AppendWholeBlock(nil, 1, 1, make([]byte, blockSize))}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fileSystem := memdisk.New(memdisk.Options{})
 		log, err := wal.Open(fileSystem, "shards/log", wal.Options{SegmentSize: 16 << 10}, nil)

@@ -63,6 +63,9 @@ func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.
 		return nil, err
 	}
 	shard := s.findOrCreateShard(key)
+	if record.CopiedSerial != 0 {
+		return s.publishCopy(shard, &record, location), nil
+	}
 	added, err := shard.parseRun(bytes.Clone(record.Deltas), record.Stamp)
 	if err != nil {
 		return nil, err

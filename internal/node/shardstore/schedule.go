@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -170,18 +171,28 @@ func (p *foldPool) foldLargestShards(ctx context.Context) {
 
 // evacuateSegment frees the log's entries up to segment.
 func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
-	return s.foldSelectedShards(ctx, func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment })
+	isInSegment := func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment }
+	return s.visitSelectedShards(ctx, isInSegment, func(shard *shard) error {
+		if err := s.foldShard(ctx, shard, false); !wire.IsDiskFullError(err) {
+			return err
+		}
+		return s.copyParts(shard, segment)
+	})
 }
 
-// foldSelectedShards offers every shard to predicate, oldest first.
 func (s *Store) foldSelectedShards(ctx context.Context, predicate func(*foldCandidate) bool) error {
+	return s.visitSelectedShards(ctx, predicate, func(shard *shard) error { return s.foldShard(ctx, shard, false) })
+}
+
+// visitSelectedShards offers every shard to predicate, oldest first.
+func (s *Store) visitSelectedShards(ctx context.Context, predicate func(*foldCandidate) bool, visit func(*shard) error) error {
 	candidates := s.listFoldCandidates()
 	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(a.oldestSegment, b.oldestSegment) })
 	var workers errgroup.Group
 	workers.SetLimit(foldConcurrency)
 	for _, candidate := range candidates {
 		if ctx.Err() == nil && predicate(&candidate) {
-			workers.Go(func() error { return s.foldShard(ctx, candidate.shard, false) })
+			workers.Go(func() error { return visit(candidate.shard) })
 		}
 	}
 	return workers.Wait()

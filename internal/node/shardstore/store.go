@@ -48,6 +48,8 @@ type Options struct {
 	Seed uint64
 	// OnFatalError is called when a flush fails. The node must then stop.
 	OnFatalError func(error)
+	// GetCommitLogSize, unless it is nil, returns the bytes on the same disk that checkpoints will free.
+	GetCommitLogSize func() uint64
 	// SegmentSize is the size of a log file in bytes, or 0 for the default.
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -118,7 +119,7 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 			return fmt.Errorf("%w: %v: %w", wire.StatusShardBehind, shard.key, err)
 		}
 		if shard.countSlots(targetBlockCount) > shard.countSlots(shard.header.BlockCount) || shard.header.Image != nil {
-			if err := s.checkSpace(); err != nil {
+			if err := s.checkSpaceForBatch(); err != nil {
 				return err
 			}
 		}
@@ -203,3 +204,18 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 
 // checkSpace returns an error if the disk is too full for a shard to grow.
 func (s *Store) checkSpace() error { return walwire.CheckUnreservedSpace(s.fileSystem, 0) }
+
+// checkSpaceForBatch is checkSpace, except that commits count as a part of the space that is reserved for logs.
+// Only a checkpoint frees them, so they must not keep it from completing.
+func (s *Store) checkSpaceForBatch() error {
+	err := s.checkSpace()
+	if !wire.IsDiskFullError(err) {
+		return err
+	}
+	s.log.ReclaimIfSpaceIsLow()
+	capacity, available, spaceErr := s.fileSystem.GetSpace()
+	if spaceErr == nil && s.options.GetCommitLogSize != nil && available+s.options.GetCommitLogSize() >= disk.GetReservedSpace(capacity) {
+		return nil
+	}
+	return err
+}

@@ -17,6 +17,7 @@ type priority uint8
 
 const (
 	priorityNormal priority = iota
+	priorityRecovery
 	priorityReserved
 	// Compaction has the last of the reserve to itself, because it is what restores the reserve.
 	priorityCopy
@@ -28,6 +29,11 @@ const (
 // behind, and ErrFull if only the reserve is left.
 func (l *Log) Append(entry []byte) (Location, Sequence, error) {
 	return l.appendEntry(entry, priorityNormal)
+}
+
+// AppendRecovery is Append for an entry of any size without which a recovery cannot end. It leaves space for AppendReserved.
+func (l *Log) AppendRecovery(entry []byte) (Location, Sequence, error) {
+	return l.appendEntry(entry, priorityRecovery)
 }
 
 // AppendReserved is Append for small entries that must succeed under overload and on a full disk.
@@ -60,7 +66,7 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.IsDiskFull() && level == priorityReserved {
+	if l.IsDiskFull() && (level == priorityReserved || level == priorityRecovery) {
 		l.restoreReserveLocked()
 	}
 	if err := l.checkSpaceLocked(len(entry), level); err != nil {
@@ -105,6 +111,8 @@ func (l *Log) getReserveSize(level priority) uint64 {
 		return 0
 	case priorityReserved:
 		return l.segmentSize + l.segmentSize/4
+	case priorityRecovery:
+		return 2*l.segmentSize - l.segmentSize/4
 	default:
 		// Compacting a segment takes one of these until that segment is released.
 		return 3 * l.segmentSize

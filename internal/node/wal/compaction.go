@@ -88,7 +88,7 @@ func (l *Log) needsCompactionLocked() bool {
 	}
 	liveBytes := l.statistics.LiveBytes
 	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
-	if l.IsDiskFull() {
+	if l.IsDiskFull() || l.isSpaceLow {
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
 	}
 	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes

@@ -141,6 +141,8 @@ type Log struct {
 	// progress, if it is not nil, is closed when an append that was refused may succeed.
 	progress   chan struct{}
 	isDiskFull atomic.Bool
+	// isSpaceLow says that ReclaimIfSpaceIsLow has last found less than disk.GetReservedSpace available. The log then keeps no space that it can return.
+	isSpaceLow bool
 	// hasReleasedFiles is set from the release of a segment until maintenance has reused its file.
 	hasReleasedFiles bool
 	// failedCompactionCount counts the latest compactions that have all left live entries.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
 
@@ -111,7 +112,7 @@ func (l *Log) getMissingSegmentCountLocked() int {
 func (l *Log) adaptSpareTarget() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.IsDiskFull() && l.getPreparedEndLocked() < l.end+l.getReserveSize(priorityNormal)+l.spareTarget/2 {
+	if !l.IsDiskFull() && !l.isSpaceLow && l.getPreparedEndLocked() < l.end+l.getReserveSize(priorityNormal)+l.spareTarget/2 {
 		l.spareTarget = max(l.spareTarget, min(2*l.spareTarget, maxSpareSegmentCount*l.segmentSize))
 	}
 }
@@ -163,8 +164,18 @@ func (l *Log) growPool(count, existingCount int) error {
 	return err
 }
 
+// ReclaimIfSpaceIsLow makes the log return the space of its dead entries and spare segments if the disk is nearly full. It does not wait for that.
+func (l *Log) ReclaimIfSpaceIsLow() {
+	capacity, available, err := l.pool.fileSystem.GetSpace()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSpaceLow = err == nil && available < disk.GetReservedSpace(capacity)
+	l.requestCompactionLocked()
+}
+
 // setDiskFull records the result of preparing segments, which has used the files that were released before it.
 func (l *Log) setDiskFull(isDiskFull bool) {
+	l.ReclaimIfSpaceIsLow()
 	l.mutex.Lock()
 	isChanged := l.isDiskFull.Swap(isDiskFull) != isDiskFull
 	l.hasReleasedFiles = false
@@ -247,7 +258,7 @@ func (l *Log) freeSurplus() error {
 	l.mutex.Lock()
 	isIdle := l.end-l.endAtShrink < l.segmentSize
 	l.endAtShrink = l.end
-	if !isIdle {
+	if !isIdle && !l.isSpaceLow && !l.IsDiskFull() {
 		l.mutex.Unlock()
 		return nil
 	}
