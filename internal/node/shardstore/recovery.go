@@ -173,16 +173,13 @@ func (s *Store) resetIfInvalid(shard *shard) error {
 
 // resetShard discards the content of a shard. The caller holds fileLock and writeLock.
 func (s *Store) resetShard(shard *shard, cause error) error {
-	previous, next := shard.header, shard.header
-	if shard.unreadableSince.Load() != nil {
-		next.FileID = s.createFileID(&previous) // A damaged inode may also refuse its removal.
-	}
+	next := shard.header
 	next.AppliedLSN, next.FileExtent, next.RunFiles, next.Image = 0, 0, manifest{}, nil
 	if err := s.lowerVersion(shard, next, cause); err != nil {
 		return err
 	}
 	shard.unreadableSince.Store(nil)
-	s.reportUnremovedFile(s.removeOwnFile(shard.key, &previous))
+	s.reportUnremovedFile(s.removeOwnFile(shard.key, &next))
 	return nil
 }
 
