@@ -27,14 +27,14 @@ func newNodeCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runNode(command.Context(), settings, newLogger(command))
+			return runNode(command.Context(), settings, flags.configPath, newLogger(command))
 		},
 	}
 	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags), newNodeAcceptCommand(flags))
 	return command
 }
 
-func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) error {
+func runNode(ctx context.Context, settings *config.Node, configPath string, logger *slog.Logger) error {
 	if err := settings.CheckCertificate(); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func runNode(ctx context.Context, settings *config.Node, logger *slog.Logger) er
 	tasks.Go(func() error {
 		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "node", Source: collectMetrics, TLSConfig: tlsConfig})
 	})
-	tasks.Go(func() error { return node.Run(ctx, settings, logger) })
+	tasks.Go(func() error { return node.Run(ctx, settings, configPath, logger) })
 	tasks.Go(func() error {
 		catalog.RunReclaimer(ctx, settings, logger)
 		return nil

@@ -18,7 +18,7 @@ const maxQueuedUpdateCount = 16
 func (n *Node) runHeartbeats() {
 	ticker := time.NewTicker(servertiming.HeartbeatInterval)
 	defer ticker.Stop()
-	monitorIndex, failureCount := 0, 0
+	monitors, monitorIndex, failureCount := n.options.Monitors, 0, 0
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
 	silentIndex := -1
 	var cause error
@@ -26,6 +26,9 @@ func (n *Node) runHeartbeats() {
 	trigger := newFlushTrigger(n.heartbeatRequest)
 	var followerTime time.Time
 	for n.handleMonitorUpdates(updates) {
+		if len(n.options.MonitorChanges) > 0 {
+			monitors, monitorIndex, silentIndex, followerTime = <-n.options.MonitorChanges, 0, -1, time.Time{}
+		}
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		n.addDiskReport(request, trigger)
@@ -34,30 +37,30 @@ func (n *Node) runHeartbeats() {
 		}
 		if silentIndex >= 0 && silentIndex != monitorIndex {
 			// It may only be overloaded, and would count the search for another leader as silence.
-			n.sendHeartbeat(n.options.Monitors[silentIndex], request, updates)
+			n.sendHeartbeat(monitors[silentIndex], request, updates)
 		}
-		err := n.awaitHeartbeat(n.sendHeartbeat(n.options.Monitors[monitorIndex], request, updates))
+		err := n.awaitHeartbeat(n.sendHeartbeat(monitors[monitorIndex], request, updates))
 		if n.ctx.Err() != nil || !n.handleMonitorUpdates(updates) {
 			return
 		}
 		if err == nil {
 			if failureCount, silentIndex = 0, -1; n.isRegistered.Load() && time.Since(followerTime) >= servertiming.FollowerHeartbeatInterval {
 				followerTime = time.Now()
-				n.notifyFollowers(monitorIndex, request, updates)
+				n.notifyFollowers(monitors, monitorIndex, request, updates)
 			}
 		} else if !errors.Is(err, wire.StatusOverloaded) {
 			if failureCount == 0 && errors.Is(err, context.DeadlineExceeded) {
 				silentIndex = monitorIndex
 			}
-			monitorIndex = (monitorIndex + 1) % len(n.options.Monitors)
+			monitorIndex = (monitorIndex + 1) % len(monitors)
 			// Only the leader's refusal has a reason.
 			if failureCount == 0 || !errors.Is(err, wire.StatusNotLeader) {
 				cause = err
 			}
-			if failureCount++; failureCount == 2*len(n.options.Monitors) {
+			if failureCount++; failureCount == 2*len(monitors) {
 				n.options.Logger.Warn("no monitor accepts heartbeats", "error", cause)
 			}
-			if failureCount%len(n.options.Monitors) != 0 {
+			if failureCount%len(monitors) != 0 {
 				channels.Notify(n.heartbeatRequest)
 			}
 		}
@@ -74,8 +77,8 @@ func (n *Node) runHeartbeats() {
 }
 
 // notifyFollowers lets any later leader name this process as placement.Node.Predecessor.
-func (n *Node) notifyFollowers(leaderIndex int, request *wire.Heartbeat, updates chan *wire.MapUpdate) {
-	for index, monitor := range n.options.Monitors {
+func (n *Node) notifyFollowers(monitors []transport.Endpoint, leaderIndex int, request *wire.Heartbeat, updates chan *wire.MapUpdate) {
+	for index, monitor := range monitors {
 		if index != leaderIndex {
 			n.sendHeartbeat(monitor, request, updates)
 		}

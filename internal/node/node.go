@@ -46,6 +46,8 @@ type Options struct {
 	Network    transport.Network
 	Clock      clock.Clock
 	Monitors   []transport.Endpoint
+	// MonitorChanges has a buffer, and delivers each later value of Monitors. It may be nil.
+	MonitorChanges <-chan []transport.Endpoint
 	// WatermarkMemory is the memory that the node's previous process has used, if the machine still has it. It may be nil.
 	WatermarkMemory *WatermarkMemory
 	// Seed determines the boot ID. It must differ between processes, restarts included.

@@ -26,7 +26,8 @@ import (
 const heapGoal = 256 << 20
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
-func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (err error) {
+// It follows the list of monitors in configPath, the file from which configuration was loaded.
+func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err
@@ -62,6 +63,9 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) (
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options.MonitorChanges = watchMonitors(ctx, configPath, options.Monitors, logger)
 	memory, unmapMemory, err := mapWatermarkMemory(sharedMemoryDirectory, configuration.DataDirectory, identity{diskFormatVersion, clusterID, options.ID})
 	if err != nil {
 		logger.Warn("no watermark in memory: after a crash, this node cannot prove that its disk is complete", "error", err)

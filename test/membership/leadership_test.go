@@ -64,6 +64,21 @@ func TestLeaderThatNodesCannotReachIsReplaced(t *testing.T) {
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && findLeader(current) != leaderIndex })
 }
 
+func TestRunningNodesFindAMonitorAtANewAddress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
+	addresses := cluster.LoadClientConfig().Monitors
+	proxy := harness.StartProxy(t, addresses[0])
+	node := cluster.GetNode(0)
+	node.Kill()
+	node.ChangeNodeConfig(func(settings *config.Node) { settings.Monitors = []string{proxy.Address} })
+	cluster.Start()
+	proxy.Requests.Hold()
+	waitForStatus(t, cluster, func(*status.Cluster) bool { return !cluster.GetNode(1).FetchMap().GetNode(1).IsUp })
+	node.ChangeNodeConfig(func(settings *config.Node) { settings.Monitors = addresses })
+	waitForStatus(t, cluster, func(*status.Cluster) bool { return cluster.GetNode(1).FetchMap().GetNode(1).IsUp })
+}
+
 // damageMapKeys flips one bit in the key of each map entry of a stopped monitor.
 func damageMapKeys(t *testing.T, monitor *harness.Server) {
 	t.Helper()
