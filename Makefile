@@ -24,8 +24,12 @@ GO_TEST = go test -count=1 -timeout 30m $(TEST_FLAGS)
 
 test: build test-unit test-simulation test-cluster test-interfaces
 
+list_unit_tests = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v '^[^ ]*/picket/test/' | grep $(1) | cut -d' ' -f1)
+
+# Go 1.26 gives the timers of a synctest bubble one race detector context, and crashes if two threads run them at once.
 test-unit:
-	$(GO_TEST) $$(go list ./... | grep -v /picket/test/)
+	$(GO_TEST) $(call list_unit_tests,-v testing/synctest)
+	$(GO_TEST) $(if $(findstring -race,$(TEST_FLAGS)),-cpu 1) $(call list_unit_tests,testing/synctest)
 	$(GO_TEST) -tags nolinkname ./internal/platform/blocking
 
 test-simulation:

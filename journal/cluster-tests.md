@@ -79,7 +79,7 @@ ways, none of them in a fault test:
 
 | Failure | Cause | Fix |
 |---|---|---|
-| SIGSEGV in `test/simulation` with `-race` | Go 1.26 gives a bubble's timers one race detector context (`unlockAndRun`), and two threads can run timers at once. Four goroutines that loop on `time.After(0)` crashed 3 of 3 runs with two threads, and none with one. An instrumented runtime counted 90 overlaps in one run of the scenarios | Under `-race`, `RunBubble` uses one thread: 0 overlaps. The unit tests had 1 overlap, in `lockstore`, and are unchanged, so they can still crash rarely |
+| SIGSEGV in `test/simulation` with `-race` | Go 1.26 gives a bubble's timers one race detector context (`unlockAndRun`), and two threads can run timers at once. Four goroutines that loop on `time.After(0)` crashed 3 of 3 runs with two threads, and none with one. An instrumented runtime counted 90 overlaps in one run of the scenarios | Under `-race`, `RunBubble` uses one thread: 0 overlaps. The unit tests had 1 overlap, in `lockstore`. `make test-unit` now gives their packages one thread too |
 | `TestDataOfEveryReleaseOpens` found an error in a log | A harmless race in etcd's bootstrap; see [assumptions.md](assumptions.md#the-review-against-both-sources) | The monitor logs it as information |
 | `TestFoldPaceFollowsMemoryPressure`, in 59 of 160 runs | Its fold raced with the store's own, and then measured two | It measures the first fold, with the same bounds: 0 of 100 |
 
