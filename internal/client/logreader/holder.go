@@ -14,7 +14,7 @@ import (
 const maxHolderRecordCount = 128
 
 // tryReadFromHolder returns the commits after known in one round trip: it reads them from the member that has the most,
-// while the group votes on the last. It gives up unless they are all in one group, and a majority holds the last or lacks it.
+// while the group votes on the last. It gives up unless that member is timely, they are all in one group, and a majority holds the last or lacks it.
 func (r *Reader) tryReadFromHolder(ctx context.Context, homeProbes *fanout.Collector, known wire.Position) (commits []wire.Record, isComplete bool) {
 	responses, err := r.fetchResponses(ctx, known.Next)
 	if err != nil {
@@ -23,13 +23,15 @@ func (r *Reader) tryReadFromHolder(ctx context.Context, homeProbes *fanout.Colle
 	getState := func(response fanout.Response) *wire.LockState { return response.Reply.Body.(*wire.LockState) }
 	holder := slices.MaxFunc(responses, func(a, b fanout.Response) int { return cmp.Compare(getState(a).Last.LSN, getState(b).Last.LSN) })
 	state := getState(holder)
-	if state.Last.LSN <= known.LSN || state.Last.LSN > known.LSN+maxHolderRecordCount {
+	if state.Last.LSN <= known.LSN || state.Last.LSN > known.LSN+maxHolderRecordCount || r.progress.loader.isLate(holder.Node) {
 		return nil, false
 	}
 	view, address := r.lease.Client.GetView(), cluster.LogAddress{Name: r.lease.Name, Group: known.Next}
 	group := view.GetLogGroup(address)
 	votes := r.sendConfirmation(view, address, wire.ConfirmRecord{Epoch: state.Lock.Epoch, Position: state.Last})
-	page, err := r.fetchPage(ctx, address, group, holder.Node, wire.ReadLog{FirstLSN: known.LSN + 1, LastLSN: state.Last.LSN})
+	pageCtx, cancel := context.WithTimeout(ctx, r.computeHedgeDelay())
+	defer cancel()
+	page, err := r.fetchPage(pageCtx, address, group, holder.Node, wire.ReadLog{FirstLSN: known.LSN + 1, LastLSN: state.Last.LSN})
 	if err != nil {
 		return nil, false
 	}

@@ -26,13 +26,25 @@ type Loader struct {
 	mutex sync.Mutex
 	// replyTimes has the time of each node's latest page.
 	replyTimes map[placement.NodeID]time.Time
+	// timeoutTimes has the time at which a request to each node last ended without a reply, unless it has returned payloads since.
+	timeoutTimes map[placement.NodeID]time.Time
 	// retained holds, by database name, the progress of the opens that have failed recently.
 	retained map[string]*Progress
 }
 
 // NewLoader returns the loader of client.
 func NewLoader(client *cluster.Client) *Loader {
-	return &Loader{client: client, replyTimes: map[placement.NodeID]time.Time{}, retained: map[string]*Progress{}}
+	return &Loader{
+		client: client, retained: map[string]*Progress{},
+		replyTimes: map[placement.NodeID]time.Time{}, timeoutTimes: map[placement.NodeID]time.Time{},
+	}
+}
+
+// isLate reports whether reads should prefer other members to node.
+func (l *Loader) isLate(node placement.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.timeoutTimes[node]) < timing.LogAvoidanceDuration
 }
 
 // fetchPage does not time out while node returns the pages of other databases. A repeated request would only wait behind them again.
@@ -40,6 +52,7 @@ func (l *Loader) fetchPage(ctx context.Context, node placement.NodeID, request *
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go l.cancelOnStall(ctx, cancel, node)
+	startTime := time.Now()
 	fetch := func() (err error) {
 		page, err = transport.Fetch[*wire.LogPage](ctx, l.client.Network, l.client.GetView().GetEndpoint(node), transport.ClassBulk, request)
 		return err
@@ -49,12 +62,18 @@ func (l *Loader) fetchPage(ctx context.Context, node placement.NodeID, request *
 	} else {
 		err = l.client.RecoveryTransfers.RunTransfer(ctx, []placement.NodeID{node}, estimatedPageSize, fetch)
 	}
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.replyTimes[node] = time.Now()
+	if err != nil {
+		if ctx.Err() != nil && time.Since(startTime) >= timing.LogHedgeDelay {
+			l.timeoutTimes[node] = time.Now()
+		}
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	// Headers come from memory, and so prove nothing about the disk.
+	if l.replyTimes[node] = time.Now(); !request.OmitsPayloads {
+		delete(l.timeoutTimes, node)
+	}
 	return page, nil
 }
 

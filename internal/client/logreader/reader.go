@@ -37,6 +37,8 @@ type Reader struct {
 	lastEntry wire.LogEntry
 	// endTime becomes commitlog.Union.EndTime.
 	endTime time.Time
+	// startTime is that of the reader's creation.
+	startTime time.Time
 }
 
 // groupResponses holds the lock states of a majority of one group.
@@ -47,7 +49,10 @@ type groupResponses struct {
 
 // NewReader returns a reader that starts from grant. It seals each group at the epoch of grant, unless that is 0.
 func NewReader(ownerLease *lease.Lease, grant lease.Grant) *Reader {
-	return &Reader{lease: ownerLease, term: grant.Term, sealEpoch: grant.Epoch, groups: []groupResponses{{placement.HomeGroup, grant.Responses}}}
+	return &Reader{
+		lease: ownerLease, term: grant.Term, sealEpoch: grant.Epoch,
+		groups: []groupResponses{{placement.HomeGroup, grant.Responses}}, startTime: time.Now(),
+	}
 }
 
 func (p *Progress) newReader(ownerLease *lease.Lease, grant lease.Grant) *Reader {
@@ -153,30 +158,30 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 	}
 	view, address := r.lease.Client.GetView(), cluster.LogAddress{Name: r.lease.Name, Group: logGroup}
 	group := view.GetLogGroup(address)
-	sources, rotation := make([]commitlog.Source, len(responses)), int(r.lease.Owner.Token%uint64(len(responses)))
-	for index, response := range responses {
-		// Payloads come from the first source that has them. The fastest member would be that for all databases.
-		sources[(index+rotation)%len(sources)] = func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+	var sources []commitlog.Source
+	for _, node := range r.listSources(group, responses) {
+		sources = append(sources, func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
 			if r.isBesideOwner {
 				// A later record can reach one source after its predecessor has missed the reads of the others.
 				request.LastLSN = min(request.LastLSN, merged.Last.LSN)
 			}
-			return r.fetchPage(ctx, address, group, response.Node, request)
-		}
+			return r.fetchPage(ctx, address, group, node, request)
+		})
 	}
-	union, err := commitlog.ReadUnion(ctx, sources, firstLSN)
+	sourceCount := len(responses)
+	union, err := commitlog.ReadHedgedUnion(ctx, sources, sourceCount, firstLSN, r.computeHedgeDelay())
 	if err != nil {
 		return nil, err
 	}
-	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-len(sources) >= group.CountMajority() {
-		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, len(sources), len(group.Members))
+	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-sourceCount >= group.CountMajority() {
+		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, sourceCount, len(group.Members))
 	}
 	if union.EndTime = r.endTime; merged.Last.Next != logGroup {
 		// The log continues in another group, which usually has most of its records.
 		union.EndTime = time.Now().Add(time.Until(r.endTime) / 4)
 	}
 	r.progress.restorePayloads(union.Entries)
-	err = union.FetchPayloads(ctx, func(indexes []int) bool { return len(sources)-len(indexes) >= group.CountMajority() })
+	err = union.FetchPayloads(ctx, func(indexes []int) bool { return sourceCount-len(indexes) >= group.CountMajority() })
 	r.progress.savePayloads(union.Entries)
 	if count := len(union.Entries); count > 0 && union.Entries[count-1].Record.LSN > r.lastEntry.Record.LSN {
 		r.lastEntry = union.Entries[count-1]

@@ -22,6 +22,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
+const maxPinnedReadAttemptCount = 4
+
 // ErrPinLost reports that the nodes no longer keep the version that a reader has begun to read.
 var ErrPinLost = shardclient.ErrPinLost
 
@@ -49,7 +51,7 @@ func (p *pinnedLog) getLog() Recovery {
 	return p.log
 }
 
-// pinLog replaces the log. It sends nothing if the earlier pins cover the new one. A new pin must fit on replicaCount replicas.
+// pinLog replaces the log. It sends nothing if the earlier pins cover the new one. Each pin must fit on replicaCount replicas.
 func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) error {
 	startTime := p.client.Clock()
 	p.mutex.Lock()
@@ -70,7 +72,7 @@ func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) 
 	// The replicas need not have a shard without blocks.
 	for shard := range placement.ShardIndex(p.client.GetView().Layout.CountShards(log.Checkpoint.Size)) {
 		version, lastLSN := log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN
-		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) || pins[shard].CountReplicas(version, lastLSN) == 0) {
+		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) || pins[shard].CountReplicas(version, lastLSN) < replicaCount) {
 			pinners.Go(func() (err error) {
 				defer panics.Capture(&err)
 				pins[shard], err = p.pinShard(ctx, &log, shard, replicaCount)
@@ -210,6 +212,11 @@ func (p *pinnedLog) releasePinsLocked() {
 
 // BorrowPin returns the pin of a shard that has blocks at the checkpoint. It replaces a lost pin if the replicas still have that version.
 func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (pin *shardclient.Pin, release func(), err error) {
+	return p.borrowOtherPin(ctx, shard, nil)
+}
+
+// borrowOtherPin is BorrowPin that also tries to replace failedPin, whose remaining replicas do not answer.
+func (p *pinnedLog) borrowOtherPin(ctx context.Context, shard placement.ShardIndex, failedPin *shardclient.Pin) (pin *shardclient.Pin, release func(), err error) {
 	p.mutex.Lock()
 	log, pins := p.log, p.shardPins
 	if int(shard) < len(pins) {
@@ -219,11 +226,14 @@ func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (
 	if pin == nil {
 		return nil, nil, fmt.Errorf("%w: shard %d is not pinned", ErrPinLost, shard)
 	}
-	if pin.CountReplicas(log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN) > 0 {
+	hasReplica := pin.CountReplicas(log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN) > 0
+	if hasReplica && pin != failedPin {
 		return pin, func() {}, nil
 	}
 	replacement, err := p.pinShard(ctx, &log, shard, 1)
-	if err != nil {
+	if err != nil && hasReplica {
+		return pin, func() {}, nil // Its replica may answer again.
+	} else if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrPinLost, err)
 	}
 	p.mutex.Lock()
@@ -237,8 +247,10 @@ func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil.
 func (p *pinnedLog) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+	shard := p.client.GetView().Layout.GetShard(read.FirstBlock)
+	var failedPin *shardclient.Pin
 	readAtPin := func() error {
-		pin, release, err := p.BorrowPin(ctx, p.client.GetView().Layout.GetShard(read.FirstBlock))
+		pin, release, err := p.borrowOtherPin(ctx, shard, failedPin)
 		if err != nil {
 			return err
 		}
@@ -247,12 +259,25 @@ func (p *pinnedLog) ReadBlocks(ctx context.Context, read BlockRead, verify func(
 		if lastLSN := new(p.getLog()).GetLast().LSN; read.MaxVersion < lastLSN {
 			return fmt.Errorf("%w: the read is at LSN %d, expected %d", ErrPinLost, read.MaxVersion, lastLSN)
 		}
-		return pin.ReadBlocks(ctx, read, verify)
-	}
-	if err := readAtPin(); !errors.Is(err, wire.StatusPinLost) {
+		err = pin.ReadBlocks(ctx, read, failedPin == nil, verify)
+		failedPin = pin
 		return err
 	}
-	return readAtPin()
+	err := readAtPin()
+	// A concurrent read may replace the pin that the second attempt uses.
+	for attemptCount := 1; attemptCount < maxPinnedReadAttemptCount && errors.Is(err, wire.StatusPinLost); attemptCount++ {
+		if attemptCount > 1 && p.hasPin(failedPin) {
+			break
+		}
+		err = readAtPin()
+	}
+	return err
+}
+
+func (p *pinnedLog) hasPin(pin *shardclient.Pin) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Contains(p.shardPins, pin)
 }
 
 // ReadChunk returns the verified content of a chunk.

@@ -112,7 +112,8 @@ func (p *Pin) Renew() { p.sendAction(p.cluster.GetView(), p.listReceivers(), wir
 func (p *Pin) Release() { p.sendAction(p.cluster.GetView(), p.listReceivers(), wire.PinRelease) }
 
 // ReadBlocks is Client.ReadBlocks at the pin, for blocks of its shard. It wraps ErrPinLost if no replica has the pin within the bounds of read.
-func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.BlockRange) error) error {
+// If isReplaceable, it returns wire.StatusPinLost after the first failed attempt in which any replica has answered that.
+func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, isReplaceable bool, verify func(*wire.BlockRange) error) error {
 	attempt := func(ctx context.Context, view *cluster.View) error {
 		request := &wire.ReadPinnedBlocks{ReadBlocks: read.buildRequest(wire.Route{Name: p.name}), PinID: p.id}
 		err := readFromReplicas(ctx, p.cluster, view, replicaRead{read, p.listReceivers(), request, request.Route, verify})
@@ -122,6 +123,8 @@ func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wire.
 			}
 			if p.CountReplicas(read.MinVersion, read.MaxVersion) == 0 {
 				return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrPinLost, err))
+			} else if isReplaceable && errors.Is(err, wire.StatusPinLost) {
+				return cluster.MarkPermanent(err)
 			}
 		}
 		return err
