@@ -127,7 +127,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		c.Groups.Colocated++
 	}
 	switch {
-	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData:
+	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
 	case hasFinding || isImpaired || isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++

@@ -27,6 +27,8 @@ type Batch struct {
 	lagging []placement.NodeID
 	// hintReceivers lists the nodes that store the parts instead of applying them.
 	hintReceivers []placement.NodeID
+	// behindReplicas have accepted the epoch, and refused the first part because they lack its base.
+	behindReplicas []placement.NodeID
 	// These sum the time from the sending of each part to its majority, and to the end of that attempt.
 	majorityDuration, attemptDuration time.Duration
 }
@@ -38,8 +40,8 @@ func (c *Client) StartBatch(shard placement.ShardIndex, base uint64, target wire
 	}}
 }
 
-// WritePart returns once three nodes have deltas on disk, of which at least two are replicas that have applied
-// them. The others store a hint. In a group of three members, two suffice if the third has failed or is late.
+// WritePart returns once three nodes have deltas on disk. At least two are replicas that have accepted the epoch, and at least one has
+// applied them. The others store a hint. In a group of three members, two suffice if the third has failed or is late.
 func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error {
 	b.part.Deltas, b.part.IsLast = deltas, isLast
 	defer func() { b.part.Deltas = nil }()
@@ -93,6 +95,9 @@ func (a *partAttempt) replicatePart(ctx context.Context, view *cluster.View) err
 	if err := a.ensureThirdCopy(ctx); err != nil {
 		return err
 	}
+	if err := a.awaitStoredMajority(ctx); err != nil {
+		return a.classifyError(err)
+	}
 	a.lagging = append(a.lagging, slices.DeleteFunc(a.receivers, func(node placement.NodeID) bool {
 		return slices.ContainsFunc(a.collector.Successes, func(success fanout.Response) bool { return success.Node == node })
 	})...)
@@ -141,18 +146,6 @@ func (a *partAttempt) sendPart(node placement.NodeID) {
 	}))
 }
 
-// awaitMajority waits until the replicas that have applied the part are a majority that survives the loss of a host.
-func (a *partAttempt) awaitMajority(ctx context.Context) error {
-	holders := a.removeHintReceivers(slices.Clone(a.acknowledged))
-	for index := 0; len(holders) < shardMajority || a.view.GetHosts().NeedsAnotherHost(a.group, holders); index++ {
-		if err := a.collector.AwaitSuccesses(ctx, index+1); err != nil {
-			return err
-		}
-		holders = a.removeHintReceivers(append(holders, a.collector.Successes[index].Node))
-	}
-	return nil
-}
-
 // awaitRemainingReplicas waits for the receivers outside the majority. A node
 // that was late before gets only a short wait, until it answers in time again.
 func awaitRemainingReplicas(ctx context.Context, view *cluster.View, collector *fanout.Collector, receivers []placement.NodeID, majorityLatency time.Duration) {
@@ -179,7 +172,10 @@ func awaitRemainingReplicas(ctx context.Context, view *cluster.View, collector *
 
 // classifyError makes err permanent if too few replicas can still continue the batch.
 func (a *partAttempt) classifyError(err error) error {
-	candidates := a.removeHintReceivers(slices.Concat(a.acknowledged, a.receivers))
+	if a.isForkRefused() {
+		return a.describeIncompleteFork()
+	}
+	candidates := slices.Concat(a.acknowledged, a.receivers)
 	for _, failure := range a.collector.Failures {
 		switch wire.GetStatus(failure.Err) {
 		case wire.StatusOutOfSequence, wire.StatusShardAhead, wire.StatusDiskFull:
@@ -187,7 +183,7 @@ func (a *partAttempt) classifyError(err error) error {
 		default:
 		}
 	}
-	if len(candidates) < shardMajority {
+	if len(a.selectReplicas(candidates)) < shardMajority {
 		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, err))
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// ErrForkIncomplete reports a fork that only two replicas have taken. A batch of whole blocks can replace it.
+// ErrForkIncomplete reports a fork that fewer than three replicas have taken. A batch of whole blocks can replace it.
 var ErrForkIncomplete = errors.New("the fork lacks its third replica")
 
 // StartFork makes the replicas of an empty shard share the blocks at pin, whose version must be within the
@@ -34,6 +34,15 @@ func (a *partAttempt) awaitThirdFork(ctx context.Context) error {
 	if a.awaitCopies(ctx, placement.ReplicaCount, timeout) {
 		return nil
 	}
+	return a.describeIncompleteFork()
+}
+
+// isForkRefused reports whether one replica has taken the fork, while another lacks the version to fork.
+func (a *partAttempt) isForkRefused() bool {
+	return a.part.Source.Name != "" && a.allowsHints() && a.countCopies() > 0 && a.collector.HasFailure(wire.StatusOutOfSequence)
+}
+
+func (a *partAttempt) describeIncompleteFork() error {
 	return cluster.MarkPermanent(fmt.Errorf("%w: %w: %d replicas have it", cluster.ErrUnavailable, ErrForkIncomplete, a.countCopies()))
 }
 

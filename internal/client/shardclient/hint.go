@@ -20,9 +20,8 @@ import (
 var ErrBatchInterrupted = errors.New("the batch has lost its third receiver")
 
 // ensureThirdCopy follows the acknowledgements of a majority, and returns nil once three nodes have the part.
-// A group of three has no other member to ask, and an empty database has nothing to lose.
 func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
-	if len(a.group.Members) == placement.ReplicaCount || a.part.BlockCount == 0 {
+	if !a.allowsHints() {
 		return nil
 	}
 	if a.part.Source.Name != "" {
@@ -64,7 +63,19 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 }
 
 // addHintReceivers sends the first part to one further member after another, until copyCount nodes have it.
+// It starts with the replicas that the majority needs.
 func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
+	if !a.isMajority(a.selectReplicas(a.listCopies())) {
+		for _, node := range a.recordBehindReplicas() {
+			if !slices.Contains(a.hintReceivers, node) {
+				a.hintReceivers = append(a.hintReceivers, node)
+				a.sendPart(node)
+			}
+		}
+		if a.awaitStoredMajority(ctx) != nil {
+			return
+		}
+	}
 	if a.countCopies() >= copyCount {
 		return
 	}
@@ -79,11 +90,14 @@ func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
 
 // listHintCandidates returns the responsive members first. Among those it prefers a replica
 // that is behind or replays its log, which needs no other node in order to apply its hints, to the standbys.
+// If all copies are on one host, that host's members come last.
 func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 	for _, failure := range a.collector.Failures {
 		switch wire.GetStatus(failure.Err) {
 		case wire.StatusShardBehind, wire.StatusShardAhead, wire.StatusNotReady:
-			candidates = append(candidates, failure.Node)
+			if !slices.Contains(a.hintReceivers, failure.Node) {
+				candidates = append(candidates, failure.Node)
+			}
 		default:
 		}
 	}
@@ -92,9 +106,12 @@ func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 			candidates = append(candidates, standby.Node)
 		}
 	}
+	copies := a.listCopies()
 	getRank := func(node placement.NodeID) int {
 		switch {
 		case !a.view.GetNode(node).IsUp:
+			return 3
+		case len(copies) > 1 && a.view.GetHosts().CountHosts(append(slices.Clip(copies), node)) == 1:
 			return 2
 		case a.view.GetPeer(node).MissesBatches.Load():
 			return 1

@@ -32,8 +32,8 @@ type groupAudit struct {
 func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, moved map[wire.NameHash]logCopies) bool {
 	group := clusterMap.Groups[a.finding.Group]
 	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
-	a.finding.LacksIntactReplica = false
-	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(group, stored), a.countDeficientLogs(group, stored, moved)
+	a.finding.LacksIntactReplica, a.finding.LacksCurrentReplica = false, false
+	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(clusterMap, group, stored), a.countDeficientLogs(group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
 		if stored.isVoter(member.Node, group.Index) && !stored[member.Node][group.Index].HasUnreadHints {
@@ -51,7 +51,7 @@ func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, 
 	return a.finding == wire.Finding{Group: group.Index}
 }
 
-func (a *groupAudit) countDeficientShards(group *placement.Group, stored inventories) (count uint32) {
+func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, group *placement.Group, stored inventories) (count uint32) {
 	holders := group.ListShardHolders()
 	replicas := make([]map[shardKey]wire.ShardSummary, len(holders))
 	for index, holder := range holders {
@@ -63,16 +63,25 @@ func (a *groupAudit) countDeficientShards(group *placement.Group, stored invento
 		}
 	}
 	getVersions := sync.OnceValue(func() map[shardKey]uint64 { return stored.computeRestorableVersions(group.Index) })
+	minCurrentCount := 1
+	if len(group.Members) == placement.ReplicaCount {
+		minCurrentCount = 2 // The group has no hints.
+	}
 	for _, required := range a.shards {
 		var laggingNodes []placement.NodeID
-		isLost := true
+		isLost, currentCount := true, 0
 		for index, holder := range holders {
 			replica := replicas[index][required.shardKey]
 			if replica.AppliedLSN < required.version || replica.Condition != wire.ShardIntact {
 				laggingNodes = append(laggingNodes, holder)
 			}
+			// Clients may reach a node that the audit does not.
+			if replica.AppliedLSN >= required.version || stored[holder] == nil && clusterMap.GetNode(holder).IsUp {
+				currentCount++
+			}
 			isLost = isLost && (replica.AppliedLSN < required.version || replica.Condition == wire.ShardUnpatchable)
 		}
+		a.finding.LacksCurrentReplica = a.finding.LacksCurrentReplica || currentCount < minCurrentCount
 		if len(holders)-len(laggingNodes) < placement.ReplicaCount {
 			count++
 			a.addLaggingNodes(laggingNodes)

@@ -62,6 +62,8 @@ type Finding struct {
 	HasLostData bool
 	// LacksIntactReplica says that no holder has a current, intact copy of a shard that repair may still restore.
 	LacksIntactReplica bool
+	// LacksCurrentReplica says that too few holders of a shard are up and at its version for reads or checkpoints to succeed.
+	LacksCurrentReplica bool
 	// ShardCount and LogCount count the shards and logs with fewer than three current, intact copies.
 	ShardCount, LogCount uint32
 }
@@ -74,6 +76,9 @@ func (f *Finding) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &f.LacksIntactReplica)
 	codec.CodeInteger(c, &f.ShardCount)
 	codec.CodeInteger(c, &f.LogCount)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &f.LacksCurrentReplica)
+	}
 }
 
 func init() {
