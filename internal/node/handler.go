@@ -37,6 +37,10 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(nil, err)
 		return
 	}
+	if err := n.checkDiskStall(request); err != nil {
+		c.queueReply(nil, err)
+		return
+	}
 	if request, isReport := request.(*wire.GetNodeReport); isReport {
 		c.replyInBackground(func() (wire.Message, error) { return n.answerReportRequest(peer, request), nil })
 		return

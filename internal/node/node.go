@@ -81,6 +81,8 @@ type Node struct {
 	diskCheck  diskCheck
 	witness    witness
 	pointReads pointReadBatch
+	// stalls is options.FileSystem.
+	stalls *disk.StallDetector
 
 	// requestLatencies is indexed by wire.Operation.
 	requestLatencies [wire.OperationFlush]latency.Histogram
@@ -137,6 +139,8 @@ func Start(options Options) (*Node, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.WatermarkMemory = cmp.Or(options.WatermarkMemory, new(WatermarkMemory))
+	stalls := &disk.StallDetector{FileSystem: options.FileSystem}
+	options.FileSystem = stalls
 	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
@@ -147,7 +151,7 @@ func Start(options Options) (*Node, error) {
 		return nil, fmt.Errorf("open the lock store: %w", err)
 	}
 	n := &Node{
-		options: options, locks: locks, startTime: time.Now(),
+		options: options, locks: locks, stalls: stalls, startTime: time.Now(),
 		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
 		diskCheck:        diskCheck{incarnationLock: make(chan struct{}, 1)},
 		witness:          witness{saveRequest: make(chan struct{}, 1)},

@@ -29,6 +29,8 @@ const (
 	MaxHeartbeatTransitTime = HeartbeatInterval / 2
 	// TickInterval is the period of a monitor's leadership and timeout checks, and is below HeartbeatInterval.
 	TickInterval = 100 * time.Millisecond
+	// DiskStallTimeout is the wait for a write after which a node withholds its heartbeats. The monitors' timeouts follow it.
+	DiskStallTimeout = 2 * time.Second
 	// These are the defaults of monitor.Timeouts.
 	DefaultDownTimeout    = 3 * time.Second
 	DefaultPromoteTimeout = 15 * time.Second

@@ -1,0 +1,30 @@
+# Nodes with stalled disks were never replaced
+
+Found by a model that tested the core under faults. It froze the file systems of two nodes of five. For all 330 s of its run, 5 of 12 takeovers and a live owner's commits failed,
+and `picket status` said that every database was available.
+
+## Cause
+
+A heartbeat needs no disk, so the monitors promoted no standby. Fences and batches need two of a shard's three replicas.
+
+## Fix
+
+A node measures every call that changes its disk. While one has waited for 2 s, it sends no heartbeat, and the monitors' usual timeouts make it down, demoted and lost.
+After 3 s more it also refuses status reports and lists of shards, so the status shows it as `down` and no repair chooses it as a source. It continues once the call returns.
+
+A log write counts for its whole duration. Any other call, such as the flush of a large shard file, counts only since the last log write has ended, because it can be slow on a working disk.
+
+| Option | Verdict |
+|---|---|
+| Measure only the commit log's flush | A fence or a batch waits for the shard log, or for the creation of a file |
+| Write a probe file every second | An idle node would write for ever, and a stall matters only once something waits |
+| Report the stall in the heartbeat | It needs a protocol change, and a second path through the failure detector |
+| End the process | A process cannot end while a thread waits in the kernel, and the stall may pass |
+
+## Cost
+
+A standby is promoted 2 s later than after a crash, counted from the first write that hangs. Each write takes a mutex twice; its effect on speed is not measured.
+
+## Tests
+
+`TestRegressionStandbyReplacesReplicaWithStalledDisk` and `TestDirectWritesExcuseOnlyOtherSlowOperations`.
