@@ -20,7 +20,7 @@ func explainHealth(cluster *status.Cluster) string {
 	case cluster.DamagedDatabaseCount > 0:
 		return fmt.Sprintf("%d databases have data of which no reachable node has a copy", cluster.DamagedDatabaseCount)
 	case groups.Unavailable > 0:
-		return fmt.Sprintf("%d of %d groups lack a majority, and operations on their databases fail", groups.Unavailable, groups.Total)
+		return fmt.Sprintf("%d of %d groups lack a majority or a current replica, and operations on their databases fail", groups.Unavailable, groups.Total)
 	case !cluster.IsAudited:
 		return "no leading monitor has counted the copies of the data"
 	case groups.Unverified > 0:

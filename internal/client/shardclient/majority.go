@@ -74,6 +74,7 @@ func (a *partAttempt) listCopies() []placement.NodeID {
 // selectReplicas modifies nodes. A hint passes no fence, so its receiver counts only if it is a replica that has accepted the epoch.
 func (a *partAttempt) selectReplicas(nodes []placement.NodeID) []placement.NodeID {
 	return slices.DeleteFunc(nodes, func(node placement.NodeID) bool {
-		return slices.Contains(a.hintReceivers, node) && !(slices.Contains(a.behindReplicas, node) && slices.Contains(a.group.ListShardHolders(), node))
+		isBehindReplica := slices.Contains(a.behindReplicas, node) && slices.Contains(a.group.ListShardHolders(), node)
+		return slices.Contains(a.hintReceivers, node) && !isBehindReplica
 	})
 }

@@ -135,7 +135,7 @@ func TestFindings(t *testing.T) {
 		"abandoned chunk":         {changedCount: 2, change: func(s *storedGroup) { s.copies.Logs[0].IntactChunks = chunks }},
 		"trim in flight":          {changedCount: 1, change: func(s *storedGroup) { s.copies.Logs[0].TrimLSN, s.copies.Logs[0].Ranges = checkpointLSN+5, nil }},
 		"one stale replica":       {1, lowerVersion, nil, wire.Finding{ShardCount: 1}, 1},
-		"equally stale replicas":  {3, lowerVersion, nil, wire.Finding{ShardCount: 1, HasLostData: true}, 3},
+		"equally stale replicas":  {3, lowerVersion, nil, wire.Finding{ShardCount: 1, HasLostData: true, LacksCurrentReplica: true}, 3},
 		"patchable replicas":      {3, func(s *storedGroup) { s.copies.Shards[0].Condition = wire.ShardDamaged }, nil, wire.Finding{ShardCount: 1, LacksIntactReplica: true}, 3},
 		"record on two members":   {1, removeFirstRecord, nil, wire.Finding{LogCount: 1}, 3},
 		"another owner's records": {1, func(s *storedGroup) { s.copies.Logs[0].Ranges[0].OriginEpoch++ }, nil, wire.Finding{LogCount: 1}, 3},
