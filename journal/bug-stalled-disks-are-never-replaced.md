@@ -10,7 +10,8 @@ A heartbeat needs no disk, so the monitors promoted no standby. Fences and batch
 ## Fix
 
 A node measures every call that changes its disk. While one has waited for 2 s, it sends no heartbeat, and the monitors' usual timeouts make it down, demoted and lost.
-After 3 s more it also refuses status reports and lists of shards, so the status shows it as `down` and no repair chooses it as a source. It continues once the call returns.
+After 3 s more it also refuses status reports and its peers' lists of shards, so the status shows it as `down` and no repair chooses it as a source. It continues once the call returns.
+The first version refused those lists to everyone, which failed `picket db check` beside one stalled disk.
 
 A log write counts for its whole duration. Any other call, such as the flush of a large shard file, counts only since the last log write has ended, because it can be slow on a working disk.
 
@@ -27,4 +28,4 @@ A standby is promoted 2 s later than after a crash, counted from the first write
 
 ## Tests
 
-`TestRegressionStandbyReplacesReplicaWithStalledDisk` and `TestDirectWritesExcuseOnlyOtherSlowOperations`.
+`TestRegressionStandbyReplacesReplicaWithStalledDisk`, `TestRegressionCheckAndReadsWorkBesideStalledDisk` and `TestDirectWritesExcuseOnlyOtherSlowOperations`.

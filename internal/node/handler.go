@@ -37,7 +37,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.queueReply(nil, err)
 		return
 	}
-	if err := n.checkDiskStall(request); err != nil {
+	if err := n.checkDiskStall(peer, request); err != nil {
 		c.queueReply(nil, err)
 		return
 	}

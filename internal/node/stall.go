@@ -7,6 +7,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // awaitDiskProgress withholds the next heartbeat while the disk is stalled, so that the monitors
@@ -29,8 +30,8 @@ func (n *Node) awaitDiskProgress() bool {
 }
 
 // checkDiskStall refuses the requests whose replies would make the status or a peer's repair rely on a node that counts as down.
-func (n *Node) checkDiskStall(request wire.Message) error {
-	if _, isReport := request.(*wire.GetNodeReport); !isReport && !listsShards(request) {
+func (n *Node) checkDiskStall(peer *transport.Peer, request wire.Message) error {
+	if _, isReport := request.(*wire.GetNodeReport); !isReport && (peer.Role != transport.RoleNode || !listsShards(request)) {
 		return nil
 	}
 	if stall := n.stalls.MeasureStall(); stall >= servertiming.DiskStallTimeout+servertiming.DefaultDownTimeout {

@@ -48,3 +48,19 @@ func TestRegressionStandbyReplacesReplicaWithStalledDisk(t *testing.T) {
 		s.verifyOn("ABD", owner)
 	})
 }
+
+func TestRegressionCheckAndReadsWorkBesideStalledDisk(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		s.stallDisks("A")
+		commitCheckpoints(owner, 2)
+		owner.requireCommit(1, "only in the log")
+		s.requireRead(s.openFollowerOn(memberLetters, ""), owner.state)
+		databases := s.startOperator()
+		defer databases.Close()
+		damages, err := databases.FindDamage(s.ctx)
+		s.requireSuccess("check", err)
+		s.requireEqual("databases that the check lists", len(damages), 0)
+	})
+}
