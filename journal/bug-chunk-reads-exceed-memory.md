@@ -13,6 +13,14 @@ A request that had waited 2 s for a slot proceeded without one, so 64 requests c
 - A scattered prefetch skips the blocks whose chunks are not in memory.
 - Any other prefetch skips them if it gets no slot. Only a read that SQLite waits for proceeds without one.
 
+One run each, with the reporter's workload:
+
+| Transaction | Budget, MiB | Process | Allowed, MiB | Before | After |
+|---|---|---|---|---|---|
+| 1.2 GB | 64 | Successor | 161 | 406 | 102 |
+| 1.2 GB | 64 | The same owner | 161 | 205 | 128 |
+| 2.1 GB | 256 | Successor, with a limit of 2 GiB | 353 | Abort | 140 |
+
 **Other places.** A checkpoint holds one chunk for each pending chunked commit of a shard, which `ChunkedBlockCount` and the batch slots bound.
 
 **Cost.** Until the checkpoint, interior pages and hot blocks that are in chunks are read on demand.

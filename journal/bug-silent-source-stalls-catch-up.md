@@ -10,6 +10,9 @@ and the group had no majority for 275 s, with four of five nodes running.
 **Fix.** It asks the source with the fastest previous answer first, and one that has failed last. That also covers a source that is slow but within the timeout.
 The duration alone would not do: after a failed handshake the transport refuses calls at once for a moment, so a silent source would look fast.
 
+With only that, the open took 29 s: the catch-up ended by asking all sources for their checkpoints, failed at the silent one, and began again. It now asks only if it has skipped a chunk.
+With two of the three sources paused, the open took 20 s in both of two runs. Each costs one timeout of 8 s.
+
 **Other places.** The payloads of records leave a source at its first error. The headers of the next database then fail the catch-up, which selects new sources. A client hedges its reads of chunks.
 
 **Not done.** Copying several chunks at a time. An unavailable group copies 64 databases at once, and each further chunk in flight would cost 64 MiB.

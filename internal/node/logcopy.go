@@ -185,7 +185,8 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		chunks = append(union.ListChunksMissingFrom(catchup.LocalIndex), database.ListCorruptChunks()...)
 		err = c.copyChunks(ctx, database, chunks)
 	}
-	if err == nil && len(chunks) > 0 {
+	// A source may have become silent meanwhile, so the sources are asked again only if that is necessary.
+	if err == nil && slices.ContainsFunc(chunks, database.LacksChunk) {
 		err = c.copyCheckpoint(ctx, database, sources)
 	}
 	if wire.IsDiskFullError(err) && c.fullDiskAction == skipCopy {
@@ -274,7 +275,7 @@ func (c *logCopier) copyChunks(ctx context.Context, database *logstore.Database,
 	if !wire.IsDiskFullError(err) || c.fullDiskAction != useReserve {
 		return err
 	}
-	chunks = c.omitReplicatedChunks(ctx, database.GetName(), chunks)
+	chunks = c.omitReplicatedChunks(ctx, database.GetName(), slices.Clone(chunks))
 	return copyEach(database.PutRecoveredChunk)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-// A, B and C have the chunks. The one that D asks first never answers its requests for them.
+// A, B and C have the chunks. The one that D asks first answers none of its reads from then on.
 func TestCatchUpAsksSilentSourceForOneChunk(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.allowOnlyCatchUps()
@@ -21,7 +21,9 @@ func TestCatchUpAsksSilentSourceForOneChunk(t *testing.T) {
 		var silentServer atomic.Value
 		var lostCount, deliveredCount atomic.Int64
 		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if _, isRead := message.Request.(*wire.ReadChunk); !isRead || message.Reply != nil || message.Client != s.getMember('D').name {
+			_, isChunkRead := message.Request.(*wire.ReadChunk)
+			_, isLogRead := message.Request.(*wire.ReadLog)
+			if !isChunkRead && (!isLogRead || silentServer.Load() != message.Server) || message.Reply != nil || message.Client != s.getMember('D').name {
 				return simnet.Deliver
 			}
 			if silentServer.CompareAndSwap(nil, message.Server); silentServer.Load() == message.Server {

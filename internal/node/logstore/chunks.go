@@ -87,6 +87,13 @@ func (d *Database) setChunkLocked(id wire.ChunkID, chunk indexedChunk, free free
 	d.chunks[id] = chunk
 }
 
+// LacksChunk reports whether the database has no intact copy of a chunk.
+func (d *Database) LacksChunk(id wire.ChunkID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !d.hasIntactChunkLocked(id)
+}
+
 func (d *Database) hasIntactChunkLocked(id wire.ChunkID) bool {
 	chunk, isStored := d.chunks[id]
 	return isStored && !chunk.isLost
