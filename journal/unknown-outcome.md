@@ -49,5 +49,5 @@ Most hosts show only "disk I/O error", and few set `sqlite3_log`. The client was
 
 ## What remains
 
-A contender whose open fails after its barrier has reached one member ends the old ownership, although no open has succeeded. The owner cannot tell the two apart from a majority.
-In exclusive mode, a statement within 50 ms of the failed commit can be taken for a part of its rollback, and fails without an attempt.
+[bug-failed-contender-evicts-owner.md](bug-failed-contender-evicts-owner.md) covers a contender whose open fails, and
+[bug-exclusive-mode-hides-transactions.md](bug-exclusive-mode-hides-transactions.md) replaces what this page says about exclusive mode.

@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -99,6 +101,40 @@ func TestHandover(t *testing.T) {
 		third.expectOutput(t, "ok", "PRAGMA integrity_check")
 		expectHandedOver(t, second)
 	})
+}
+
+func TestTakeoverWithZeroLockTimeoutRequestsHandover(t *testing.T) {
+	t.Parallel()
+	const database = "orders?takeover=1&lock_timeout=0"
+	cluster := startCluster(t)
+	first := executor(cluster.StartClient(harness.Driver, database).Execute)
+	first.expectOutput(t, "", createItems)
+	cluster.StartClient(harness.Extension, database).MustExecute(insertItem)
+	expectHandedOver(t, first)
+	first.expectOutput(t, "")
+	first.expectCode(t, sqlclient.CodeBusy, countItems)
+}
+
+// The nodes grant the requester nothing, as if it had died after its request.
+func TestHandoverToFailedRequester(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner := cluster.StartClient(harness.Driver, "orders")
+	owner.MustExecute(createItems)
+	proxies, configPath := cluster.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.RefuseRequests(func(message wire.Message) error {
+			if _, isAcquire := message.(*wire.Acquire); isAcquire {
+				return wire.StatusNotReady
+			}
+			return nil
+		})
+	}
+	require.Error(t, openPoolWithConfig(t, configPath, "orders?takeover=1&lock_timeout=1m").Ping())
+	_, err := owner.Execute(insertItem)
+	knownbug.ExpectFailure(t, "a handover to a requester that fails ends the owner's connections", err)
+	owner.MustClose()
+	owner.MustExecute(insertItem)
 }
 
 // The pool always has a running transaction, and reconnects with takeover=1.

@@ -75,10 +75,17 @@ func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint
 // AwaitStates returns the responses of collector once a majority of group has answered with a lock state.
 func (l *Lease) AwaitStates(ctx context.Context, group *placement.Group, collector *fanout.Collector) ([]fanout.Response, error) {
 	collector.Check = fanout.RequireBody[*wire.LockState]
+	isReacquiring := l.isReacquiring.Load()
+	if isReacquiring {
+		l.excludeForeignBarriers(collector)
+	}
 	if l.awaitsAllStates {
 		collector.AwaitAll(ctx)
 	}
 	if err := collector.AwaitSuccesses(ctx, group.CountMajority()); err != nil {
+		if isReacquiring && l.checkNoSuccessor(ctx, collector, group.CountMajority()) != nil {
+			return nil, cluster.MarkPermanent(l.GetFailure())
+		}
 		return nil, err
 	}
 	if l.awaitsAllStates {

@@ -72,6 +72,8 @@ type Lease struct {
 	lossBase atomic.Pointer[placement.Map]
 	// reacquisitionLock is held for each attempt to take a higher epoch.
 	reacquisitionLock *semaphore.Weighted
+	// isReacquiring is set during such an attempt, in which AwaitStates excludes the members with a contender's barrier.
+	isReacquiring atomic.Bool
 
 	// mutex serializes updateState, and guards changed.
 	mutex sync.Mutex

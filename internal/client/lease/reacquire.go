@@ -54,9 +54,12 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 	if failure := l.checkNoLoss(view); failure != nil {
 		return cluster.MarkPermanent(failure)
 	}
-	probes := l.ProbeLock(view)
-	err := probes.AwaitSuccesses(ctx, view.Groups[l.HomeGroup].CountMajority())
-	if failure := l.checkNoForeignRecord(ListStates(probes.Successes, probes.Failures)); failure != nil {
+	l.isReacquiring.Store(true)
+	defer l.isReacquiring.Store(false)
+	probes, majority := l.ProbeLock(view), view.Groups[l.HomeGroup].CountMajority()
+	l.excludeForeignBarriers(probes)
+	err := probes.AwaitSuccesses(ctx, majority)
+	if failure := l.checkNoSuccessor(ctx, probes, majority); failure != nil {
 		return cluster.MarkPermanent(failure)
 	}
 	if err != nil {
@@ -105,16 +108,17 @@ func (l *Lease) adoptGrant(grant Grant) {
 	})
 }
 
-// checkMovedLog is checkNoForeignRecord for a log outside the home group, which alone has the barrier of an idle successor.
+// checkMovedLog is checkNoSuccessor for a log outside the home group, which alone has the barrier of an idle successor.
 func (l *Lease) checkMovedLog(ctx context.Context, view *cluster.View) error {
 	committed, _ := l.log.GetPositions()
 	if committed.Next == placement.HomeGroup {
 		return nil
 	}
 	address := cluster.LogAddress{Name: l.Name, Group: committed.Next}
-	probes := l.Client.ProbeMembers(view, address)
-	_ = probes.AwaitSuccesses(ctx, view.GetLogGroup(address).CountMajority()) // A minority can show the record too.
-	return l.checkNoForeignRecord(ListStates(probes.Successes))
+	probes, majority := l.Client.ProbeMembers(view, address), view.GetLogGroup(address).CountMajority()
+	l.excludeForeignBarriers(probes)
+	_ = probes.AwaitSuccesses(ctx, majority) // A minority can show the record too.
+	return l.checkNoSuccessor(ctx, probes, majority)
 }
 
 // noteForeignGrants makes CheckLease wait for the longest lease in probes.

@@ -108,6 +108,10 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if request.isReader() {
 		return openReader(ctx, key, request.getLockName())
 	}
+	// A handover takes more than one round trip. lock_timeout=0 then applies once the process has lost the database.
+	if _, isLost := r.lostDatabases.Load(key); options.RequestsHandover && !isLost && options.LockTimeout != nil && *options.LockTimeout == 0 {
+		options.LockTimeout = nil
+	}
 	startTime, lockTimeout, usesTakeover := time.Now(), options.LockTimeout, options.RequestsHandover
 	for {
 		database, isNew := r.addReference(key, &options)
