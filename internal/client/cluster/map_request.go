@@ -20,11 +20,14 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
 	collector := fanout.NewCollector(len(c.Seeds))
-	collector.Check = func(response *fanout.Response) error { return c.installMap(&response.Reply) }
+	// A response's Node is the position of its seed, from 1.
+	collector.Check = func(response *fanout.Response) error {
+		return c.handleMapReply(c.Seeds[response.Node-1], &response.Reply)
+	}
 	request := &wire.GetMap{Since: c.getMapVersion()}
 	interval := timing.FirstSeedInterval
-	for _, seed := range c.Seeds {
-		c.Network.Send(seed, transport.ClassControl, request, collector.AddRequest(0))
+	for index, seed := range c.Seeds {
+		c.Network.Send(seed, transport.ClassControl, request, collector.AddRequest(placement.NodeID(index+1)))
 		if receiveWithin(ctx, collector, interval); len(collector.Successes) > 0 {
 			break
 		}
@@ -136,10 +139,13 @@ func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackof
 		return
 	}
 	view := c.view.Load()
-	c.Network.Send(view.endpoints[node-1], transport.ClassControl, &wire.GetMap{Since: view.Version},
+	// After a restore, the process that answers can seem to precede the one in view.
+	source := view.endpoints[node-1]
+	source.Registration = placement.Registration{}
+	c.Network.Send(source, transport.ClassControl, &wire.GetMap{Since: view.Version},
 		transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
-				_ = c.installMap(reply) // An operation that still needs a newer map asks again.
+				_ = c.handleMapReply(source, reply) // An operation that still needs a newer map asks again.
 			}
 		}))
 }

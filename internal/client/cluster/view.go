@@ -84,6 +84,12 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	if clusterMap == previous.Map {
 		return nil
 	}
+	c.publishViewLocked(previous, clusterMap)
+	return nil
+}
+
+// publishViewLocked supersedes previous with a view of clusterMap.
+func (c *Client) publishViewLocked(previous *View, clusterMap *placement.Map) {
 	view := &View{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
 	view.GetHosts = sync.OnceValue(func() placement.HostTable { return placement.NewHostTable(clusterMap.Nodes) })
 	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
@@ -99,5 +105,4 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	c.view.Store(view)
 	c.newerMapBackoff, c.anyNodeBackoff = mapRequestBackoff{}, mapRequestBackoff{}
 	close(previous.superseded)
-	return nil
 }

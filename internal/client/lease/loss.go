@@ -11,7 +11,7 @@ import (
 )
 
 // ErrDisksLost is wrapped by the failure of a lease whose lock or records may have been on abandoned or restored disks.
-var ErrDisksLost = errors.New("an operator has abandoned or accepted disks that held the lock or the log, so commits may be lost")
+var ErrDisksLost = errors.New("an operator has abandoned or restored disks that held the lock or the log, so commits may be lost")
 
 // checkNoLoss fails the lease if a group of its lock or its log has had a loss since the acquisition. The nodes may then have
 // forgotten the epoch and the last commits, and another owner may have reused their LSNs without being seen.

@@ -49,6 +49,9 @@ func (m *Map) GetLogLossCount(name string, logGroups ...LogGroup) uint32 {
 
 // HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.
 func (m *Map) HasLossSince(earlier *Map, name string, logGroups ...LogGroup) bool {
+	if m.RestoreCount > earlier.RestoreCount {
+		return true
+	}
 	for _, group := range append([]LogGroup{HomeGroup}, logGroups...) {
 		if index := m.Layout.ResolveLogGroup(name, group); m.Groups[index].LossCount > earlier.Groups[index].LossCount {
 			return true

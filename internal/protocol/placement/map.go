@@ -102,6 +102,8 @@ type Map struct {
 	Nodes []Node
 	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
 	Groups []*Group
+	// RestoreCount is the number of restores of the whole cluster that this client has detected. It is never encoded.
+	RestoreCount uint32
 }
 
 // GetNode returns the row of id, or nil if there is none.
@@ -179,6 +181,7 @@ func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
 	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
+		next.RestoreCount = m.RestoreCount
 	}
 	var isValid bool
 	for _, node := range update.Nodes {
