@@ -2,6 +2,10 @@ package shardstore_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,4 +57,42 @@ func TestFencesOnFullDiskPassShardsThatCannotFold(t *testing.T) {
 		r.restartOn(r.fileSystem.Crash())
 		verifyShards(r.Store)
 	})
+}
+
+// New parts, copies, folds and power losses alternate. The log can grow, and the shard files only at times.
+func TestCopiedPartsSurviveRandomHistories(t *testing.T) {
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			options, random := lateFoldOptions, rand.New(rand.NewPCG(seed, 0))
+			options.SegmentSize, options.BulkBlockCount = 16<<10, 1000
+			r := openReplica(t, memdisk.New(memdisk.Options{Seed: seed}), options)
+			var hasSpace atomic.Bool
+			refuseFiles := func(operation memdisk.Operation) error {
+				if operation.Kind == memdisk.OperationWrite && strings.HasPrefix(operation.Path, "shards/files") && !hasSpace.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			r.fileSystem.SetFaultHook(refuseFiles)
+			history := shardtest.NewHistory(shardstore.Key{Name: "small"}, testLayout, seed)
+			history.Commit(6)
+			require.NoError(t, history.WriteBatch(r.Store, 0))
+			for epoch := uint64(1); epoch <= 2000; epoch++ {
+				require.NoError(t, r.Fence("opened", 0, epoch))
+				switch choice := random.IntN(200); {
+				case choice < 6:
+					history.CommitRandomly(6)
+					require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+				case choice < 10:
+					crashed := r.fileSystem.Crash()
+					crashed.SetFaultHook(refuseFiles)
+					r.restartOn(crashed)
+					require.NoError(t, history.VerifyCurrent(r.Store), "seed %d, epoch %d", seed, epoch)
+				case choice < 15:
+					hasSpace.Store(choice == 10)
+				}
+			}
+			require.NoError(t, history.VerifyCurrent(r.Store))
+		})
+	}
 }
