@@ -31,6 +31,9 @@ Logging the shard's merged deltas instead would need no new format. But those of
 
 A wrong guess: a refused batch first woke the log's maintenance to check the space. That prepared a further segment, which took the space that a delete had just freed.
 
+Replicas now reach their limits at different batches. `TestPromiseDeleteFreesFullDisks` then failed in 5 of 30 runs: two full replicas beside a third that was current or behind
+gave `SQLITE_IOERR` instead of `SQLITE_FULL`, because the error counted the nodes of another step. A batch now reports a full disk whenever two replicas are full.
+
 ## Other places
 
 - A reader's confirmation copies the last record too, and now uses the reserve.

@@ -184,7 +184,21 @@ func (a *partAttempt) classifyError(err error) error {
 		}
 	}
 	if len(a.selectReplicas(candidates)) < shardMajority {
-		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, err))
+		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, a.addFullDiskCause(err)))
 	}
 	return err
+}
+
+// addFullDiskCause wraps wire.StatusDiskFull if full disks alone prevent a majority of the replicas. The counts in err may be those of another step.
+func (a *partAttempt) addFullDiskCause(err error) error {
+	var fullNodes []placement.NodeID
+	for _, failure := range a.collector.Failures {
+		if wire.IsDiskFullError(failure.Err) && !slices.Contains(fullNodes, failure.Node) {
+			fullNodes = append(fullNodes, failure.Node)
+		}
+	}
+	if len(a.selectReplicas(fullNodes)) <= placement.ReplicaCount-shardMajority || wire.IsDiskFullError(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", wire.StatusDiskFull, err)
 }

@@ -46,7 +46,7 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 		}
 		return nil
 	}
-	err := error(&fanout.ShortfallError{
+	err := a.addFullDiskCause(&fanout.ShortfallError{
 		SuccessCount: a.countCopies(), RequiredCount: placement.ReplicaCount,
 		SpareCount: len(a.group.Members) - placement.ReplicaCount, Failures: a.collector.Failures,
 	})
