@@ -72,7 +72,8 @@ func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) 
 	// The replicas need not have a shard without blocks.
 	for shard := range placement.ShardIndex(p.client.GetView().Layout.CountShards(log.Checkpoint.Size)) {
 		version, lastLSN := log.Checkpoint.GetShardVersion(shard), log.GetLast().LSN
-		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) || pins[shard].CountReplicas(version, lastLSN) < replicaCount) {
+		if version > 0 && (pins[shard] == nil || version != previous.GetShardVersion(shard) ||
+			pins[shard].CountReplicas(version, lastLSN) < replicaCount || pins[shard].HasMoved()) {
 			pinners.Go(func() (err error) {
 				defer panics.Capture(&err)
 				pins[shard], err = p.pinShard(ctx, &log, shard, replicaCount)

@@ -105,6 +105,12 @@ func (p *Pin) CountReplicas(minVersion, maxVersion uint64) (count int) {
 	return count
 }
 
+// HasMoved reports whether the pin keeps its shard on a node that no longer is one of its holders.
+func (p *Pin) HasMoved() bool {
+	holders := p.cluster.GetView().GetShardGroup(p.name, p.shard).ListShardHolders()
+	return slices.ContainsFunc(p.listReceivers(), func(node placement.NodeID) bool { return !slices.Contains(holders, node) })
+}
+
 // Renew restarts the timeout on every replica, and waits for no reply. Call it several times per lease duration.
 func (p *Pin) Renew() { p.sendAction(p.cluster.GetView(), p.listReceivers(), wire.PinRenew) }
 

@@ -152,7 +152,8 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 			return
 		}
 		key := shardstore.GetKey(&state)
-		if slices.ContainsFunc(replicas, func(replica *listing) bool { return !replica.isIntact(key) }) {
+		// A pin does not move with its shard.
+		if r.store.IsPinned(key) || slices.ContainsFunc(replicas, func(replica *listing) bool { return !replica.isIntact(key) }) {
 			continue
 		}
 		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}

@@ -41,6 +41,8 @@ type RepairInterface interface {
 	ReadChanges(*wire.ReadChanges) (*wire.ChangePage, error)
 	StartTransfer(Key) Receiver
 	DropShard(key Key, maxVersion uint64) error
+	// IsPinned reports whether a reader has a pin on the shard.
+	IsPinned(Key) bool
 	// DropObsoleteShard deletes a replica with its epoch, unless it has a higher epoch or has begun a higher version than obsolete.
 	// The process still refuses lower epochs until fenceDuration after it has adopted the epoch.
 	DropObsoleteShard(obsolete wire.ShardState, fenceDuration time.Duration) error

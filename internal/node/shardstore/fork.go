@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -302,7 +301,7 @@ func (f *fork) copyRuns(end slot) (err error) {
 func (f *fork) restoreSavedBlocks(version *pinnedVersion) (err error) {
 	s := f.store
 	s.pins.mutex.Lock()
-	slots := slices.Sorted(maps.Keys(version.savedBlocks))
+	slots := version.listSavedSlots()
 	s.pins.mutex.Unlock()
 	geometry := shard{key: f.key, layout: s.options.Layout}
 	var content [blockSize]byte

@@ -9,12 +9,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const (
-	// maxPinCount limits the pins of a store to about 64 MiB of memory.
-	maxPinCount = 1 << 17
-	// maxPinnedVersionCount bounds the work that the pins of one shard add to each changed block.
-	maxPinnedVersionCount = 256
-)
+// maxPinCount limits the pins of a store to about 64 MiB of memory.
+const maxPinCount = 1 << 17
 
 // pinTable holds the temporary pins. A pin refers to no file: before a part changes
 // a block, the block's content goes to the undo file, where reads at the pin find it.
@@ -41,8 +37,11 @@ type pin struct {
 type pinnedVersion struct {
 	state  wire.ShardState
 	pinIDs map[uint64]bool
-	// savedBlocks has the blocks below state.BlockCount that have changed since.
-	savedBlocks map[slot]*savedBlock
+	// slotCount is the size of the shard at state.
+	slotCount slot
+	// savedBlocks has the blocks below slotCount that have changed before next was pinned. Later changes are saved in next and its successors.
+	savedBlocks map[slot]savedBlock
+	next        *pinnedVersion
 }
 
 func (v *pinnedVersion) getBounds() wire.PinnedVersion {
@@ -65,7 +64,7 @@ func (s *Store) CreatePin(key Key, id uint64, timeout time.Duration) (wire.Pinne
 		existing.timer.Reset(timeout)
 		return existing.version.getBounds(), nil
 	}
-	version, err := t.addVersionLocked(key, shard.header.ShardState)
+	version, err := t.addVersionLocked(key, shard.header.ShardState, shard.countSlots(shard.header.BlockCount))
 	if err != nil {
 		return wire.PinnedVersion{}, err
 	}
@@ -75,20 +74,21 @@ func (s *Store) CreatePin(key Key, id uint64, timeout time.Duration) (wire.Pinne
 }
 
 // addVersionLocked returns the version for another pin of a shard that has state.
-func (t *pinTable) addVersionLocked(key Key, state wire.ShardState) (*pinnedVersion, error) {
+func (t *pinTable) addVersionLocked(key Key, state wire.ShardState, slotCount slot) (*pinnedVersion, error) {
 	if len(t.pins) >= maxPinCount {
 		return nil, fmt.Errorf("%w: the node has %d pins, which is the limit", wire.StatusOverloaded, len(t.pins))
 	}
 	versions := t.versions[key]
 	if count := len(versions); count > 0 && versions[count-1].state == state && len(versions[count-1].savedBlocks) == 0 {
 		return versions[count-1], nil
-	} else if count >= maxPinnedVersionCount {
-		return nil, fmt.Errorf("%w: %v has %d pinned versions, which is the limit", wire.StatusOverloaded, key, count)
 	}
 	if t.pins == nil {
 		t.pins, t.versions = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion)
 	}
-	version := &pinnedVersion{state: state, pinIDs: make(map[uint64]bool), savedBlocks: make(map[slot]*savedBlock)}
+	version := &pinnedVersion{state: state, slotCount: slotCount, pinIDs: make(map[uint64]bool), savedBlocks: make(map[slot]savedBlock)}
+	if len(versions) > 0 {
+		versions[len(versions)-1].next = version
+	}
 	t.versions[key] = append(versions, version)
 	return version, nil
 }
@@ -123,13 +123,17 @@ func (s *Store) ReleasePin(key Key, id uint64) {
 func (s *Store) dropPins(key Key) {
 	t := &s.pins
 	t.mutex.Lock()
-	for _, version := range slices.Clone(t.versions[key]) {
-		for id := range version.pinIDs {
-			t.removePinLocked(key, id)
-		}
+	for len(t.versions[key]) > 0 {
+		t.removeOldestVersionLocked(key)
 	}
 	t.mutex.Unlock()
 	s.closeUnusedUndoFile()
+}
+
+func (t *pinTable) removeOldestVersionLocked(key Key) {
+	for id := range t.versions[key][0].pinIDs {
+		t.removePinLocked(key, id)
+	}
 }
 
 func (s *Store) dropAllPins() {
@@ -151,13 +155,29 @@ func (t *pinTable) removePinLocked(key Key, id uint64) {
 	if delete(removed.version.pinIDs, id); len(removed.version.pinIDs) > 0 {
 		return
 	}
-	for _, saved := range removed.version.savedBlocks {
-		t.undo.releaseBlock(saved)
+	versions, previous := t.versions[key], &pinnedVersion{}
+	position := slices.Index(versions, removed.version)
+	if position > 0 {
+		previous = versions[position-1]
 	}
-	t.versions[key] = slices.DeleteFunc(t.versions[key], func(version *pinnedVersion) bool { return version == removed.version })
-	if len(t.versions[key]) == 0 {
+	for index, saved := range removed.version.savedBlocks {
+		if previous.needsSlot(index) {
+			previous.savedBlocks[index] = saved
+		} else {
+			t.undo.releaseBlock(saved)
+		}
+	}
+	previous.next, removed.version.savedBlocks, removed.version.next = removed.version.next, nil, nil
+	if t.versions[key] = slices.Delete(versions, position, position+1); len(t.versions[key]) == 0 {
 		delete(t.versions, key)
 	}
+}
+
+// IsPinned implements Interface.
+func (s *Store) IsPinned(key Key) bool {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return len(s.pins.versions[key]) > 0
 }
 
 // ReadPinnedBlocks is ReadBlocks at a pin. It wraps wire.StatusPinLost if there is no such pin within the request's versions.

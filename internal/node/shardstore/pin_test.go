@@ -1,6 +1,9 @@
 package shardstore_test
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,8 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -82,7 +87,7 @@ func TestPinEndsWithDistinctError(t *testing.T) {
 
 func TestSavedBlockLimitEndsOnlyLargestPin(t *testing.T) {
 	r, history := createReplica(t, 48)
-	r.options.SavedBlockCount = 4
+	r.options.SavedBlockCount = 3
 	r.restartOn(r.fileSystem.Crash())
 	for _, blocks := range [][]int{{12, 13, 14}, {15}} {
 		base := r.pinVersion()
@@ -94,13 +99,61 @@ func TestSavedBlockLimitEndsOnlyLargestPin(t *testing.T) {
 	require.ErrorIs(t, history.VerifyPin(r.Store, 2, 3), wire.StatusPinLost, "the pin has another version")
 }
 
-func TestPinnedVersionsOfShardAreLimited(t *testing.T) {
-	r, history := createReplica(t, 13)
-	for range 256 {
+func TestManyPinnedVersionsShareSavedBlocks(t *testing.T) {
+	const versionCount = 300
+	r, history := createReplica(t, 48)
+	r.options.SavedBlockCount = 48
+	r.restartOn(r.fileSystem.Crash())
+	for range versionCount {
 		base := r.pinVersion()
-		history.Commit(13)
+		history.Commit(48)
 		require.NoError(t, history.WriteBatch(r.Store, base))
 	}
-	_, err := r.CreatePin(testKey, 0, pinTimeout)
-	require.ErrorIs(t, err, wire.StatusOverloaded)
+	history.Commit(48, 12, 13, 14)
+	require.NoError(t, history.WriteBatch(r.Store, versionCount+1))
+	for version := uint64(1); version <= versionCount; version++ {
+		require.NoError(t, history.VerifyPin(r.Store, version, version))
+	}
+}
+
+func TestPinsSurviveReleasesInAnyOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		r, history := openReplica(t, memdisk.New(memdisk.Options{}), earlyFoldOptions), shardtest.NewHistory(testKey, testLayout, seed)
+		random := rand.New(rand.NewPCG(seed, 0))
+		var versions []uint64
+		for range 30 {
+			history.CommitRandomly(120)
+			require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
+			versions = append(versions, r.pinVersion())
+			for len(versions) > 0 && random.IntN(3) == 0 {
+				index := random.IntN(len(versions))
+				r.ReleasePin(testKey, versions[index])
+				versions = slices.Delete(versions, index, index+1)
+			}
+			for _, version := range versions {
+				require.NoError(t, history.VerifyPin(r.Store, version, version), "seed %d", seed)
+			}
+		}
+	}
+}
+
+func TestPinSurvivesLargeShrink(t *testing.T) {
+	const stripeBlockCount, blockCount = 12, 2 * (1<<16 + 256)
+	r, content := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), bytes.Repeat([]byte{7}, placement.BlockSize)
+	part := wire.ShardPart{Target: 1, StreamID: 1, BlockCount: blockCount}
+	for block := range uint64(blockCount) {
+		if testLayout.GetShard(block) == testKey.Shard {
+			part.Deltas = delta.AppendWholeBlock(part.Deltas, block, delta.ComputeChecksum(delta.GetSeed(testKey.Name), block, content), content)
+		}
+		if part.IsLast = block == blockCount-1; part.IsLast || len(part.Deltas) > 1<<20 {
+			require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &part))
+			part.Index, part.Deltas = part.Index+1, nil
+		}
+	}
+	pinID := r.pinVersion()
+	require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &wire.ShardPart{Base: 1, Target: 2, StreamID: 2, IsLast: true, BlockCount: 1}))
+	read := wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, FirstBlock: 5001 * stripeBlockCount, BlockCount: 1, MinVersion: 1, MaxVersion: 1}
+	blocks, err := r.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: read, PinID: pinID})
+	require.NoError(t, err)
+	require.Equal(t, content, blocks.Data)
 }

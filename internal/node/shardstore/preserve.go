@@ -14,10 +14,11 @@ import (
 // preservePinnedBlocks saves what the shard's pins need of the blocks that added, which may be nil, changes or
 // that next cuts off. If it cannot, the pins end: a reader never fails a write. The caller holds writeLock.
 func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
-	slots, err := s.listUnsavedSlots(shard, next, added)
-	if err == nil && len(slots) > 0 {
-		err = walwire.CheckUnreservedSpace(s.fileSystem, uint64(len(slots))*blockSize)
+	slots := s.listUnsavedSlots(shard, next, added)
+	if len(slots) == 0 {
+		return
 	}
+	err := walwire.CheckUnreservedSpace(s.fileSystem, uint64(len(slots))*blockSize)
 	if err == nil {
 		err = s.visitStoredBlocks(shard, slots, func(index slot, block windowBlock, content []byte) error {
 			if block.isUnreadable {
@@ -33,23 +34,48 @@ func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
 	}
 }
 
-func (v *pinnedVersion) needsSlot(shard *shard, index slot) bool {
-	return index < shard.countSlots(v.state.BlockCount) && v.savedBlocks[index] == nil
+// needsSlot reports whether a change of the block in a slot must be saved in v. If
+// v ends before that slot, an older version needs nothing either: it has saved the block when that was cut off.
+func (v *pinnedVersion) needsSlot(index slot) bool {
+	_, isSaved := v.savedBlocks[index]
+	return index < v.slotCount && !isSaved
+}
+
+// findSavedBlock returns the block that the first change after v has saved.
+func (v *pinnedVersion) findSavedBlock(index slot) (saved savedBlock, isSaved bool) {
+	for ; v != nil && !isSaved; v = v.next {
+		saved, isSaved = v.savedBlocks[index]
+	}
+	return saved, isSaved
+}
+
+// listSavedSlots returns the slots that have changed since v, in ascending order.
+func (v *pinnedVersion) listSavedSlots() (slots []slot) {
+	for ; v != nil; v = v.next {
+		slots = slices.AppendSeq(slots, maps.Keys(v.savedBlocks))
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
+// getNewestLocked returns nil if the shard has no pin.
+func (t *pinTable) getNewestLocked(key Key) *pinnedVersion {
+	if versions := t.versions[key]; len(versions) > 0 {
+		return versions[len(versions)-1]
+	}
+	return nil
 }
 
 // listUnsavedSlots returns the slots for preservePinnedBlocks in ascending order.
-func (s *Store) listUnsavedSlots(shard *shard, next *header, added *run) (slots []slot, err error) {
+func (s *Store) listUnsavedSlots(shard *shard, next *header, added *run) (slots []slot) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	versions := s.pins.versions[shard.key]
-	if len(versions) == 0 {
-		return nil, nil
+	newest := s.pins.getNewestLocked(shard.key)
+	if newest == nil {
+		return nil
 	}
 	end := shard.countSlots(shard.header.BlockCount)
 	removed := span{min(shard.countSlots(next.BlockCount), end), end}
-	if removed.getSize() > maxSavedBlockCountPerPart {
-		return nil, fmt.Errorf("the shard shrinks by %d blocks, limit %d", removed.getSize(), maxSavedBlockCountPerPart)
-	}
 	if added != nil {
 		for _, element := range added.index[:len(added.index)-len(added.findElements(removed.first))] {
 			slots = append(slots, element.slot)
@@ -58,9 +84,7 @@ func (s *Store) listUnsavedSlots(shard *shard, next *header, added *run) (slots 
 	for index := removed.first; index < removed.end; index++ {
 		slots = append(slots, index)
 	}
-	return slices.DeleteFunc(slots, func(index slot) bool {
-		return !slices.ContainsFunc(versions, func(version *pinnedVersion) bool { return version.needsSlot(shard, index) })
-	}), nil
+	return slices.DeleteFunc(slots, func(index slot) bool { return !newest.needsSlot(index) })
 }
 
 func (s *Store) saveBlock(shard *shard, index slot, checksum uint64, content []byte) error {
@@ -75,38 +99,36 @@ func (s *Store) saveBlock(shard *shard, index slot, checksum uint64, content []b
 	defer s.closeUnusedUndoFile()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, version := range t.versions[shard.key] {
-		if err == nil && version.needsSlot(shard, index) {
-			version.savedBlocks[index] = saved
-			t.undo.retainBlock(saved)
-		}
+	if newest := t.getNewestLocked(shard.key); err == nil && newest != nil && newest.needsSlot(index) {
+		newest.savedBlocks[index] = saved
+	} else {
+		t.undo.releaseBlock(saved)
 	}
-	t.undo.releaseBlock(saved)
 	for t.undo.referenceCount > s.options.SavedBlockCount && len(t.versions) > 0 {
-		t.evictLargestVersionLocked()
+		t.removeOldestVersionLocked(t.findLargestShardLocked())
 	}
 	return err
 }
 
-// evictLargestVersionLocked ends the pins of the version with the most saved blocks, so that one slow reader does not fail the others.
-func (t *pinTable) evictLargestVersionLocked() {
-	var candidates []*pinnedVersion
-	for _, key := range slices.SortedFunc(maps.Keys(t.versions), Key.Compare) {
-		candidates = append(candidates, t.versions[key]...)
+// findLargestShardLocked returns the shard with the most saved blocks, so that one slow reader does not fail the others.
+func (t *pinTable) findLargestShardLocked() Key {
+	countBlocks := func(key Key) (count int) {
+		for _, version := range t.versions[key] {
+			count += len(version.savedBlocks)
+		}
+		return count
 	}
-	largest := slices.MaxFunc(candidates, func(a, b *pinnedVersion) int { return len(a.savedBlocks) - len(b.savedBlocks) })
-	for id := range largest.pinIDs {
-		t.removePinLocked(GetKey(&largest.state), id)
-	}
+	return slices.MaxFunc(slices.SortedFunc(maps.Keys(t.versions), Key.Compare), func(a, b Key) int { return countBlocks(a) - countBlocks(b) })
 }
 
 // readSavedBlock fills content if version has a saved copy of the block in a slot. checksum is 0 if that copy is lost.
 func (s *Store) readSavedBlock(version *pinnedVersion, index slot, block uint64, content []byte) (checksum uint64, isSaved bool, err error) {
 	s.pins.mutex.Lock()
-	saved, file := version.savedBlocks[index], s.pins.undo.file
+	saved, isSaved := version.findSavedBlock(index)
+	file := s.pins.undo.file
 	s.pins.mutex.Unlock()
-	if saved == nil || file == nil {
-		return 0, saved != nil, nil
+	if !isSaved || file == nil {
+		return 0, isSaved, nil
 	}
 	if _, err := file.ReadAt(content, saved.page*blockSize); err != nil {
 		return 0, true, fmt.Errorf("%w: read the saved block %d of %v: %w", wire.StatusPinLost, block, GetKey(&version.state), err)

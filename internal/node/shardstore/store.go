@@ -68,7 +68,7 @@ type Options struct {
 	// The default uses at most a quarter of the process's descriptors, and is at most 16,384.
 	OpenFileCount int
 	FoldMode      FoldMode
-	// SavedBlockCount limits the old blocks that pins keep, counted once for each pinned version. The default is 1,048,576.
+	// SavedBlockCount limits the old blocks that pins keep. The default is half of the disk.
 	SavedBlockCount int
 }
 
@@ -205,7 +205,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
-	o.SavedBlockCount = cmp.Or(o.SavedBlockCount, defaultSavedBlockCount)
+	o.SavedBlockCount = cmp.Or(o.SavedBlockCount, int(diskCapacity/undoCapacityDivisor/blockSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(error) {}

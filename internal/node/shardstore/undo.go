@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// defaultSavedBlockCount allows an undo file of 4 GiB, whose index takes about 64 MiB of memory.
-	defaultSavedBlockCount = 1 << 20
-	// maxSavedBlockCountPerPart bounds the delay of a part that shrinks a pinned shard.
-	maxSavedBlockCountPerPart = 1 << 16
+	// undoCapacityDivisor is the ratio of the disk to the largest undo file, whose index takes about 1% of its size in memory.
+	undoCapacityDivisor = 2
 	// undoErasureDelay lets a busy store overwrite most released pages by itself.
 	undoErasureDelay = 20 * time.Second
 )
@@ -28,43 +26,34 @@ type undoFile struct {
 	erasedCount int
 	// erasureTimer is nil unless a call of eraseFreePages is due or running.
 	erasureTimer *time.Timer
-	// referenceCount is the sum over all saved blocks, plus one during eraseFreePages.
+	// referenceCount is the number of saved blocks, plus one during eraseFreePages.
 	referenceCount int
 	// creationCount makes the temporary names unique.
 	creationCount uint64
 }
 
 type savedBlock struct {
-	page           int64
-	checksum       uint64
-	referenceCount int
+	page     int64
+	checksum uint64
 }
 
 func (u *undoFile) countUsedPages() int64 { return u.pageCount - int64(len(u.freePages)) }
 
-// allocateBlock returns a block with one reference.
-func (u *undoFile) allocateBlock(checksum uint64) *savedBlock {
-	saved := &savedBlock{page: u.pageCount, checksum: checksum}
+func (u *undoFile) allocateBlock(checksum uint64) savedBlock {
+	saved := savedBlock{page: u.pageCount, checksum: checksum}
 	if count := len(u.freePages); count > 0 {
 		saved.page, u.freePages = u.freePages[count-1], u.freePages[:count-1]
 		u.erasedCount = min(u.erasedCount, count-1)
 	} else {
 		u.pageCount++
 	}
-	u.retainBlock(saved)
+	u.referenceCount++
 	return saved
 }
 
-func (u *undoFile) retainBlock(saved *savedBlock) {
-	saved.referenceCount++
-	u.referenceCount++
-}
-
-func (u *undoFile) releaseBlock(saved *savedBlock) {
+func (u *undoFile) releaseBlock(saved savedBlock) {
 	u.referenceCount--
-	if saved.referenceCount--; saved.referenceCount == 0 {
-		u.freePages = append(u.freePages, saved.page)
-	}
+	u.freePages = append(u.freePages, saved.page)
 }
 
 // closeUnusedUndoFile follows each release. If the file stays open, it schedules the erasure of the released pages.
