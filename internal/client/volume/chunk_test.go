@@ -18,7 +18,9 @@ func runWithChunks(t *testing.T, run func(t *testing.T, successor *Volume, scatt
 		commitBytes(t, v, generateBytes(1, 4000*blockSize), 0)
 		successor := takeOverVolume(t, cluster)
 		var list []uint64
+		successor.reader.state.mutex.Lock()
 		layers := successor.reader.state.memtable.sealedLayers
+		successor.reader.state.mutex.Unlock()
 		for _, reference := range layers[slices.IndexFunc(layers, func(l *layer) bool { return l.chunks != nil })].chunks.chunksByShard[0] {
 			list = append(list, reference.firstBlock)
 		}
