@@ -24,10 +24,12 @@ An unqualified PRAGMA on a main database that is not on Picket never reaches the
 | Filter the main file's `xFileControl` | Rejected: `:memory:` has no file, and the PRAGMA can precede the `ATTACH` |
 | Clear the flag in SQLite's pager | Rejected: it is a private structure |
 | Refuse such a connection | Rejected: it would refuse `VACUUM INTO` from a local file in exclusive mode |
-| Query the default mode at `ATTACH` and at each transaction, and replace it with a qualified PRAGMA for each database | Chosen |
+| Replace the default mode with a qualified PRAGMA for each database | Built first. A model that tested it found that an unqualified `NORMAL` then released nothing, and that every statement failed after a reload of the schema |
+| Keep the default, and at each transaction move only that database's mode from SQLite to the VFS | Chosen |
 
 A nested statement resets the count of the busy handler, so a timeout would never expire. It therefore runs inside `sqlite3_file_control`, which restores the count.
-While SQLite loads a schema it accepts no qualified name, so that one transaction is refused. A build with `SQLITE_DEFAULT_LOCKING_MODE=1` gets the PRAGMA at a connection's first lock; the first attempt, in the extension's hook for new connections, failed because SQLite sets that default afterwards.
+While SQLite loads a schema it accepts no qualified name, so the whole connection is in normal mode for that transaction. The same steps serve a build with `SQLITE_DEFAULT_LOCKING_MODE=1`,
+and a Picket main database with attachments, which lets SQLite run the PRAGMA because the file control does not say whether it names a schema.
 
 `immutable=1` makes SQLite treat the file as a private one, and from 3.55 on SQLite reads that parameter before `xOpen`. It is refused unless the URI names a snapshot.
 
@@ -38,8 +40,8 @@ from the read until a later transaction misses its page cache, so the VFS cannot
 
 ## Cost
 
-Exclusive mode no longer saves the lock calls, which need no call into Go. The file control does not say whether the PRAGMA names a schema, so on a Picket main database it
-applies to that database only. SQLite names the result column after the VFS's answer.
+Exclusive mode no longer saves the lock calls, which need no call into Go. Without attachments, or inside a transaction, the VFS answers for a Picket main database alone, and SQLite
+names the result column after that answer. Letting SQLite run it there too would make the most common use depend on nested statements, which an authorizer can refuse.
 
 ## Tests
 

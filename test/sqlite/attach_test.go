@@ -86,7 +86,7 @@ func TestWriteToTwoDatabasesIsRefused(t *testing.T) {
 
 func checkTwoDatabases(t *testing.T, cluster *harness.Cluster, name string, setups [2]databaseSetup, lockingMode string) {
 	c := openTwoDatabases(t, cluster, name, setups)
-	c.executeStatements("PRAGMA locking_mode="+lockingMode, "PRAGMA other.locking_mode="+lockingMode)
+	c.executeStatements("PRAGMA locking_mode=" + lockingMode)
 	previousLSN := c.getLSN()
 	for _, rowCount := range []int{1, 100} {
 		c.executeStatements("BEGIN", insertItems("item", rowCount, 1000), insertItems("entry", rowCount, 1000))

@@ -96,36 +96,44 @@ func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 	for _, journalMode := range []string{"delete", "memory", "wal"} {
 		remote := databaseSetup{"picket", journalMode}
 		for index, setups := range [][2]databaseSetup{{local, remote}, {remote, local}} {
-			name := fmt.Sprint(journalMode, "-", index)
+			name, begins := fmt.Sprint(journalMode, "-", index), []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"}
+			if index == 0 { // TestWriteBesideUnguardedLocalFile has the others.
+				begins = begins[:map[string]int{"delete": 3, "memory": 2, "wal": 0}[journalMode]]
+			}
 			t.Run(name, func(t *testing.T) {
 				c := openTwoDatabases(t, cluster, name, setups)
-				for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"} {
+				for _, begin := range begins {
 					for _, tables := range [][2]string{{"item", "entry"}, {"entry", "item"}} {
 						c.executeStatements(begin, insertItems(tables[0], 1, 1), insertItems(tables[1], 1, 1))
 						c.expectError("COMMIT", sqlite3.ErrIoErr)
 						c.expectOutput("SELECT count(*) FROM item, entry", "1")
 					}
 				}
-				c.executeStatements("BEGIN IMMEDIATE", insertItems([]string{"entry", "item"}[index], 1, 1), "COMMIT", insertItems([]string{"item", "entry"}[index], 1, 1))
-				c.expectOutput("SELECT count(*) FROM item, entry", "4")
+				for _, begin := range []string{"BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"} {
+					c.executeStatements(begin, insertItems("item", 1, 1), "COMMIT", begin, insertItems("entry", 1, 1), "COMMIT")
+				}
+				c.expectOutput("SELECT count(*) FROM item, entry", "9")
 			})
 		}
 	}
 	t.Run("unopened-wal", func(t *testing.T) {
-		c := openTwoDatabases(t, cluster, "unopened", [2]databaseSetup{{"unix", "delete"}, {"picket", "wal"}})
+		c := openTwoDatabases(t, cluster, "unopened", [2]databaseSetup{{"unix", "delete"}, {"picket", "delete"}})
 		c.executeStatements("PRAGMA main.journal_mode=WAL", "BEGIN", insertItems("entry", 1, 1), countItems)
 		c.expectError(insertItem, sqlite3.ErrIoErr)
 		c.expectOutput("SELECT count(*) FROM item, entry", "1")
 	})
 }
 
-func TestWriteBesideUnjournaledLocalFile(t *testing.T) {
+func TestWriteBesideUnguardedLocalFile(t *testing.T) {
 	t.Parallel()
-	c := openTwoDatabases(t, startCluster(t), "orders", [2]databaseSetup{{"unix", "off"}, {"picket", "delete"}})
-	c.executeStatements("BEGIN", insertItems("item", 1, 1), insertItems("entry", 1, 1))
-	var violation error
-	if _, err := sqlclient.QueryRows(t.Context(), c.Conn, "COMMIT"); err == nil {
-		violation = errors.New("a transaction has changed two databases in separate commits")
-	}
-	knownbug.ExpectFailure(t, "a local file with journal_mode=OFF commits alone", violation)
+	cluster := startCluster(t)
+	runForEach(t, [][2]databaseSetup{{{"unix", "off"}, {"picket", "delete"}}, {{"unix", "wal"}, {"picket", "wal"}}, {{"unix", "wal"}, {"picket", "memory"}}}, func(t *testing.T, setups [2]databaseSetup) {
+		c := openTwoDatabases(t, cluster, setups[1].journalMode, setups)
+		c.executeStatements("BEGIN EXCLUSIVE", insertItems("item", 1, 1), insertItems("entry", 1, 1))
+		var violation error
+		if _, err := sqlclient.QueryRows(t.Context(), c.Conn, "COMMIT"); err == nil {
+			violation = errors.New("a transaction has changed two databases in separate commits")
+		}
+		knownbug.ExpectFailure(t, "a local file commits before the VFS can know of a change", violation)
+	})
 }

@@ -103,6 +103,68 @@ func checkAttachedTransactions(t *testing.T, cluster *harness.Cluster, name, mai
 	reader.expectOutput(countOtherItems, "2")
 }
 
+// VACUUM makes SQLite load the schemas again, which starts the attached database's next transaction.
+func TestUnqualifiedLockingModeAppliesToAttachedDatabases(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"picket", "local", "memory"}, func(t *testing.T, mainKind string) {
+		runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+			name, path := mainKind+"-"+journalMode, filepath.Join(t.TempDir(), "last.db")
+			c := openMain(t, cluster, mainKind, name)
+			c.executeStatements(createItems, formatAttach(cluster, name), "PRAGMA other.journal_mode="+journalMode, createOtherItems, formatLocalAttach(path, "last"), "CREATE TABLE last.final(value)",
+				setExclusiveLockingMode, "VACUUM", countItems, "INSERT INTO entry VALUES (1)", "VACUUM", countItems, "INSERT INTO entry VALUES (2)", "INSERT INTO final VALUES (1)")
+			checkLocks := func(expected sqlite3.ErrNo) {
+				local := openLocalPool(t, path+"?_busy_timeout=0")
+				require.Equal(t, expected, getCode(local.Ping()))
+				require.NoError(t, local.Close())
+				require.Equal(t, expected, getCode(openPool(t, cluster, name+"?_busy_timeout=0").Ping()))
+			}
+			checkLocks(sqlite3.ErrBusy)
+			c.executeStatements("PRAGMA locking_mode=NORMAL", "SELECT * FROM entry, final")
+			checkLocks(0)
+		})
+	})
+}
+
+// ATTACH loads a schema, which suspends the default mode inside the reader's transaction.
+func TestExclusiveDefaultIsRestoredAfterLastTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner, reader := openConnection(t, cluster, "orders"), openLocalMain(t)
+	owner.executeStatements(createItems)
+	reader.executeStatements(fmt.Sprintf("ATTACH 'file:orders?vfs=picket&config=%s&mode=ro' AS orders", cluster.ClientConfigPath),
+		setExclusiveLockingMode, "BEGIN", countItems, formatAttach(cluster, "other"), "COMMIT")
+	owner.executeStatements(insertItem)
+	reader.expectOutput(countItems, "1")
+	reader.expectOutput("PRAGMA locking_mode", "exclusive")
+}
+
+// The transaction passes the wait for a handover before the request arrives, and takes its lock during the attempt.
+func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage,
+		harness.Patch{Path: "internal/client/sqlitevfs/handover.go", Function: "awaitHandover", Statement: "if true { return }"},
+		harness.Patch{Path: "internal/client/volume/handover.go", Function: "HandOver", Statement: `awaitTransaction()`,
+			Declarations: `var IsAccepting = make(chan struct{})
+			func awaitTransaction() {
+				close(IsAccepting)
+				ctx, cancel := context.WithTimeout(context.Background(), 300_000_000)
+				defer cancel()
+				<-ctx.Done()
+			}`},
+		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
+			Statement: `if name == "picket_await_attempt" { <-volume.IsAccepting; return "", nil }`})
+	runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
+		owner := executor(cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath}).Execute)
+		owner.expectOutput(t, "0", "PRAGMA journal_mode="+journalMode, createItems, countItems)
+		requester, result := openPool(t, cluster, journalMode+"?takeover=1"), make(chan error, 1)
+		go func() { result <- requester.Ping() }()
+		owner.expectCode(t, sqlclient.CodeIOError, "PRAGMA picket_await_attempt", "BEGIN", countItems)
+		require.NoError(t, <-result)
+	})
+}
+
 // The check of the default locking mode runs a statement, which must not restart the count of the busy handler.
 func TestBusyTimeoutOfAttachedDatabaseExpires(t *testing.T) {
 	t.Parallel()

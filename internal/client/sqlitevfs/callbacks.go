@@ -146,6 +146,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.database.awaitHandover()
 		return f.startTransaction()
 	}),
+	C.OP_CHECK_HANDOVER: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error { return f.database.checkHandover() }),
 	C.OP_INVALIDATE_CACHE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
 		f.isCacheStale = true
 		return nil

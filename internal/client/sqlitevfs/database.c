@@ -68,7 +68,7 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
-    file->is_exclusive = false;
+    file->is_exclusive = file->restores_default = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
     picket_finish_scan_report(file);
@@ -84,6 +84,11 @@ static int read_database(abi_file *base, void *data, int size, abi_int64 offset)
                    ? ABI_NOTFOUND
                    : picket_read_serialized(file, false, data, size, offset);
     if (code != ABI_NOTFOUND) {
+        return code;
+    }
+    // The transaction that leaves WAL mode starts with an exclusive lock, and takes no other.
+    if (offset == CHANGE_COUNTER_OFFSET && file->state->level == ABI_LOCK_EXCLUSIVE &&
+        (code = picket_ensure_normal_locking(file)) != ABI_OK) {
         return code;
     }
     bool needs_go = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
@@ -221,10 +226,9 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
         file->connection = argument;
-        // SQLite ignores an error here, and the first transaction repeats it.
-        return picket_has_foreign_main(file) ? picket_reset_locking_mode(file) : ABI_OK;
-    case PICKET_FCNTL_RESET_LOCKING_MODE:
-        return picket_reset_locking_mode(file);
+        return ABI_OK;
+    case PICKET_FCNTL_UPDATE_LOCKING_MODE:
+        return picket_update_locking_mode(file);
     case ABI_FCNTL_VFSNAME:
         *(char **)argument = file->vfs->sqlite.mprintf("%s", file->vfs->base.zName);
         return ABI_OK;

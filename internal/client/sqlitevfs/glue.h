@@ -48,8 +48,10 @@ typedef struct picket_file {
     unsigned data_version; // SQLite's, at the first phase of a deferred commit.
     const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
     bool is_exclusive;              // From PRAGMA locking_mode. SQLite itself stays in normal mode.
-    bool has_checked_build_default; // See locking_mode.c.
-    int held_level;                 // At least state->level. is_exclusive keeps it from falling.
+    enum { MODE_INITIAL, MODE_CHANGED, MODE_CHECKED } mode_check; // See locking_mode.c.
+    bool follows_default;            // is_exclusive is from the connection's default mode.
+    bool restores_default;           // That default is suspended until the end of the transaction.
+    int held_level;                  // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;
@@ -62,7 +64,7 @@ typedef struct picket_file {
 enum {
     // Returns a file's picket_file, also through a VFS that wraps this one.
     PICKET_FCNTL_FILE = 0x5049434b,
-    PICKET_FCNTL_RESET_LOCKING_MODE, // Calls picket_reset_locking_mode.
+    PICKET_FCNTL_UPDATE_LOCKING_MODE, // Calls picket_update_locking_mode.
 };
 
 // What the first phase of a commit does. See commit.c.
@@ -171,7 +173,8 @@ void picket_unlock_slot(int32_t *holder_count);
 
 // locking_mode.c
 int picket_handle_locking_mode(picket_file *file, char **arguments);
-int picket_reset_locking_mode(picket_file *file);
+int picket_update_locking_mode(picket_file *file);
+void picket_restore_default_locking(picket_file *file);
 int picket_ensure_normal_locking(picket_file *file);
 
 // queue.c

@@ -16,12 +16,12 @@ var errHandedOver = fmt.Errorf("%w: %w: the database was handed over to a proces
 
 // handoverState is the owner's side of a handover. While one is requested, the status has statusHandover, so
 // each transaction starts in Go. The database is released at the first instant without a running transaction.
-//
-// A transaction that this misses gets an error, and commits nothing: safety needs only commitMutex, and the failure before the release.
 type handoverState struct {
 	// request is nil unless the status has statusHandover. mutex makes both change together.
 	mutex   sync.Mutex
 	request *handoverRequest
+	// attemptMutex is held from the last check for running transactions to the outcome of the attempt.
+	attemptMutex sync.Mutex
 	// usesTakeover is set if any connection's URI has takeover=1.
 	usesTakeover atomic.Bool
 }
@@ -85,23 +85,37 @@ func (d *Database) tryHandover() *handoverRequest {
 	case d.GetFailure() != nil || time.Since(request.latestTime) > timing.HandoverNoticeLifetime:
 		d.endHandoverRequest()
 		return nil
-	case d.hasRunningTransaction():
-		return request
 	}
-	if d.handOverVolume() {
+	isHandedOver, isBlocked := d.handOverVolume()
+	if isHandedOver {
 		_ = d.closeVolume() // This only removes d from the registry.
+	}
+	if isBlocked {
+		return request
 	}
 	return nil
 }
 
-func (d *Database) handOverVolume() bool {
+// checkHandover follows the first lock of a transaction. Either an attempt has seen that lock, or the transaction fails before its first read.
+func (d *Database) checkHandover() error {
+	d.handover.attemptMutex.Lock()
+	defer d.handover.attemptMutex.Unlock()
+	return d.GetFailure()
+}
+
+func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
+	d.handover.attemptMutex.Lock()
+	defer d.handover.attemptMutex.Unlock()
+	if d.hasRunningTransaction() {
+		return false, true
+	}
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	if d.getHandoverRequest() == nil {
-		return false // Another goroutine has made the attempt.
+		return false, false // Another goroutine has made the attempt.
 	}
 	defer d.endHandoverRequest()
-	return d.volume.HandOver(context.Background(), func() { d.setFailure(errHandedOver) })
+	return d.volume.HandOver(context.Background(), func() { d.setFailure(errHandedOver) }), false
 }
 
 func (d *Database) hasRunningTransaction() bool {

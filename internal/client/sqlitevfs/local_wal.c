@@ -2,7 +2,7 @@
 //
 // Nothing reveals that file's changes before its commit frame, which may precede every call of the
 // commit to this VFS. So a guard replaces the methods of its WAL, and refuses writes for as long as
-// a Picket database of the connection may have changes.
+// a Picket database of the connection is known to have changes.
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
@@ -115,21 +115,18 @@ static int add_guards(picket_file *file, bool includes_later) {
     return code;
 }
 
-static bool is_known_unchanged(picket_file *file) {
-    for (picket_schema writer = {0}; file->wal == NULL && picket_find_next_writer(file, &writer);) {
-        if (writer.file == file) {
-            return !picket_has_known_changes(&writer);
+// Is for the exclusive lock of a rollback mode, which SQLite takes at the start of the commit, and
+// for the header of its journal, which follows that lock in BEGIN EXCLUSIVE.
+int picket_guard_earlier_wals(picket_file *file) {
+    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        return ABI_OK;
+    }
+    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (writer.file == file && picket_has_known_changes(&writer)) {
+            return add_guards(file, false);
         }
     }
-    return false;
-}
-
-// Is for the last lock before a commit: the write lock in WAL mode, or else the exclusive lock.
-// SQLite takes that at the start of the commit, unless the transaction has it already.
-int picket_guard_earlier_wals(picket_file *file) {
-    return picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL && !is_known_unchanged(file)
-               ? add_guards(file, false)
-               : ABI_OK;
+    return ABI_OK;
 }
 
 // Is for the first phase of a commit that has changes.

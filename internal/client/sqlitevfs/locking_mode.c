@@ -6,17 +6,49 @@
 
 #include "glue.h"
 
-enum { MAX_SCHEMA_COUNT = 127 }; // SQLITE_MAX_ATTACHED is at most 125.
+// Set while this file runs a PRAGMA, which must reach SQLite unchanged.
+static __thread bool is_nested;
 
-// arguments are the result, the name and the value of the PRAGMA. They do not tell whether it names
-// a schema.
+static void require_conversions(picket_file *file) {
+    for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
+        if (schema.file != NULL) {
+            schema.file->mode_check = MODE_CHANGED;
+        }
+    }
+}
+
+// Only SQLite knows whether the PRAGMA names a schema, and so whether it applies to attached
+// databases. Between transactions it may therefore run it, and each next transaction converts the
+// mode.
+static bool delegate_pragma(picket_file *file) {
+    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL ||
+        strcmp(picket_find_schema(file), picket_get_schema(file, 0)) != 0) {
+        return false;
+    }
+    require_conversions(file);
+    return file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_NONE;
+}
+
+static void end_exclusive_mode(picket_file *file) {
+    file->is_exclusive = file->wal != NULL && file->wal->is_exclusive;
+    file->follows_default = false;
+}
+
+// arguments are the result, the name and the value of the PRAGMA.
 int picket_handle_locking_mode(picket_file *file, char **arguments) {
     char *value = arguments[2];
+    if (is_nested) {
+        return ABI_NOTFOUND;
+    }
     if (value != NULL && strcasecmp(value, "exclusive") == 0) {
-        value[0] = '?';                               // SQLite treats an unknown mode as a query.
         file->is_exclusive = !file->state->is_reader; // A reader has no lock to keep.
+        if (file->is_exclusive && delegate_pragma(file)) {
+            return ABI_NOTFOUND;
+        }
+        value[0] = '?'; // SQLite treats an unknown mode as a query.
     } else if (value != NULL && strcasecmp(value, "normal") == 0) {
-        file->is_exclusive = file->wal != NULL && file->wal->is_exclusive;
+        end_exclusive_mode(file);
+        delegate_pragma(file);
     }
     if (!file->is_exclusive) {
         return ABI_NOTFOUND;
@@ -26,80 +58,106 @@ int picket_handle_locking_mode(picket_file *file, char **arguments) {
 }
 
 static int read_mode(void *is_exclusive, int column_count, char **values, char **names) {
-    *(bool *)is_exclusive = strcmp(values[0], "exclusive") == 0;
+    if (is_exclusive != NULL) {
+        *(bool *)is_exclusive = strcmp(values[0], "exclusive") == 0;
+    }
     return ABI_OK;
 }
 
-static int run_pragma(picket_file *file, int schema_index, const char *value, bool *is_exclusive) {
+// schema is NULL for an unqualified PRAGMA, and is_exclusive may be NULL.
+static int run_pragma(picket_file *file, const char *schema, const char *value,
+                      bool *is_exclusive) {
     const abi_routines *sqlite = &file->vfs->sqlite;
-    char *statement = sqlite->mprintf("PRAGMA \"%w\".locking_mode%s",
-                                      picket_get_schema(file, schema_index), value);
+    char *statement = schema == NULL
+                          ? sqlite->mprintf("PRAGMA locking_mode%s", value)
+                          : sqlite->mprintf("PRAGMA \"%w\".locking_mode%s", schema, value);
     if (statement == NULL) {
         return ABI_IOERR_NOMEM;
     }
+    is_nested = true;
     int code = sqlite->exec(*file->connection, statement, read_mode, is_exclusive, NULL);
+    is_nested = false;
     sqlite->free(statement);
     return code;
 }
 
-// An unqualified PRAGMA reaches only the file of the main database. Unless that is on Picket,
-// SQLite applies it to all attached databases, and makes it the default for later ones. This
-// replaces such a default with a qualified PRAGMA for each database.
-int picket_reset_locking_mode(picket_file *file) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    bool has_default = false, is_exclusive[MAX_SCHEMA_COUNT] = {false};
-    int code =
-        sqlite->exec(*file->connection, "PRAGMA locking_mode", read_mode, &has_default, NULL);
-    if (code != ABI_OK || !has_default) {
+// Moves the exclusive mode of file from SQLite to the VFS.
+static int convert_mode(picket_file *file) {
+    bool has_default = false, is_exclusive = false;
+    int code = run_pragma(file, NULL, "", &has_default);
+    if (code != ABI_OK) {
         return code == ABI_AUTH ? ABI_OK : code; // Such an authorizer refuses the host's too.
     }
-    for (int index = 0; code == ABI_OK && picket_get_schema(file, index) != NULL; index++) {
-        code = index == TEMP_INDEX ? ABI_OK : run_pragma(file, index, "", &is_exclusive[index]);
+    if (!has_default && file->follows_default) {
+        end_exclusive_mode(file);
     }
-    if (code == ABI_OK) {
-        code = sqlite->exec(*file->connection, "PRAGMA locking_mode=NORMAL", NULL, NULL, NULL);
+    const char *schema = picket_find_schema(file);
+    bool is_main = strcmp(schema, picket_get_schema(file, 0)) == 0;
+    if (has_default || is_main) {
+        code = run_pragma(file, schema, "", &is_exclusive);
     }
-    for (int index = 0; code == ABI_OK && index < MAX_SCHEMA_COUNT; index++) {
-        if (is_exclusive[index]) {
-            code = run_pragma(file, index, "=EXCLUSIVE", &is_exclusive[index]);
+    if (code == ABI_ERROR) {
+        // SQLite is loading a schema, and accepts no qualified name. The whole connection is in
+        // normal mode for that transaction.
+        file->restores_default = has_default;
+        file->mode_check = has_default ? MODE_CHANGED : MODE_CHECKED;
+        return run_pragma(file, NULL, "=NORMAL", NULL);
+    }
+    if (code == ABI_OK && is_exclusive) {
+        file->is_exclusive = !file->state->is_reader;
+        file->follows_default = has_default;
+        code = run_pragma(file, schema, "=NORMAL", NULL);
+    }
+    file->mode_check = code == ABI_OK ? MODE_CHECKED : MODE_CHANGED;
+    return code;
+}
+
+// Handles PICKET_FCNTL_UPDATE_LOCKING_MODE.
+int picket_update_locking_mode(picket_file *file) {
+    if (!file->restores_default) {
+        return convert_mode(file);
+    }
+    file->restores_default = false;
+    // SQLite would not end another Picket database's running transaction, so that one restores it.
+    for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
+        picket_file *other = schema.file;
+        if (other != NULL && other != file &&
+            (other->wal != NULL ? other->wal->state->held_slots != 0
+                                : other->state->level != ABI_LOCK_NONE)) {
+            other->restores_default = true;
+            return ABI_OK;
         }
     }
-    // SQLite accepts no qualified name while it loads a schema.
-    return code == ABI_OK ? ABI_OK : CALL_FILE(file, OP_REFUSE_LOCKING_MODE);
+    require_conversions(file);
+    return run_pragma(file, NULL, "=EXCLUSIVE", NULL);
 }
 
-// A build with SQLITE_DEFAULT_LOCKING_MODE=1 starts in exclusive mode, without a PRAGMA.
-static int replace_build_default(picket_file *file) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    if (file->connection == NULL || picket_has_foreign_main(file) ||
-        (sqlite->compileoption_used != NULL &&
-         !sqlite->compileoption_used("DEFAULT_LOCKING_MODE=1"))) {
-        return ABI_OK;
-    }
-    bool has_default = false;
-    int code =
-        sqlite->exec(*file->connection, "PRAGMA locking_mode", read_mode, &has_default, NULL);
-    if (code == ABI_OK && has_default) {
-        code = sqlite->exec(*file->connection,
-                            "PRAGMA locking_mode=NORMAL; PRAGMA locking_mode=EXCLUSIVE", NULL, NULL,
-                            NULL);
-    }
-    return code == ABI_AUTH ? ABI_OK : code;
+// A statement resets the call count of the busy handler, and sqlite3_file_control restores it.
+static int request_update(picket_file *file) {
+    const char *schema = picket_find_schema(file);
+    return schema == NULL ? ABI_OK
+                          : file->vfs->sqlite.file_control(*file->connection, schema,
+                                                           PICKET_FCNTL_UPDATE_LOCKING_MODE, NULL);
 }
 
-// Precedes each transaction.
+// Precedes each transaction. An unqualified PRAGMA never reaches the VFS if the main database is
+// not on Picket, and a build with SQLITE_DEFAULT_LOCKING_MODE=1 needs none.
 int picket_ensure_normal_locking(picket_file *file) {
-    if (!file->has_checked_build_default) {
-        int code = replace_build_default(file);
-        if (code != ABI_OK) {
-            return code;
-        }
-        file->has_checked_build_default = true;
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    bool has_attachments = picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL;
+    if (file->mode_check == MODE_INITIAL && !has_attachments &&
+        sqlite->compileoption_used != NULL &&
+        !sqlite->compileoption_used("DEFAULT_LOCKING_MODE=1")) {
+        file->mode_check = MODE_CHECKED;
     }
-    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL || !picket_has_foreign_main(file)) {
-        return ABI_OK;
+    bool is_current =
+        file->mode_check == MODE_CHECKED && !(has_attachments && picket_has_foreign_main(file));
+    return is_current || file->restores_default ? ABI_OK : request_update(file);
+}
+
+// Follows each transaction, and each failure to start one.
+void picket_restore_default_locking(picket_file *file) {
+    if (file->restores_default) {
+        (void)request_update(file);
     }
-    // A statement resets the call count of the busy handler, and sqlite3_file_control restores it.
-    return file->vfs->sqlite.file_control(*file->connection, picket_find_schema(file),
-                                          PICKET_FCNTL_RESET_LOCKING_MODE, NULL);
 }

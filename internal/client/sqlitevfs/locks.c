@@ -85,6 +85,13 @@ uint32_t picket_remove_wal_user(picket_file *file) {
     return __atomic_add_fetch(&file->state->database->wal_close_count, 1, __ATOMIC_SEQ_CST);
 }
 
+// Follows the first lock of a transaction, which a handover in progress may have missed.
+static int check_handover(picket_file *file) {
+    return LOAD(file->state->database->status) & (STATUS_HANDOVER | STATUS_FAILED)
+               ? CALL_FILE(file, OP_CHECK_HANDOVER)
+               : ABI_OK;
+}
+
 // Follows the grant of a lock above previous_level, and may refuse it.
 static int check_new_level(picket_file *file, int previous_level) {
     picket_database_state *database = file->state->database;
@@ -109,13 +116,16 @@ static int raise_level(picket_file *file, int level) {
     if (code != ABI_OK) {
         return code;
     }
-    code = check_new_level(file, previous_level);
+    set_level(file->state, level);
+    code = previous_level == ABI_LOCK_NONE ? check_handover(file) : ABI_OK;
+    if (code == ABI_OK) {
+        code = check_new_level(file, previous_level);
+    }
     if (code == ABI_OK && level == ABI_LOCK_EXCLUSIVE && file->wal == NULL) {
         code = picket_guard_earlier_wals(file);
     }
-    if (code == ABI_OK) {
-        set_level(file->state, level);
-    } else {
+    if (code != ABI_OK) {
+        set_level(file->state, previous_level);
         picket_release_local_wals(file);
         change_held_level(file, previous_held_level);
     }
@@ -148,6 +158,9 @@ int picket_unlock_database(abi_file *base, int level) {
             : ABI_OK;
     set_level(state, MIN(level, state->level));
     release_unused_levels(file);
+    if (level == ABI_LOCK_NONE) {
+        picket_restore_default_locking(file);
+    }
     return code;
 }
 
@@ -215,8 +228,7 @@ static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
     if (slot != WRITE_SLOT || held_slots >> FIRST_READ_SLOT == 0) {
         return ABI_OK;
     }
-    int code = file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
-    return code == ABI_OK ? picket_guard_earlier_wals(file) : code;
+    return file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
 }
 
 static int change_index_lock(picket_file *file, int slot, int slot_count, int flags) {
@@ -243,14 +255,21 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
                                       : held_slots == 0) {
             release_unused_levels(file);
         }
+        if (held_slots == 0 && !(flags & ABI_SHM_EXCLUSIVE)) {
+            picket_restore_default_locking(file);
+        }
         return code;
     }
+    bool starts_transaction = file->wal->state->held_slots == 0 && !(flags & ABI_SHM_EXCLUSIVE);
     int code = prepare_index_lock(file, slot, flags & ABI_SHM_EXCLUSIVE);
     if (code == ABI_OK) {
         code = change_index_lock(file, slot, slot_count, flags);
     }
-    if (code != ABI_OK && slot == WRITE_SLOT) {
-        picket_release_local_wals(file);
+    if (code == ABI_OK && starts_transaction && (code = check_handover(file)) != ABI_OK) {
+        change_index_lock(file, slot, slot_count, ABI_SHM_UNLOCK);
+    }
+    if (code != ABI_OK && starts_transaction) {
+        picket_restore_default_locking(file);
     }
     return code;
 }
