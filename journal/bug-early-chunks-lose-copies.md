@@ -10,7 +10,9 @@ The record indexed each early chunk on the strength of acknowledgements of any a
 
 The writer keeps the holders of each chunk. If the oldest acknowledgement is more than a second old, it probes the members just before the record.
 A holder that votes has its chunks, since a catch-up copies them. Chunks with too few such holders are sent again, in a second pass that skips the others by their checksums.
-A bulk load is not affected in the same way, because repair copies its batches like any shard's.
+
+I took a bulk load for unaffected, because repair copies its shards. A model that tested the fix showed an import that committed on two copies, since repair starts only after the promote timeout.
+An import or a clone now asks the members for its shards' versions before its commit, and writes a shard again that lacks a copy.
 
 The first version required as many holders as members had answered. In a group of three, a member with a full disk answers but stores nothing, so every pass would have failed. It is now a majority.
 Keeping each chunk's block list, to avoid the second encoding, would take 200 MB for the largest transaction.
@@ -21,4 +23,4 @@ One round trip for a chunked commit that took more than a second. With a silent 
 
 ## Tests
 
-`TestRegressionCommitRestoresCopiesOfEarlyChunks`.
+`TestRegressionCommitRestoresCopiesOfEarlyChunks`, `TestImportRestoresCopiesBeforeItsCommit`.

@@ -20,12 +20,24 @@ An owner recognized a successor by a higher LSN, and every check asked only whet
 
 1. A lease fails once its home group, or a group of its log, has a later loss than at the acquisition. A loss changes the generation, and the check uses the view of each request, so no write passes it. A reader discards its log and its pins on the same condition.
 2. An open takes an epoch in the range of its home group's last loss, so no epoch is reused.
-3. Before it writes a record, it asks every node that is up for the name's records, shards and hints (`ListVersions`). If one is beyond the log, the open fails as for a gap, and so the evidence stays.
+3. Before it writes a record, it asks every node that has not been drained for the name's records, shards and hints (`ListVersions`). If one is beyond the log, the open fails as for a gap, and so the evidence stays.
    Otherwise it takes an epoch in the upper half of the range, which tells later opens and readers that the log is verified. That needs no new stored field.
 4. `db check` and the audit read the shards, then the logs, and report a shard that is ahead, also one without a lock object. The audit also reports a moved log without one.
 5. `db check` reads a log beside its owner, instead of waiting for the lease and skipping it. A gap counts once two reads end at the same record.
 
 `status` and `db check` gave different counts. The audit counted a clone twice if it had lost both a shard and a record, and `db check` listed [shards that hints restore](bug-check-ignores-hints.md). Both causes come from reading, and the reported run was not repeated.
+
+## What a test of the fix found
+
+A model that tried to break the first version found three faults in it.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The search skipped a node that was down for a few seconds, and recorded the log as verified. That node's replica later passed as a prefix of the new history, and 5 of 30 new commits were missing | Only a drained node may be silent | `TestFirstOpenAfterALossWaitsForStoppedNodes` |
+| It read only the shards of the restored log's origin, so a name that had been deleted and cloned opened as the deleted database | It reads every origin, for which each node scans its shards | `TestShardsOfALostCloneAreDamage` |
+| An untouched database whose log later moved to a group with a past loss needed every node at its takeover | Each open takes the verified epoch, and an earlier owner does not move to such a group | `TestTakeoverAfterALossElsewhereNeedsNoSearch` |
+
+`TestLostShardOfAKilledImportIsListed` still failed in 2 of 24 runs, because a catch-up could copy the commit that one case must lose. That case now stops the two members without it first: 0 of 24.
 
 ## Options that were rejected
 
@@ -36,13 +48,12 @@ An owner recognized a successor by a higher LSN, and every check asked only whet
 ## Costs
 
 - Connections to the databases of those groups must be reopened, even if none of their commits is lost.
-- The first open of each such database needs an answer from every node that is up, and a running majority in every group. So does each reader until then.
+- The first open of each such database needs an answer from every node that has not been drained, and a running majority in every group. So does each reader until then.
 - Creating a database in such a group asks every node, and waits up to 1 s for a silent one. Audits list the shards once more.
 
 ## Limits
 
-Lost commits of which no running node has a trace cannot be found. A node that was down during the command must still be emptied.
-The creation of a database does not see the shards of a vanished clone of that name, because their name includes its origin. `db check` and `db delete` do.
+Lost commits of which no node has a trace cannot be found. A node that was down during the command must still be emptied.
 
 ## Tests
 

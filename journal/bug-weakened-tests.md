@@ -5,8 +5,9 @@ Found by a model that read the history.
 ## The rule for P5
 
 The checker timed only the last kill before an open. A contender's kill therefore restarted the limit, and was a violation beside a live owner. Pauses were never timed.
-Events now name their process. The time runs from the owner's own kill, pause or close, and nothing restarts it. It omits the intervals in which another fault prevents an open,
-at every time scale. `TestTakeoverIsTimedFromTheOwnersFault` has a valid and an invalid history for each of them.
+Events now name their process. The time runs from the owner's own kill, pause or close, and nothing restarts it. It omits the intervals in which another fault prevents an open.
+The first version did so at every time scale, and for any contender's pause. A model that reviewed it showed that it was then weaker than the old rule, which allows nothing up to 4 s. So does this one now.
+ `TestTakeoverIsTimedFromTheOwnersFault` has a valid and an invalid history for each of them.
 
 ## Restored
 

@@ -70,7 +70,11 @@ func (n *Node) listWatermarks() []catchup.Watermark {
 }
 
 // checkDiskAgainstWatermarks recognizes a disk that lacks only writes which no heartbeat has reported.
+// An empty disk has none to lack, and may be that of a new cluster with the same configuration.
 func (n *Node) checkDiskAgainstWatermarks() {
+	if !slices.ContainsFunc(n.locks.ListGroups(), func(index placement.GroupIndex) bool { return n.locks.GetCatchUpGeneration(index) > 0 }) {
+		return
+	}
 	for _, watermark := range n.listWatermarks() {
 		if watermark.Registration.BootVersion != 0 {
 			n.checkDisk(watermark.Position)

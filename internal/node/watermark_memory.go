@@ -37,6 +37,7 @@ func mapWatermarkMemory(memoryDirectory, dataDirectory string, owner identity) (
 	clusterPrefix := fmt.Sprintf("%s%d-%016x-", watermarkFilePrefix, watermarkFormatVersion, xxh3.HashString(owner.ClusterID))
 	removeUnusedWatermarks(memoryDirectory, clusterPrefix)
 	name := fmt.Sprintf("%s%016x", clusterPrefix, xxh3.HashString(fmt.Sprint(owner, dataDirectory)))
+	migrateWatermarkMemory(memoryDirectory, name)
 	file, err := openWatermarkMemoryFile(filepath.Join(memoryDirectory, name), os.O_CREATE)
 	if err != nil {
 		return nil, nil, err
@@ -53,6 +54,19 @@ func mapWatermarkMemory(memoryDirectory, dataDirectory string, owner identity) (
 		return nil, nil, errors.Join(fmt.Errorf("lock and map %s: %w", file.Name(), err), file.Close())
 	}
 	return (*WatermarkMemory)(unsafe.Pointer(&mapping[0])), func() error { return errors.Join(unix.Munmap(mapping), file.Close()) }, nil
+}
+
+// migrateWatermarkMemory gives name to the file of format 1, which lacks only the successors. After a failure the node starts as after a reboot.
+func migrateWatermarkMemory(memoryDirectory, name string) {
+	path := filepath.Join(memoryDirectory, strings.Replace(name, fmt.Sprint(watermarkFilePrefix, watermarkFormatVersion), watermarkFilePrefix+"1", 1))
+	file, err := openWatermarkMemoryFile(path, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	if file.Truncate(int64(unsafe.Offsetof(WatermarkMemory{}.successors))) == nil {
+		_ = os.Rename(path, filepath.Join(memoryDirectory, name))
+	}
 }
 
 // mapWatermarkMemoryFile opens path again, because a mapping keeps the lock of its descriptor,

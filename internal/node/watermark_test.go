@@ -1,11 +1,15 @@
 package node
 
 import (
+	"encoding/binary"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
@@ -42,6 +46,21 @@ func TestWatermarkFileOfVersion1IsRead(t *testing.T) {
 	actual, err := readWatermarkFile(fileSystem)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestWatermarkMemoryOfVersion1IsRead(t *testing.T) {
+	memoryDirectory, dataDirectory, owner := createMemoryDirectory(t), t.TempDir(), identity{diskFormatVersion, "cluster", 1}
+	var content []byte
+	for _, field := range []uint64{9, 3, 5, 9, 64, 0, 0} {
+		content = binary.NativeEndian.AppendUint64(content, field)
+	}
+	name := fmt.Sprintf("picket-watermark-1-%016x-%016x", xxh3.HashString(owner.ClusterID), xxh3.HashString(fmt.Sprint(owner, dataDirectory)))
+	require.NoError(t, os.WriteFile(filepath.Join(memoryDirectory, name), append(content, dataDirectory...), 0o600))
+	memory, unmap, err := mapWatermarkMemory(memoryDirectory, dataDirectory, owner)
+	require.NoError(t, err)
+	expected := catchup.Watermark{Registration: placement.Registration{BootID: 3, BootVersion: 9}, FirstVersion: 5, Position: wire.DiskPosition{{Incarnation: 9, End: 64}}}
+	require.Equal(t, expected, memory.getWatermark())
+	require.NoError(t, unmap())
 }
 
 func TestWatermarkMemoryOutlivesItsMapping(t *testing.T) {

@@ -61,6 +61,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{PicketPath: harness.BuildPicket(t), DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
 	checkHistory(t, events, history.Options{
 		Lease:                *lease,
+		TimeScale:            getTimeScale(),
 		HasThreeNodes:        *nodeCount == 3,
 		MinCommitCount:       minCommitCount * *databaseCount * roundCount,
 		MinTakeoverCount:     minTakeoverCount * *databaseCount * roundCount,

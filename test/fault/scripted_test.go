@@ -32,7 +32,7 @@ func TestScriptedFaults(t *testing.T) {
 	t.Logf("node counters: %v", stopSampling())
 	scale := *databaseCount * roundCount
 	checkHistory(t, events, history.Options{
-		Lease: *lease, MinCommitCount: minCommitCount * scale, MinTakeoverCount: minTakeoverCount * scale,
+		Lease: *lease, TimeScale: getTimeScale(), MinCommitCount: minCommitCount * scale, MinTakeoverCount: minTakeoverCount * scale,
 		MinReadOnlyViewCount: minReadOnlyViewCount * scale, MinCopyViewCount: minCopyViewCount * scale, MinSettlementCount: roundCount,
 	})
 }

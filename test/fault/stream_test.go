@@ -43,7 +43,7 @@ func TestStreamsUnderFaults(t *testing.T) {
 	events, roundCount := recordHistory(t, cluster, network, append([]fault{longOutage}, nodeFaults...), options)
 	counters, scale := stopSampling(), *streamDatabaseCount*roundCount
 	checkHistory(t, events, history.Options{
-		Lease: *lease, HasThreeNodes: *streamNodeCount == 3,
+		Lease: *lease, TimeScale: options.TimeScale, HasThreeNodes: *streamNodeCount == 3,
 		MinCommitCount: minStreamCommitCount * scale, MinTakeoverCount: scale,
 		MinMoveCount: minMoveCount * scale, MinMovedTakeoverCount: scale / 4,
 		MinSettlementCount: roundCount, MinHandoverCount: roundCount,

@@ -181,8 +181,17 @@ func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 			harness.MustRunCommand(t, harness.NewCommand(t, "sqlite3", path, "CREATE TABLE item AS SELECT randomblob(2000000)"))
 			clusterMap := cluster.GetNode(0).FetchMap()
 			members := placement.ListNodes(clusterMap.Groups[clusterMap.Layout.GetShardGroup("orders", 0)].Members)
-			cluster.KillImport(path, "orders", harness.IsCheckpointOfContent, members[test.firstMissedIndex:][:2]...)
-			abandonFirstShard(t, cluster, "orders")
+			missedMembers := members[test.firstMissedIndex:][:2]
+			cluster.KillImport(path, "orders", harness.IsCheckpointOfContent, missedMembers...)
+			if test.firstMissedIndex == 0 {
+				abandonFirstShard(t, cluster, "orders")
+			} else {
+				// Once the lease has ended, anti-entropy or a catch-up could give them the commit.
+				for _, id := range missedMembers {
+					cluster.GetNode(int(id) - 1).Kill()
+				}
+				abandonNodes(t, cluster, members[:placement.ReplicaCount]...)
+			}
 			expectFailure(t, cluster, 1, test.expectedOutput, "db", "check")
 		})
 	}

@@ -2,6 +2,10 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // operator has an admin certificate. The model and the history do not see its operations.
@@ -189,6 +194,23 @@ func TestFirstOpenAfterALossNeedsEveryNodeThatIsUp(t *testing.T) {
 	})
 }
 
+// A and B have the lost commits, and stop after the operator's command.
+func TestFirstOpenAfterALossWaitsForStoppedNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockRepair()
+		s.loseLastCommits()
+		s.waitForDamage()
+		s.applyToMembers("AB", (*nodeHost).killProcess)
+		time.Sleep(10 * time.Second)
+		databases := s.startOperator()
+		defer databases.Close()
+		_, err := databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+		s.requireError("open", err, quorum.ErrUnavailable)
+		s.requireEqual("the error names the search", strings.Contains(err.Error(), "search all nodes"), true)
+	})
+}
+
 func TestRefusedDeleteKeepsADatabaseWithABrokenLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
@@ -203,4 +225,81 @@ func TestRefusedDeleteKeepsADatabaseWithABrokenLog(t *testing.T) {
 		s.requireSuccess("describe the database after the refusal", err)
 		s.requireDamageUntilDelete()
 	})
+}
+
+// The lost commits have deleted the database and made its name a clone, whose shards have another origin.
+func TestShardsOfALostCloneAreDamage(t *testing.T) {
+	runPurgeScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.databases = nil
+		databases := s.startOperator()
+		defer databases.Close()
+		template := s.requireOpen(databases, "template")
+		s.requireSuccess("fill the template", errors.Join(commitBlock(template, 't'), template.Close(s.ctx)))
+		blockAntiEntropy := func(message *simnet.Message) simnet.Action {
+			if _, isList := message.Request.(*wire.ListLocks); isList && strings.HasPrefix(message.Client, "node-") {
+				return simnet.Reset
+			}
+			return simnet.Deliver
+		}
+		restoreDisks, unblock := s.copyDisks("CDE"), s.network.AddFilter(blockAntiEntropy)
+		unblockLog := s.blockMessages(selectTypes("AB", &wire.Acquire{}, &wire.Renew{}, &wire.Append{}, &wire.SetCheckpoint{}))
+		s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, false))
+		_, err := databases.CloneDatabase(s.ctx, catalog.Reference{Name: "template"}, s.model.name)
+		s.requireSuccess("clone", err)
+		s.requireSuccess("drop the deleted database's shards", s.waitUntil(func() error {
+			var errs []error
+			for _, letter := range "AB" {
+				for shard := range placement.ShardIndex(s.Layout.ShardCount) {
+					state, err := s.readShardState(s.getMember(letter).id, s.model.name, shard)
+					errs = append(errs, err, checkEqual(state, wire.ShardState{}))
+				}
+			}
+			return errors.Join(errs...)
+		}))
+		s.acceptRestoredDisks("CDE", func() {
+			restoreDisks()
+			unblock()
+			unblockLog()
+		})
+		s.waitForDamage()
+		_, err = databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+		s.requireError("open", err, commitlog.ErrBrokenChain)
+	})
+}
+
+// The loss has not touched the database, whose owner would move its log to a group that has had one.
+func TestTakeoverAfterALossElsewhereNeedsNoSearch(t *testing.T) {
+	for name, opensBeforeLoss := range map[string]bool{"earlier owner": true, "later owner": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, useManyGroups, func(s *scenario) {
+				lostNodes := placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount])
+				isLost := func(member placement.Member) bool { return slices.Contains(lostNodes, member.Node) }
+				for index := 0; len(slices.DeleteFunc(slices.Clone(s.monitors.getMap().Groups[s.Layout.GetLockGroup(s.model.name)].Members), isLost)) < 4; index++ {
+					s.databases = nil
+					s.model = s.addDatabase(fmt.Sprint("db-", index))
+				}
+				s.clientOptions.ChooseLogGroup = func(string, placement.GroupIndex) placement.GroupIndex { return 0 }
+				var owner *session
+				if opensBeforeLoss {
+					owner = s.openOn(memberLetters)
+				}
+				s.wipeDisks([]*nodeHost{s.getMember('A'), s.getMember('B'), s.getMember('C')})
+				time.Sleep(registrationDelay)
+				s.requireMonitorCommand("abandon the disks", &wire.AbandonDisks{Nodes: lostNodes, IsForced: true})
+				s.requireHealth()
+				time.Sleep(s.Lease) // A renewal brings the earlier owner the new map.
+				if !opensBeforeLoss {
+					owner = s.openOn(memberLetters)
+				}
+				s.blockCheckpoints()
+				owner.requireCommit(1, "move")
+				owner.requireCommit(1, "after the move")
+				s.requireEqual("the log has moved", owner.volume.GetStatus().LogGroup == 0, !opensBeforeLoss)
+				owner.client.killProcess()
+				s.blockMessages(selectTypes("", &wire.ListVersions{}))
+				s.verifyOn(memberLetters, owner)
+			})
+		})
+	}
 }

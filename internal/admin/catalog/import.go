@@ -155,10 +155,10 @@ func stageSnapshot(ctx context.Context, database *volume.Volume, transfer *Trans
 		return staged, err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	readers, ctx := errgroup.WithContext(ctx)
+	readers, readerCtx := errgroup.WithContext(ctx)
 	if !options.SkipsIntegrityCheck {
 		readers.Go(func() error {
-			err := snapshot.CheckIntegrity(ctx)
+			err := snapshot.CheckIntegrity(readerCtx)
 			if errors.Is(err, sqlitefile.ErrUnchecked) {
 				transfer.Warning, err = err.Error(), nil
 			}
@@ -166,10 +166,12 @@ func stageSnapshot(ctx context.Context, database *volume.Volume, transfer *Trans
 		})
 	}
 	readers.Go(func() (err error) {
-		staged, err = stageContent(ctx, database, snapshot.SectionReader, progress)
+		staged, err = stageContent(readerCtx, database, snapshot.SectionReader, progress)
 		return err
 	})
-	err = readers.Wait()
+	if err = readers.Wait(); err == nil && staged.restoreCopies != nil {
+		err = staged.restoreCopies(ctx)
+	}
 	// A modification explains any other error.
 	return staged, cmp.Or(snapshot.CheckUnmodified(), err)
 }

@@ -21,6 +21,8 @@ const (
 type stagedContent struct {
 	hash   uint64
 	commit func() error
+	// restoreCopies is nil unless the content needs the source again if a node is lost before the commit.
+	restoreCopies func(context.Context) error
 }
 
 // stageContent uses a bulk load if it can. The shards of a database that has content must keep that until the commit.
@@ -41,6 +43,7 @@ func stageBulkLoad(ctx context.Context, database *volume.Volume, source *io.Sect
 		return runUpload(database, source.Size(), progress, func() error {
 			load, err := database.StageBulkLoad(ctx, source, source.Size())
 			staged.commit = load.Commit
+			staged.restoreCopies = func(ctx context.Context) error { return load.RestoreCopies(ctx, source) }
 			return err
 		})
 	})
@@ -59,7 +62,7 @@ func stageTransaction(ctx context.Context, database *volume.Volume, source *io.S
 		return stagedContent{}, err
 	}
 	hash, err := copyContent(ctx, copyPass{source: source, size: size, destination: transaction, isSequential: true}, progress)
-	return stagedContent{hash, func() error { return runUpload(database, size, progress, transaction.Commit) }}, err
+	return stagedContent{hash: hash, commit: func() error { return runUpload(database, size, progress, transaction.Commit) }}, err
 }
 
 // runUpload calls upload, and adds the bytes that database sends to progress, size in all.

@@ -124,10 +124,17 @@ func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 		return placement.HomeGroup
 	}
 	current := view.GetLogGroup(w.getLogAddress()).Index
+	var next placement.GroupIndex
 	if choose := w.client.ChooseLogGroup; choose != nil {
-		return w.lease.Layout.GetLogGroup(w.lease.Name, choose(w.lease.Name, current))
+		next = choose(w.lease.Name, current)
+	} else {
+		next = w.streams.selector.chooseGroup(view, w, current, w.commitCount)
 	}
-	return w.lease.Layout.GetLogGroup(w.lease.Name, w.streams.selector.chooseGroup(view, w, current, w.commitCount))
+	// The next open would take the move for one from before the loss, and need every node.
+	if !placement.IsEpochVerified(w.lease.GetEpoch(), view.Groups[next].LossCount) {
+		next = current
+	}
+	return w.lease.Layout.GetLogGroup(w.lease.Name, next)
 }
 
 func (w *Writer) buildRecord(commit Commit, next placement.LogGroup) wire.Record {

@@ -18,11 +18,19 @@ import (
 // After a loss, a log can form a chain and yet end before commits that shards, hints or other groups still hold.
 // Nothing may be appended to it, because that would reuse their LSNs. journal/bug-use-after-accepted-loss.md has the design.
 
-// listVersions combines the answers of the nodes that are up. With needsAllNodes, it fails unless
-// they all answer and are a majority of each group. Otherwise it skips a node that fails or is late.
-func listVersions(ctx context.Context, client *cluster.Client, request *wire.ListVersions, needsAllNodes bool) (versions wire.VersionList, err error) {
+// listVersions combines the answers of the nodes. With needsAllNodes, it fails unless all that may return answer,
+// and a majority of each group is up. Otherwise it skips a node that is down, fails or is late.
+func listVersions(ctx context.Context, client *cluster.Client, name string, needsAllNodes bool) (versions wire.VersionList, err error) {
+	// The lost commits may have made the name a clone, whose shards have another origin.
+	request := &wire.ListVersions{Route: wire.Route{Name: name}, HasAnyOrigin: true}
 	err = client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		nodes := listUpNodes(view)
+		for _, node := range view.Nodes {
+			// Its replicas would pass as prefixes of the new history, once that has reused their LSNs.
+			if needsAllNodes && !node.IsUp && node.IsInitialized && node.State != placement.NodeDraining {
+				nodes = append(nodes, node.ID)
+			}
+		}
 		collector := client.SendToNodes(view, nodes, request)
 		collector.Check = fanout.RequireBody[*wire.VersionList]
 		collector.AwaitAll(ctx)
@@ -36,7 +44,7 @@ func listVersions(ctx context.Context, client *cluster.Client, request *wire.Lis
 		return errors.Join(collector.AwaitSuccesses(ctx, len(nodes)), checkMajoritiesUp(view))
 	})
 	if err != nil {
-		return versions, fmt.Errorf("search all nodes for commits that the log has lost: %w", err)
+		return versions, fmt.Errorf("search all nodes for commits that the log has lost (start a stopped node, or drain one that is gone for good): %w", err)
 	}
 	return versions, ctx.Err()
 }
@@ -65,16 +73,19 @@ func checkShardVersions(shards []wire.ShardState, last wire.Position) error {
 // the result in the epoch, so that later opens skip the search, and returns the log that is sealed under that epoch.
 func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progress *logreader.Progress) (*Recovery, error) {
 	clusterMap, last := s.lease.GetAcquisitionMap(), recovery.GetLast()
-	if placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
+	if !placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
+		// Every new name of the home group gets here, for good. Its creation must not depend on every node.
+		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last)); err != nil {
+			return nil, err
+		}
+	}
+	// A log that no loss has touched takes that epoch too, because it may move to a group that has had one.
+	if clusterMap.CountLosses() == 0 || s.lease.GetEpoch() >= placement.GetVerifiedEpoch(clusterMap.CountLosses()) {
 		return recovery, nil
-	}
-	// Every new name of the home group gets here, for good. Its creation must not depend on every node.
-	versions, err := listVersions(ctx, s.lease.Client, &wire.ListVersions{Route: wire.Route{Name: s.lease.Name}, Origin: recovery.GetOrigin()}, last.Exists)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last)); err != nil {
-		return nil, err
 	}
 	grant, err := s.lease.RaiseEpoch(ctx, placement.GetVerifiedEpoch(clusterMap.CountLosses()))
 	if err != nil {
@@ -89,22 +100,22 @@ func (c *Client) VerifyLogEnd(ctx context.Context, name string) error {
 	if err := c.cluster.EnsureMap(ctx); err != nil || c.cluster.GetView().CountLosses() == 0 {
 		return err
 	}
-	return verifyUnsealedLog(ctx, c.leases.NewLease(name, false), c.logLoader, &wire.ListVersions{Route: wire.Route{Name: name}, HasAnyOrigin: true}, false)
+	return verifyUnsealedLog(ctx, c.leases.NewLease(name, false), c.logLoader, false)
 }
 
 // verifyUnsealedLog reads the end of the log after the versions, because an owner may be appending.
-func verifyUnsealedLog(ctx context.Context, readerLease *lease.Lease, loader *logreader.Loader, request *wire.ListVersions, needsAllNodes bool) error {
-	client := readerLease.Client
-	versions, err := listVersions(ctx, client, request, needsAllNodes)
+func verifyUnsealedLog(ctx context.Context, readerLease *lease.Lease, loader *logreader.Loader, needsAllNodes bool) error {
+	client, name := readerLease.Client, readerLease.Name
+	versions, err := listVersions(ctx, client, name, needsAllNodes)
 	if err != nil {
 		return err
 	}
 	var last wire.Position
 	err = client.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) (err error) {
-		last, err = logreader.FindLastPosition(ctx, readerLease, loader.NewProgress(request.Name))
+		last, err = logreader.FindLastPosition(ctx, readerLease, loader.NewProgress(name))
 		return err
 	})
-	if err != nil || !wire.CanHaveLostCommits(client.GetView().Map, request.Name, last) {
+	if err != nil || !wire.CanHaveLostCommits(client.GetView().Map, name, last) {
 		return err
 	}
 	return errors.Join(logreader.CheckEnd(last, versions.LastLSN), checkShardVersions(versions.Shards, last))
@@ -124,7 +135,7 @@ func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
 		return err
 	})
 	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
-		err = verifyUnsealedLog(ctx, r.lease, r.loader, &wire.ListVersions{Route: wire.Route{Name: r.name}, Origin: log.GetOrigin()}, true)
+		err = verifyUnsealedLog(ctx, r.lease, r.loader, true)
 	}
 	if err == nil {
 		r.verifiedLossCount = lossCount

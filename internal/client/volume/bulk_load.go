@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -27,6 +29,8 @@ type BulkLoad struct {
 	committer *committer
 	// target has the LSN of the intent and the size of the content.
 	target wire.Position
+	// startTime is that of the intent.
+	startTime time.Time
 }
 
 // StageBulkLoad stores the first size bytes of source, which must allow concurrent reads. Each shard is then on as
@@ -73,7 +77,7 @@ func (l *BulkLoad) appendIntent(ctx context.Context) error {
 	}
 	// The clone of an empty database needs an intent too, whose size must be positive.
 	err = c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeBulkLoadIntent(max(l.target.Size, 1))})
-	l.target.LSN = c.session.GetStatus().LSN
+	l.target.LSN, l.startTime = c.session.GetStatus().LSN, time.Now()
 	return err
 }
 
@@ -102,6 +106,26 @@ func (l *BulkLoad) writeShard(ctx context.Context, shard placement.ShardIndex, s
 			return err
 		}
 	}
+}
+
+// RestoreCopies directly precedes Commit. It writes each shard again that has lost a copy since its batch, which may be hours old.
+// source has the staged content.
+func (l *BulkLoad) RestoreCopies(ctx context.Context, source io.ReaderAt) error {
+	c := l.committer
+	owner, isOwned := c.session.(quorumSession)
+	if !isOwned || time.Since(l.startTime) < timing.FirstAttemptTimeout {
+		return nil
+	}
+	writers, ctx := errgroup.WithContext(ctx)
+	for shard := range placement.ShardIndex(c.layout.CountShards(l.target.Size)) {
+		writers.Go(func() error {
+			if hasCopies, err := owner.HasShardCopies(ctx, shard, l.target.LSN); hasCopies || err != nil {
+				return err
+			}
+			return l.writeShard(ctx, shard, source)
+		})
+	}
+	return writers.Wait()
 }
 
 // Commit makes the content visible, atomically. It fails if another record has followed the intent.

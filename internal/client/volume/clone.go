@@ -41,6 +41,9 @@ func (v *Volume) StageClone(ctx context.Context, source *Volume, allowsCopy bool
 	if err == nil {
 		err = (&shardCloner{source: source, content: content, destination: destination, load: load, allowsCopy: allowsCopy}).forkShards(ctx)
 	}
+	if err == nil {
+		err = load.RestoreCopies(ctx, UncachedReader{source})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("clone %q into %q: %w", source.name, v.name, err)
 	}

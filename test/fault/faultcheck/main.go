@@ -25,7 +25,7 @@ func main() {
 	root := &cobra.Command{Use: "faultcheck", Short: "Record and check the histories of competing writers", SilenceUsage: true}
 	lease := root.PersistentFlags().Duration("lease", 10*time.Second, "the cluster's lease duration")
 	timeScale := root.PersistentFlags().Duration("time-scale", 0, "the unit of the durations of sessions and pauses; 0 means the lease")
-	root.AddCommand(newRecordCommand(lease, timeScale), newCheckCommand(lease))
+	root.AddCommand(newRecordCommand(lease, timeScale), newCheckCommand(lease, timeScale))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -61,7 +61,7 @@ func newRecordCommand(lease, timeScale *time.Duration) *cobra.Command {
 	return command
 }
 
-func newCheckCommand(lease *time.Duration) *cobra.Command {
+func newCheckCommand(lease, timeScale *time.Duration) *cobra.Command {
 	var options history.Options
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
@@ -72,7 +72,7 @@ func newCheckCommand(lease *time.Duration) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.Lease = *lease
+			options.Lease, options.TimeScale = *lease, cmp.Or(*timeScale, *lease)
 			summary, violations := history.Check(events, options)
 			for _, violation := range violations[:min(len(violations), maxPrintedViolationCount)] {
 				fmt.Println(violation)

@@ -14,6 +14,8 @@ const (
 	TakeoverTimeout = 30 * time.Second
 	// OperationTimeout is P4's limit for one operation, in addition to one lease.
 	OperationTimeout = 45 * time.Second
+	// MaxShortTimeScale is the largest time scale at which other faults are too short to explain a late open.
+	MaxShortTimeScale = 4 * time.Second
 )
 
 // Rule is a promise, or a condition for a run to count.
@@ -34,6 +36,8 @@ const (
 // Options describe the run that a history is from.
 type Options struct {
 	Lease time.Duration
+	// TimeScale is the unit of the durations of sessions and faults. Up to MaxShortTimeScale, nothing extends P5's limit.
+	TimeScale time.Duration
 	// HasThreeNodes allows commits with two copies.
 	HasThreeNodes bool
 	// ClockTolerance bounds the difference between the clocks of two recorders.

@@ -54,11 +54,15 @@ func (h testHistory) addOutage(startSecond, endSecond time.Duration) {
 }
 
 func (h testHistory) checkEvents() (Summary, []Violation) {
+	return h.checkEventsAtScale(2 * time.Second)
+}
+
+func (h testHistory) checkEventsAtScale(timeScale time.Duration) (Summary, []Violation) {
 	var events []*Event
 	for _, event := range h {
 		events = append(events, event)
 	}
-	return Check(events, Options{Lease: 2 * time.Second, MinCommitCount: 2, MinTakeoverCount: 2})
+	return Check(events, Options{Lease: 2 * time.Second, TimeScale: timeScale, MinCommitCount: 2, MinTakeoverCount: 2})
 }
 
 func TestCheckAcceptsValidHistory(t *testing.T) {

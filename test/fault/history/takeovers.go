@@ -20,9 +20,10 @@ func (c *checker) checkTakeoverTimes(events []*Event, owners ownerList) {
 			waited := interval{event.End, next.End}
 			switch {
 			case event.Kind == Kill:
-				if !slices.ContainsFunc(events, func(other *Event) bool { return other.Kind == Close && other.Session == owner.Session }) {
-					c.summary.MaxKillToOpenTime = max(c.summary.MaxKillToOpenTime, waited.end-waited.start)
+				if slices.ContainsFunc(events, func(other *Event) bool { return other.Kind == Close && other.Session == owner.Session }) {
+					continue
 				}
+				c.summary.MaxKillToOpenTime = max(c.summary.MaxKillToOpenTime, waited.end-waited.start)
 			case event.Kind == Pause:
 				waited = interval{findFirstAttempt(events, owner, event.Start, next), min(event.End, next.End)}
 			case event.Kind == Close && event.Session == owner.Session:
@@ -49,9 +50,9 @@ func findFirstAttempt(events []*Event, owner *Event, start time.Duration, next *
 }
 
 // measureOpenableTime returns the part of waited in which no other fault prevents an open. Those are a disruption, with the
-// lease that restarted nodes then assume, the pause of a contender, and the lease of one that was stopped in its open.
+// lease that restarted nodes then assume, the pause of the only contender, and the lease of one that was stopped in its open.
 func (c *checker) measureOpenableTime(events []*Event, owner *Event, waited interval) (total time.Duration) {
-	if waited.end-waited.start <= c.Lease+TakeoverTimeout {
+	if c.TimeScale <= MaxShortTimeScale || waited.end-waited.start <= c.Lease+TakeoverTimeout {
 		return waited.end - waited.start
 	}
 	var excluded []interval
@@ -62,7 +63,9 @@ func (c *checker) measureOpenableTime(events []*Event, owner *Event, waited inte
 		if fault.Kind != Kill && fault.Kind != Pause || fault.Process == owner.Process {
 			continue
 		}
-		if fault.Kind == Pause {
+		if fault.Kind == Pause && !slices.ContainsFunc(events, func(open *Event) bool {
+			return open.Kind == Open && open.Process != fault.Process && open.Start < fault.End && open.End > fault.Start
+		}) {
 			excluded = append(excluded, interval{fault.Start, fault.End})
 		}
 		if slices.ContainsFunc(events, func(open *Event) bool {

@@ -38,6 +38,11 @@ func TestTakeoverIsTimedFromTheOwnersFault(t *testing.T) {
 		"short outage":               {false, func(h testHistory) { h.addOutage(80, 86) }},
 		"long pause of a contender":  {true, func(h testHistory) { h.addFault(Pause, 9, 70, 79) }},
 		"short pause of a contender": {false, func(h testHistory) { h.addFault(Pause, 9, 80, 88) }},
+		"pause of one of two contenders": {false, func(h testHistory) {
+			h.addFault(Pause, 9, 70, 79)
+			h.addFailedOpens(61, 99)
+		}},
+		"closed and then killed owner": {true, func(h testHistory) { h.addEvent("close 1", 55, Event{Kind: Close, Session: 1}) }},
 		"overlapping faults": {false, func(h testHistory) {
 			h.addOutage(80, 86)
 			h.addFault(Pause, 9, 80, 88)
@@ -73,7 +78,15 @@ func TestTakeoverIsTimedFromTheOwnersFault(t *testing.T) {
 		h := createValidHistory()
 		h["kill 1"].End = 60 * time.Second
 		test.change(h)
-		_, violations := h.checkEvents()
+		_, violations := h.checkEventsAtScale(10 * time.Second)
 		require.Equal(t, !test.isValid, slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == P5 }), "%s: %v", name, violations)
 	}
+}
+
+func TestNoFaultExtendsTheLimitAtAShortTimeScale(t *testing.T) {
+	h := createValidHistory()
+	h["kill 1"].End = 60 * time.Second
+	h.addOutage(70, 90)
+	_, violations := h.checkEventsAtScale(MaxShortTimeScale)
+	require.True(t, slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == P5 }), "violations are %v", violations)
 }
