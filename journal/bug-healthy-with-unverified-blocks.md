@@ -23,6 +23,9 @@ The node reads these ranges in the background. It votes and serves meanwhile, as
 The simulation's check of the status had exempted every disk that was ever corrupted, from the check of versions too, and had skipped the copies of commits beside such a disk.
 It now exempts only the lost blocks of a process under which the disk was corrupted. Its nodes inspect a single window at a start, so every seed depends on the verification.
 
+A model that tested this fix found a hole in it. Only one user of a shared window reads it, and that user selected the blocks that have a table entry. A truncation that also removed the table left none, so the window
+counted as intact, and a clone whose deltas supplied every checksum was never read. A shared window is now intact only if each of its blocks has an entry and matches it (`TestCloneIsVerifiedIfSharedWindowLacksItsTable`).
+
 ## Options that fail
 
 - A stored flag for a truncated shard covers one of the three cases.

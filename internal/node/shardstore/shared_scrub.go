@@ -43,7 +43,7 @@ func (s *Store) scrubWindow(w *window, blocks span) error {
 		// The shard's own deltas and size can hide damage that another user would see.
 		clear(w.deltas)
 		w.span, w.deltas, w.reportsDamage = getWindowSpan(slot(windowIndex)*windowSize, w.frozen.extent), w.deltas[:0], false
-		w.selectBlocks(func(block *windowBlock) bool { return block.checksum != 0 })
+		w.selectBlocks(selectAll)
 		s.references.setWindowIntact(w.frozen, windowIndex, s.loadContent(w, w.getBuffer()) == 0 && w.readErr == nil)
 	}
 	return nil

@@ -49,3 +49,22 @@ func TestForkOfUnverifiedShardIsVerified(t *testing.T) {
 	require.True(t, r.verifyListedRange(testKey))
 	require.True(t, r.verifyListedRange(snapshot.Key))
 }
+
+// The clone's deltas supply a checksum for each block, so only the content shows the truncation.
+func TestCloneIsVerifiedIfSharedWindowLacksItsTable(t *testing.T) {
+	const blockCount = 48
+	r, source := createForkSource(t, blockCount)
+	require.NoError(t, r.FoldAll())
+	path, _, _ := r.GetBlockLocation(testKey, 46)
+	clone := r.requireFork(source, "clone")
+	var allBlocks []int
+	for index := range blockCount {
+		allBlocks = append(allBlocks, index)
+	}
+	clone.Commit(blockCount, allBlocks...)
+	require.NoError(t, clone.WriteBatch(r.Store, clone.GetLSN()-1))
+	useFile(t, r.fileSystem, path, func(file disk.File) error { return file.Truncate(0) })
+	r.scrubShards(source, clone)
+	_, isDamaged := r.FindDamage(clone.Key, 0)
+	require.True(t, isDamaged)
+}
