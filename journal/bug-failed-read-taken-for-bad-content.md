@@ -26,7 +26,7 @@ An open or a read now has four results:
 | Any other error on an open, header or run index | The replica counts as damaged, and refuses deltas, which the owner then stores as hints |
 
 A fold fails while it needs an unreadable byte, and a page of changes ends before an unreadable block. A patch supplies whole blocks, so the next fold needs no read.
-A replica whose file stays unreadable for 10 s is emptied only after two peers have each sent all of its blocks at its version, or one peer after 10 minutes. A damaged inode can
+A replica whose file stays unreadable for 10 s is emptied only after two peers have each sent all of its blocks at its version. A damaged inode can
 also refuse its removal, so a replica whose file cannot be created takes another name.
 
 Other places that were checked and changed: the merge of run files, padding blocks, the copy of a frozen window, the size check, the blocks that are saved for a pin, the shared scrub,
@@ -35,6 +35,9 @@ and the image at a start, where a failed read also emptied the replica. A drop o
 The logs had the same mistake: a failed read of an entry counted as a wrong checksum. A compaction then replaced a commit record or a chunk by a lost marker, a read dropped a hint,
 and a start dropped a shard's unfolded deltas. An unreadable record or chunk now counts as no copy, so repair replaces it, but later reads try it again and a compaction waits for it.
 
+The first version of the fix accepted one peer after 10 minutes, so that two damaged inodes would heal. A model that tested it failed the reads of two nodes for 630 s. Both unlinked their intact files on the
+strength of the same peer, could not write a new copy while the errors lasted, and the loss of that peer's disk lost the database. No time limit tells a lasting error from a passing one, so that rule is gone.
+
 ## Options that were not built
 
 - Copying into a second replica beside the unreadable one would save the transfers that only verify. It needs two headers for one shard.
@@ -42,6 +45,7 @@ and a start dropped a shard's unfolded deltas. An unreadable record or chunk now
 
 ## Cost
 
+- If two replicas of a shard stay unreadable, the status stays `degraded` or `unavailable` until the operator drains one of the nodes, or removes the file that its log names.
 - Replacing an unreadable file transfers the shard three times.
 - A node does not start while an image file is unreadable: without it, the node cannot tell which frozen files are in use. The error names the file, and removing it lets the node copy that shard.
 - A block that is unreadable on every current replica stops the copying of its shard, and a checkpoint that needs its content, until a disk returns it.
@@ -50,5 +54,5 @@ and a start dropped a shard's unfolded deltas. An unreadable record or chunk now
 ## Tests
 
 `TestFailedReadDestroysNothing` fails each open, read and size check of a start, two reads and a fold in turn. `TestShortageReportsNoDamage`, `TestBadSectorFailsFoldsUntilPatched`,
-`TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutReadablePeers` cover the other files.
+`TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutTwoReadablePeers` cover the other files.
 `TestFailedReadsKeepRecordAndChunk` and `TestFailedReadKeepsHint` cover the logs.

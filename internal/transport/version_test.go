@@ -67,7 +67,7 @@ func TestClientEncodesTheVersionOfAnOlderServer(t *testing.T) {
 	f := newFixture(t)
 	listener, endpoint := f.openListener()
 	client := f.createClient()
-	request := &wire.GetMap{Since: 7}
+	request := &wire.LockList{WasVoter: true} // Only the newest version has this field.
 	result := startCall(client, endpoint, transport.ClassControl, request)
 	tlsConfig := f.createTLS(nodePeer)
 	tlsConfig.NextProtos = []string{wire.MinProtocolVersion.String()}
@@ -81,4 +81,16 @@ func TestClientEncodesTheVersionOfAnOlderServer(t *testing.T) {
 		require.NoError(t, receiveValue(t, result))
 		result = startCall(client, endpoint, transport.ClassControl, request)
 	}
+}
+
+func TestServerEncodesTheVersionOfAnOlderClient(t *testing.T) {
+	f := newFixture(t)
+	_, endpoint := f.startServer(echoHandler)
+	client := f.dialTLS(endpoint, wire.MinProtocolVersion.String())
+	client.writeBytes([]byte{byte(transport.ClassControl)})
+	client.readBytes(1)
+	message := &wire.LockList{}
+	client.sendFrame(1, codec.AppendVersion(nil, &wire.Request{Body: message}, codec.Version(wire.MinProtocolVersion)))
+	_, payload := client.receiveFrame()
+	require.Equal(t, codec.AppendVersion(nil, &wire.Reply{Body: message}, codec.Version(wire.MinProtocolVersion)), payload)
 }

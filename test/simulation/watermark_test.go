@@ -14,7 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-var restartCountFlag = flag.Uint64("restarts", 8, "the number of runs of TestRandomRestarts")
+var restartCountFlag = flag.Uint64("restarts", 30, "the number of runs of TestRandomRestarts")
 
 // registrationDelay is enough time for a started node to register and to attempt its catch-ups.
 const registrationDelay = 2 * time.Second

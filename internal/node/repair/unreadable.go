@@ -12,11 +12,8 @@ import (
 )
 
 // The disk may recover, so a replica with an unreadable file stays for unreadableTimeout. It is then replaced if two
-// peers supply all of its blocks. One peer suffices after singleSourceTimeout.
-const (
-	unreadableTimeout   = 10 * time.Second
-	singleSourceTimeout = 10 * time.Minute
-)
+// peers supply all of its blocks. One peer never suffices: its loss before the end of the copy would lose the shard.
+const unreadableTimeout = 10 * time.Second
 
 func (r *Repairer) isUnreadable(key shardstore.Key) bool {
 	return !r.store.GetUnreadableTime(key).IsZero()
@@ -33,9 +30,6 @@ func (r *Repairer) discardUnreadableReplica(ctx context.Context, t *task) error 
 		return failures
 	}
 	requiredCount := placement.ReplicaCount - 1
-	if time.Since(since) >= singleSourceTimeout {
-		requiredCount = 1
-	}
 	own, _ := r.store.GetState(t.key)
 	for index, source := range t.sources {
 		if len(t.sources)-index < requiredCount {

@@ -39,25 +39,28 @@ func (c *testCluster) requireIntactReplicas() {
 }
 
 func TestUnopenableFileIsReplacedFromPeers(t *testing.T) {
-	for timeout, nodes := range map[time.Duration][]placement.NodeID{time.Minute: {1}, 12 * time.Minute: {1, 2}} {
+	for _, nodes := range [][]placement.NodeID{{1}, {1, 2}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, repair.Options{})
 			c.commitTo(100, 0, 1, 2, 3)
 			c.damageInode(nodes...)
 			require.Equal(t, wire.ShardDamaged, c.nodes[1].SummarizeShards(testGroup)[0].Condition)
-			time.Sleep(timeout)
+			time.Sleep(time.Minute)
+			// The recovery of the second disk gives the first replica two sources.
+			c.nodes[2].fileSystem.SetFaultHook(nil)
+			time.Sleep(2 * time.Minute)
 			c.requireIntactReplicas()
 		})
 	}
 }
 
-func TestUnreadableReplicasStayWithoutReadablePeers(t *testing.T) {
-	for duration, nodes := range map[time.Duration][]placement.NodeID{5 * time.Minute: {1, 2}, time.Hour: {1, 2, 3}} {
+func TestUnreadableReplicasStayWithoutTwoReadablePeers(t *testing.T) {
+	for _, nodes := range [][]placement.NodeID{{1, 2}, {1, 2, 3}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, repair.Options{})
 			c.commitTo(100, 0, 1, 2, 3)
 			c.damageInode(nodes...)
-			time.Sleep(duration)
+			time.Sleep(time.Hour)
 			for _, id := range nodes {
 				c.nodes[id].fileSystem.SetFaultHook(nil)
 			}
