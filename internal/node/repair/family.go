@@ -42,15 +42,35 @@ func (l *familyLocks) lockFamily(ctx context.Context, key shardstore.Key) (unloc
 	}, nil
 }
 
-// startTransfer begins an empty replica as a fork of a local shard with which it shares files on source. The caller calls finish.
-func (r *Repairer) startTransfer(ctx context.Context, key shardstore.Key, source *placement.Node) (transfer shardstore.Receiver, finish func(), err error) {
-	if state, _ := r.store.GetState(key); state.BlockCount > 0 {
+// isSupersededSnapshot reports whether the replica is an earlier version of a snapshot that two peers have intact at t.version.
+// A snapshot never changes, so that replica belongs to a deleted snapshot with the same label.
+func (r *Repairer) isSupersededSnapshot(t *task) bool {
+	if _, _, isSnapshot := placement.SplitSnapshotName(placement.GetLockName(t.key.Name)); !isSnapshot {
+		return false
+	}
+	intactCount := 0
+	for _, source := range t.sources {
+		if source.isIntact && source.version == t.version {
+			intactCount++
+		}
+	}
+	state, _ := r.store.GetState(t.key)
+	return intactCount >= placement.ReplicaCount-1 && state.AppliedLSN > 0 && state.MaxWrittenLSN < t.version
+}
+
+// startTransfer begins an empty or superseded replica as a fork of a local shard with which it shares files on source. The caller calls finish.
+func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement.Node) (transfer shardstore.Receiver, finish func(), err error) {
+	key, isSuperseded := t.key, r.isSupersededSnapshot(t)
+	if state, _ := r.store.GetState(key); state.BlockCount > 0 && !isSuperseded {
 		return r.store.StartTransfer(key), func() {}, nil
 	}
 	if finish, err = r.families.lockFamily(ctx, key); err != nil {
 		return nil, nil, err
 	}
-	if transfer = r.store.StartTransfer(key); !transfer.CanAdoptRelative() {
+	if transfer = r.store.StartTransfer(key); isSuperseded {
+		transfer.AllowReplacement(t.version)
+	}
+	if !transfer.CanAdoptRelative() {
 		return transfer, finish, nil
 	}
 	request := &wire.ListRelatives{Name: key.Name, Shard: key.Shard}

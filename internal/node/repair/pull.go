@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -33,7 +32,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 		}
 		// A version that only one replica has may not be checkpointed. Its lost block must then not
 		// replace the older copies, from which the commit log may still build it.
-		err := r.catchUp(ctx, t.key, source.node, t.acceptsLostBlocks && isIncomplete && source.version == t.version)
+		err := r.catchUp(ctx, t, source.node, t.acceptsLostBlocks && isIncomplete && source.version == t.version)
 		if errors.Is(err, errLostBlock) && source.version == t.version {
 			// A replica that has accepted the lost block can no longer build it from the hints.
 			hintErr := r.rebuildFromHints(ctx, t)
@@ -53,10 +52,10 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.
 // Each pass copies what changed during the previous one, unless the node has those batches as hints.
-func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
-	passThrottle := r.throttle
+func (r *Repairer) catchUp(ctx context.Context, t *task, source *placement.Node, acceptsLostBlocks bool) error {
+	key, passThrottle := t.key, r.throttle
 	for range maxPassCount {
-		err := r.transferChanges(ctx, passThrottle, key, source, acceptsLostBlocks)
+		err := r.transferChanges(ctx, passThrottle, t, source, acceptsLostBlocks)
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
 		}
@@ -73,8 +72,8 @@ func (r *Repairer) catchUp(ctx context.Context, key shardstore.Key, source *plac
 	return nil
 }
 
-func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, key shardstore.Key, source *placement.Node, acceptsLostBlocks bool) error {
-	transfer, finish, err := r.startTransfer(ctx, key, source)
+func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, t *task, source *placement.Node, acceptsLostBlocks bool) error {
+	transfer, finish, err := r.startTransfer(ctx, t, source)
 	if err != nil {
 		return err
 	}

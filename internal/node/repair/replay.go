@@ -41,7 +41,7 @@ func (r *Repairer) rebuildFromHints(ctx context.Context, t *task) error {
 		state, _ := r.store.GetState(t.key)
 		ownVersion := wire.ComputeReachableVersion(state.AppliedLSN, t.hints.ranges)
 		if older.version < t.version && wire.ComputeReachableVersion(older.version, t.hints.ranges) > max(older.version, ownVersion) {
-			if err := r.transferChanges(ctx, r.throttle, t.key, older.node, false); err != nil {
+			if err := r.transferChanges(ctx, r.throttle, t, older.node, false); err != nil {
 				return fmt.Errorf("pull the base of the hints from %s: %w", older.node.ID.GetName(), err)
 			}
 		}

@@ -107,10 +107,25 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 		t := tasks[key]
 		// The shuffle spreads the load over the sources that are equally new.
 		r.random.Shuffle(len(t.sources), func(i, j int) { t.sources[i], t.sources[j] = t.sources[j], t.sources[i] })
+		if own := ownStates[key]; own != nil && own.AppliedLSN > 0 {
+			slices.SortStableFunc(t.sources, func(a, b source) int {
+				return cmp.Compare(rankSource(inventory.group, a.node.ID), rankSource(inventory.group, b.node.ID))
+			})
+		}
 		slices.SortStableFunc(t.sources, func(a, b source) int { return cmp.Compare(b.version, a.version) })
 		result = append(result, *t)
 	}
 	return result
+}
+
+// rankSource returns 0 for a permanent replica, and 1 for a node that has or had the role in place of another.
+// Such a node has copied the whole shard, and reports every block as changed since any earlier version.
+func rankSource(group *placement.Group, node placement.NodeID) int {
+	isSuccessor := slices.ContainsFunc(group.Demotions, func(demotion placement.Demotion) bool { return demotion.Successor == node })
+	if isSuccessor || node == group.Leaving || !isHolder(group, node) {
+		return 1
+	}
+	return 0
 }
 
 func (r *Repairer) adoptEpoch(t *task) {

@@ -15,11 +15,21 @@ const comparedWindowCount = 16
 
 func (h *shard) hasBlocks() bool { return h.countSlots(h.getHeader().BlockCount) > 0 }
 
-// CanAdoptRelative reports whether the replica is empty, and the store has a shard that it might share files with.
+// AllowReplacement lets AdoptRelative discard the replica's content if that precedes version, and the peer has version or a later one.
+// The caller knows that nothing needs that content.
+func (t *Transfer) AllowReplacement(version uint64) { t.replacingVersion = version }
+
+func (t *Transfer) isReplaceable(shard *shard) bool {
+	return !shard.hasBlocks() || shard.getHeader().MaxWrittenLSN < t.replacingVersion
+}
+
+// CanAdoptRelative reports whether the replica is empty or replaceable, and the store has a shard that it might share files with.
 func (t *Transfer) CanAdoptRelative() bool {
 	key := Key{t.request.Name, t.request.Shard}
-	family := slices.DeleteFunc(t.store.listFamily(key), func(other *shard) bool { return !other.hasBlocks() })
-	return len(family) > 0 && !slices.ContainsFunc(family, func(other *shard) bool { return other.key == key })
+	if own := t.store.findShard(key); own != nil && !t.isReplaceable(own) {
+		return false
+	}
+	return slices.ContainsFunc(t.store.listFamily(key), func(other *shard) bool { return other.key != key && other.hasBlocks() })
 }
 
 // AdoptRelative may precede the first page. It forks the first of the peer's relatives that the store has intact,
@@ -31,7 +41,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 		_, isDamaged := s.FindDamage(Key{name, key.Shard}, 0)
 		return relative != nil && relative.hasBlocks() && !isDamaged && relative.unreadableSince.Load() == nil
 	})
-	if index < 0 {
+	if index < 0 || peer.State.AppliedLSN < t.replacingVersion {
 		return nil
 	}
 	if err := validatePeerState(key, &peer.State); err != nil {
@@ -39,7 +49,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 	}
 	f := &fork{store: s, source: Key{peer.Names[index], key.Shard}, key: key, stamp: peer.State.MaxWrittenLSN, blockCount: peer.State.BlockCount, transfer: t}
 	f.admit = func(shard *shard) error {
-		if shard.hasBlocks() {
+		if !t.isReplaceable(shard) {
 			return fmt.Errorf("%w: %v is no longer empty", wire.StatusOutOfSequence, key)
 		}
 		return cmp.Or(shard.checkOwnerIsIdle(), t.checkPageOrder(shard, &wire.ChangePage{State: peer.State, IsLastPage: true}))

@@ -36,6 +36,8 @@ type Transfer struct {
 	source *wire.ShardState
 	// relative, unless it is nil, is the state of the shard with whose blocks AdoptRelative has filled the replica.
 	relative *wire.ShardState
+	// replacingVersion is the argument of AllowReplacement, or 0.
+	replacingVersion uint64
 	// blockCount is the number of blocks in the pages so far.
 	blockCount int
 }
