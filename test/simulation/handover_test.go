@@ -116,3 +116,37 @@ func TestOwnerIsFoundInOneRoundTrip(t *testing.T) {
 		s.requireEqual("number of requests", requestCount.Load(), int64(len(memberLetters)))
 	})
 }
+
+func TestHandoverWithSlowRepliesToOwner(t *testing.T) {
+	const replyDelay = 2 * wire.HandoverWaitTimeout
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		_, wait := s.requestHandover(nil)
+		s.awaitHandoverRequest(owner)
+		s.delayMessages(selector{client: owner.client.name, isReply: true, types: []wire.Message{&wire.Handover{}}}, replyDelay)
+		time.Sleep(time.Millisecond)
+		s.requireEqual("the owner has handed over", owner.tryHandover(), true)
+		_, err := wait()
+		s.requireSuccess("open", err)
+	})
+}
+
+// The owner releases the lease after the lifetime of the reservation that its acceptance has started.
+func TestRepeatedRequestProlongsReservation(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		requester, wait := s.requestHandover(nil)
+		s.awaitHandoverRequest(owner)
+		var unblock func()
+		s.requireEqual("the owner has handed over", owner.volume.HandOver(s.ctx, func() {
+			time.Sleep(wire.HandoverLifetime - time.Millisecond)
+			unblock = s.blockMessages(selector{client: requester.name})
+			time.Sleep(10 * time.Millisecond)
+		}), true)
+		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
+		s.requireError("another process's open", err, quorum.ErrLocked)
+		unblock()
+		_, err = wait()
+		s.requireSuccess("the requester's open", err)
+	})
+}

@@ -78,7 +78,8 @@ func (l *Lease) AcceptHandover(ctx context.Context) error {
 	if !l.IsValid() {
 		return fmt.Errorf("%w: the lease of %q is not valid", cluster.ErrUnavailable, l.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, wire.HandoverWaitTimeout)
+	// A later reply does not show that the reservation still exists.
+	ctx, cancel := context.WithTimeout(ctx, wire.HandoverLifetime)
 	defer cancel()
 	replies, majority := new(handoverRequest).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
 	return replies.AwaitSuccesses(ctx, majority)

@@ -23,6 +23,9 @@ func (l *Lease) HasHandoverRequest(epoch uint64, now time.Duration) bool {
 // RequestHandover starts or prolongs request. Of two requests the higher token prevails, so that the members agree on one.
 func (l *Lease) RequestHandover(lock wire.Lock, request *wire.Handover, now time.Duration) {
 	h := l.handover
+	if l.HasHandoverRequest(lock.Epoch, now) && h.isAccepted && h.token == request.Token {
+		h.expiry = now + wire.HandoverLifetime
+	}
 	if h != nil && h.token == request.Token && h.isWithdrawn || l.HasHandoverRequest(lock.Epoch, now) && (h.isAccepted || h.token > request.Token) {
 		return
 	}
