@@ -12,7 +12,7 @@ No result code of the VFS can reach the application, because the connector reads
 Refusing these writes would break common programs, and ending the process would turn each outage into a crash.
 
 So `connector.c` raises the error in the host's language. In those two hosts it sets the rollback hook, which neither connector uses. The hook acts if the connection has a Picket database,
-is in autocommit mode, and the stack shows one of those calls from the connector. It then calls `PyThreadState_SetAsyncExc` or V8's `ThrowException`.
+is in autocommit mode, and the stack shows one of those calls from the connector. It then calls V8's `ThrowException`. In Python it called `PyThreadState_SetAsyncExc`, which [could deadlock and has been replaced](bug-rollback-hook-deadlocks-python.md).
 The hook also sees a commit that fails for a lock or a deferred constraint, which the VFS would not.
 
 - My first version looked only for `sqlite3_blob_close` on the stack, and missed Python: the compiler turns its last call, `sqlite3_finalize`, into a jump.

@@ -9,16 +9,14 @@
 
 #include <dlfcn.h>
 #include <errno.h>
-#include <pthread.h>
 #include <string.h>
 
 #include "caller.h"
 #include "connection.h"
+#include "host.h"
+#include "python.h"
 
-#define COUNT(array) (sizeof(array) / sizeof *(array))
-#define CALL_HOST(result, name, parameters) ((result(*) parameters)dlsym(RTLD_DEFAULT, name))
-
-static const char python_raise[] = "PyThreadState_SetAsyncExc";
+static const char python_symbol[] = "Py_IsInitialized";
 // v8::Isolate::GetCurrent, v8::Isolate::ThrowException and node::ErrnoException.
 static const char node_get_isolate[] = "_ZN2v87Isolate10GetCurrentEv";
 static const char node_throw[] = "_ZN2v87Isolate14ThrowExceptionENS_5LocalINS_5ValueEEE";
@@ -31,35 +29,12 @@ static bool has_node(void) {
 
 static bool is_python_connector(const Dl_info *caller) {
     Dl_info interpreter; // Some builds contain the module.
-    return dladdr(dlsym(RTLD_DEFAULT, python_raise), &interpreter) != 0 &&
+    return dladdr(dlsym(RTLD_DEFAULT, python_symbol), &interpreter) != 0 &&
            (strstr(caller->dli_fname, "/_sqlite3.") || caller->dli_fbase == interpreter.dli_fbase);
 }
 
 static bool is_node_connector(const Dl_info *caller) {
     return strstr(caller->dli_fname, "better_sqlite3") && has_node();
-}
-
-// Python raises it before the first call that follows in this thread. The functions are all in its
-// stable ABI, which can raise only a class without arguments.
-static void raise_in_python(void) {
-    int lock_state = CALL_HOST(int, "PyGILState_Ensure", (void))();
-    void *pending[3];
-    CALL_HOST(void, "PyErr_Fetch", (void **, void **, void **))(pending, pending + 1, pending + 2);
-    void *module = CALL_HOST(void *, "PyImport_ImportModule", (const char *))("_sqlite3");
-    void *base = module == NULL ? NULL
-                                : CALL_HOST(void *, "PyObject_GetAttrString",
-                                            (void *, const char *))(module, "OperationalError");
-    void *attributes = CALL_HOST(void *, "Py_BuildValue", (const char *, ...))(
-        "{siss}", "sqlite_errorcode", ABI_IOERR, "sqlite_errorname", "SQLITE_IOERR");
-    void *class = CALL_HOST(void *, "PyErr_NewException", (const char *, void *, void *))(
-        "picket.CommitFailedError", base, attributes);
-    CALL_HOST(int, python_raise, (unsigned long, void *))(pthread_self(), class);
-    void *references[] = {module, base, attributes, class};
-    for (size_t index = 0; index < COUNT(references); index++) {
-        CALL_HOST(void, "Py_DecRef", (void *))(references[index]);
-    }
-    CALL_HOST(void, "PyErr_Restore", (void *, void *, void *))(pending[0], pending[1], pending[2]);
-    CALL_HOST(void, "PyGILState_Release", (int))(lock_state);
 }
 
 // V8 throws it when the connector's method returns, instead of passing on that method's result.
@@ -92,10 +67,8 @@ static bool has_picket_database(sqlite3 *connection, const abi_function *slots) 
 
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    // A deferred close rolls back an explicit transaction in sqlite3_finalize. The reset after a
-    // step with SQLITE_BUSY rolls back too, and the connector reports that.
-    if (!((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) ||
-        ((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) == ABI_BUSY) {
+    // A deferred close rolls back an explicit transaction in sqlite3_finalize.
+    if (!((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection)) {
         return;
     }
     // sqlite3_blob_close ends with a call of sqlite3_finalize, which may replace its frame.
@@ -109,8 +82,12 @@ static void handle_rollback(void *connection) {
         return;
     }
     if (is_python_connector(&caller)) {
-        raise_in_python();
-    } else if (is_node_connector(&caller) && drops_result(&caller)) {
+        picket_record_python_failure(connection, slots);
+        return;
+    }
+    // The reset after a step with SQLITE_BUSY rolls back too, and the connector reports that.
+    if (is_node_connector(&caller) && drops_result(&caller) &&
+        ((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) != ABI_BUSY) {
         throw_in_node();
     }
 }
@@ -118,7 +95,7 @@ static void handle_rollback(void *connection) {
 static bool has_known_host;
 
 __attribute__((constructor)) static void detect_host(void) {
-    has_known_host = dlsym(RTLD_DEFAULT, python_raise) != NULL || has_node();
+    has_known_host = dlsym(RTLD_DEFAULT, python_symbol) != NULL || has_node();
 }
 
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
@@ -130,8 +107,13 @@ void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
 
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
     Dl_info caller;
-    if (dladdr(picket_find_caller(slots[SLOT_load_extension]), &caller) != 0 &&
-        (is_python_connector(&caller) || is_node_connector(&caller))) {
+    bool has_caller = dladdr(picket_find_caller(slots[SLOT_load_extension]), &caller) != 0;
+    bool is_python = has_caller && is_python_connector(&caller);
+    if (is_python || (has_caller && is_node_connector(&caller))) {
         picket_watch_rollbacks(connection, slots);
+    }
+    if (dlsym(RTLD_DEFAULT, python_symbol) != NULL) {
+        // Connection.load_extension keeps the GIL, and a statement that loads does not.
+        picket_wrap_python_methods(is_python && picket_find_caller(slots[SLOT_step]) == NULL);
     }
 }

@@ -28,7 +28,12 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 			creator.close()
 		}
 		t.Run("Python", func(t *testing.T) {
-			runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode))
+			code := runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode))
+			var violation error
+			if code != "10\n" {
+				violation = fmt.Errorf("result code %q, expected SQLITE_IOERR", code)
+			}
+			knownbug.ExpectFailure(t, "a dropped cursor hides a failed commit", violation)
 		})
 		t.Run("Node.js", func(t *testing.T) {
 			modulePath := getSourcePath("examples/node/node_modules/better-sqlite3")
