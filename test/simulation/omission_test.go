@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,6 +80,20 @@ func TestRuleNewMemberOmitsNoRecord(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
 		s.allowOnlyCatchUps()
 		s.commitAndCrash("ABC")
+		// B answers only after the former member C, so that D has three sources.
+		var hasAnswerOfC atomic.Bool
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if _, isList := message.Request.(*wire.ListLocks); !isList || message.Client != s.getMember('D').name {
+				return simnet.Deliver
+			}
+			if message.Server == s.getMember('C').name && message.Reply != nil && message.Reply.Status == wire.StatusOK {
+				hasAnswerOfC.Store(true)
+			}
+			if message.Server == s.getMember('B').name && !hasAnswerOfC.Load() {
+				return simnet.Reset
+			}
+			return simnet.Deliver
+		})
 		s.replaceCWithD()
 		s.waitForVote('D')
 		s.requireEqual("records on D", s.countStoredRecords('D'), s.countStoredRecords('A'))

@@ -55,19 +55,27 @@ func (t *heartbeatTable) listHeardNodes(now time.Time) (nodes []placement.NodeID
 }
 
 // isBetterLeader reports whether more nodes would have a leader if this follower replaced Raft's leader,
-// which has led since termTime. Its report is nil if it does not answer.
-func (t *heartbeatTable) isBetterLeader(leader *wire.MonitorReport, termTime, now time.Time) bool {
+// which has led since termTime. Its report is nil if it does not answer. It is then
+// assumed to hear the nodes that are up in the result of getMap, unless they search here.
+func (t *heartbeatTable) isBetterLeader(leader *wire.MonitorReport, getMap func() *placement.Map, termTime, now time.Time) bool {
+	var heardNodes []placement.NodeID
 	if leader == nil {
-		leader = &wire.MonitorReport{}
-	} else if !leader.IsLeader || leader.StoreID == 0 {
+		if stored := getMap(); stored != nil {
+			for _, node := range stored.Nodes {
+				if node.IsUp {
+					heardNodes = append(heardNodes, node.ID)
+				}
+			}
+		}
+	} else if heardNodes = leader.HeardNodes; !leader.IsLeader || leader.StoreID == 0 {
 		// A monitor of release 0.2.0 has no StoreID, and does not say which nodes it hears.
 		return !leader.IsLeader
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	gain, isHeardByLeader := 0, map[placement.NodeID]bool{}
-	for _, node := range leader.HeardNodes {
-		isHeardByLeader[node] = true
+	for _, node := range heardNodes {
+		isHeardByLeader[node] = leader != nil
 		if now.Sub(t.series[node].lastTime) > servertiming.FollowerHeartbeatInterval+servertiming.LeaderSearchGap {
 			gain--
 		}
@@ -88,6 +96,12 @@ func (d *daemon) supervisePeers(ctx context.Context, network transport.Network, 
 	selfIndex := slices.Index(d.settings.Monitors, d.settings.GetSelf())
 	// The followers act one after the other.
 	delay := servertiming.TakeoverDelay + time.Duration(selfIndex)*servertiming.MonitorContactInterval
+	getMap := func() *placement.Map {
+		readCtx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
+		defer cancel()
+		stored, _ := running.store.ReadOwnMap(readCtx) // Without a map, only the searching nodes count.
+		return stored
+	}
 	var previousTerm uint64
 	var termTime, usableTime time.Time
 	for clock.Sleep(ctx, servertiming.MonitorContactInterval) == nil {
@@ -102,7 +116,7 @@ func (d *daemon) supervisePeers(ctx context.Context, network transport.Network, 
 			previousTerm, termTime, usableTime = term, time.Now(), time.Now()
 		}
 		index := slices.IndexFunc(d.settings.Monitors, func(peer config.MonitorPeer) bool { return peer.Name == name })
-		if index < 0 || index == selfIndex || running.store.IsDamaged() || !d.heartbeats.isBetterLeader(reports[index], termTime, time.Now()) {
+		if index < 0 || index == selfIndex || running.store.IsDamaged() || !d.heartbeats.isBetterLeader(reports[index], getMap, termTime, time.Now()) {
 			usableTime = time.Now()
 		} else if time.Since(usableTime) >= delay {
 			transferCtx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)

@@ -24,11 +24,15 @@ func TestFollowerTakesOverOnlyIfMoreNodesReachIt(t *testing.T) {
 	createReport := func(nodes ...placement.NodeID) *wire.MonitorReport {
 		return &wire.MonitorReport{IsLeader: true, StoreID: 1, HeardNodes: nodes}
 	}
-	assert.True(t, table.isBetterLeader(createReport(2), termTime, now), "the leader misses node 1")
-	assert.True(t, table.isBetterLeader(nil, termTime, now), "the leader does not answer")
-	assert.True(t, table.isBetterLeader(&wire.MonitorReport{StoreID: 1, HeardNodes: []placement.NodeID{1, 2}}, termTime, now), "it leads only Raft")
-	assert.False(t, table.isBetterLeader(createReport(1), termTime, now), "node 2 does not search")
-	assert.False(t, table.isBetterLeader(createReport(2, 3), termTime, now), "node 3 would lose its leader")
-	assert.False(t, table.isBetterLeader(&wire.MonitorReport{IsLeader: true}, termTime, now), "release 0.2.0 lists no nodes")
-	assert.False(t, table.isBetterLeader(nil, now.Add(-time.Second), now), "the leader is new")
+	stored := &placement.Map{Nodes: []placement.Node{{ID: 1, IsUp: true}, {ID: 2, IsUp: true}, {ID: 3}}}
+	getMap := func() *placement.Map { return stored }
+	assert.True(t, table.isBetterLeader(createReport(2), getMap, termTime, now), "the leader misses node 1")
+	assert.True(t, table.isBetterLeader(nil, getMap, termTime, now), "the leader does not answer")
+	assert.True(t, table.isBetterLeader(&wire.MonitorReport{StoreID: 1, HeardNodes: []placement.NodeID{1, 2}}, getMap, termTime, now), "it leads only Raft")
+	assert.False(t, table.isBetterLeader(createReport(1), getMap, termTime, now), "node 2 does not search")
+	assert.False(t, table.isBetterLeader(createReport(2, 3), getMap, termTime, now), "node 3 would lose its leader")
+	assert.False(t, table.isBetterLeader(&wire.MonitorReport{IsLeader: true}, getMap, termTime, now), "release 0.2.0 lists no nodes")
+	assert.False(t, table.isBetterLeader(nil, getMap, now.Add(-time.Second), now), "the leader is new")
+	stored.Nodes[2].IsUp = true
+	assert.False(t, table.isBetterLeader(nil, getMap, termTime, now), "the leader does not answer, but serves node 3")
 }

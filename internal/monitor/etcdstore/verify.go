@@ -18,7 +18,13 @@ func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
 // VerifyCopy updates IsDamaged. It needs no quorum. etcd's database has no checksums, and each member
 // evaluates the condition of a write on its own copy, so a damaged one can skip writes without an error.
 func (s *Store) VerifyCopy(ctx context.Context) {
-	_, _, _ = s.readCopy(ctx, clientv3.WithSerializable()) // A read that fails says nothing about the content.
+	_, _ = s.ReadOwnMap(ctx) // A read that fails says nothing about the content.
+}
+
+// ReadOwnMap returns the map in this member's copy, or nil if there is none. It needs no quorum.
+func (s *Store) ReadOwnMap(ctx context.Context) (*placement.Map, error) {
+	m, _, err := s.readCopy(ctx, clientv3.WithSerializable())
+	return m, err
 }
 
 // readCopy reads and checks all keys at one revision, and returns the map with its entries.
