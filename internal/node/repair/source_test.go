@@ -14,9 +14,12 @@ const sourceBlockCount = 64
 
 // copyToNode4 gives node 4 the role of node 3, which has missed a change of changedBlock.
 func (c *testCluster) copyToNode4(changedBlock int) {
+	// A round in which node 3 still has its role would copy the change.
+	c.setGroup([]placement.NodeID{1, 2, 4}, 0)
+	time.Sleep(10 * time.Second)
+	c.commitTo(sourceBlockCount, changedBlock, 1, 2)
 	c.requireSuccess(c.nodes[4].store.DropShard(testKey, c.GetLSN()))
 	c.setGroup([]placement.NodeID{1, 2, 4}, 0)
-	c.commitTo(sourceBlockCount, changedBlock, 1, 2)
 	time.Sleep(10 * time.Second)
 	c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
 }
