@@ -16,6 +16,9 @@ A model that tested backups searched the nodes' files for the rows of deleted da
 3. The new database had inherited the shard versions of the deletion, and had fenced those shards, so they did not count as unused. The stale replica was then their only copy.
    Before an empty replica copies a shard, it already asked the home group. If a checkpoint has the shard empty at a later version, the replica now takes that version, and the stale node copies it.
 
+A model that tested these fixes found a fourth case. A node missed the deletion, the new database and a snapshot of that. Its copy of the snapshot began as a fork of its stale replica, which has the source's name,
+and kept the deleted rows in the frozen file. A copy now waits for one attempt to repair each stale replica of its family, and shares none that is still behind. A fork also first folds a source whose content has just been replaced.
+
 ## Options that fail
 
 - Dropping the stale shard of case 3 as unused: it adopts the new owner's epoch from its peers, and a drop would lose that fence.
@@ -23,8 +26,9 @@ A model that tested backups searched the nodes' files for the rows of deleted da
 
 ## Cost
 
-A database that empties a shard and refills it between two checkpoints causes one fold in place.
+A database that empties a shard and refills it between two checkpoints causes one fold in place. The copy of a snapshot or clone starts after the catch-up of its source on that node, and shares nothing if that fails.
 
 ## Tests
 
 `TestReplacedContentLeavesFrozenFile` in `internal/node/shardstore`, `TestRegressionKilledDeleteIsErasedByNewDatabase` in `test/simulation`, and `TestShardOfDeletedDatabaseDoesNotSpread` in `internal/node/repair`.
+`TestRegressionCopiedSnapshotSharesNoDeletedBytes` and `TestForkSharesNoReplacedContent` cover the fourth case. Without its fix, the latter races with a background fold, and failed in 5 of 10 runs.

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // erasureDeadline is the promise of docs/guarantees.md, with the default intervals.
@@ -25,6 +27,34 @@ func TestRegressionKilledDeleteIsErasedByNewDatabase(t *testing.T) {
 		s.recreateOn(memberLetters, 1)
 		time.Sleep(erasureDeadline)
 		s.requireSuccess("files with deleted bytes", s.checkErasure())
+	})
+}
+
+// A returns with the deleted database's shard, which has the name of the snapshot's source.
+func TestRegressionCopiedSnapshotSharesNoDeletedBytes(t *testing.T) {
+	runWithLargeShard(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.requireSuccess("commit", errors.Join(owner.fillBlocks(0, sharedBlockCount, 'n'), owner.fillBlocks(5, 1, secretByte)))
+		s.requireSuccess("close", owner.closeSession())
+		s.requireHealth()
+		s.getMember('A').killProcess()
+		s.waitForLeavingNode(s.getMember('A').id)
+		s.waitForLeavingNode(0)
+		s.deleteOn(memberLetters)
+		s.recreateOn(memberLetters, sharedBlockCount)
+		snapshot := s.requireSnapshot("nightly")
+		// The catch-up of the source is slower than the start of the snapshot's copy.
+		release := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if request, isRead := message.Request.(*wire.ReadChanges); isRead && request.Name == s.model.name {
+				return simnet.Hold
+			}
+			return simnet.Deliver
+		})
+		time.AfterFunc(20*time.Second, release)
+		s.getMember('A').startProcess()
+		time.Sleep(2 * erasureDeadline)
+		s.requireSuccess("files with deleted bytes", s.checkErasure())
+		s.startLimitedClient(memberLetters).requireDerivedContent([]*derived{snapshot})
 	})
 }
 

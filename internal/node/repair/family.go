@@ -2,10 +2,13 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -17,8 +20,12 @@ type familyLocks struct {
 	released map[shardstore.Key]chan struct{}
 }
 
+func getFamilyKey(key shardstore.Key) shardstore.Key {
+	return shardstore.Key{Name: placement.GetFamilyName(key.Name), Shard: key.Shard}
+}
+
 func (l *familyLocks) lockFamily(ctx context.Context, key shardstore.Key) (unlock func(), err error) {
-	key.Name = placement.GetFamilyName(key.Name)
+	key = getFamilyKey(key)
 	l.mutex.Lock()
 	for released := l.released[key]; released != nil; released = l.released[key] {
 		l.mutex.Unlock()
@@ -58,11 +65,56 @@ func (r *Repairer) isSupersededSnapshot(t *task) bool {
 	return intactCount >= placement.ReplicaCount-1 && state.AppliedLSN > 0 && state.MaxWrittenLSN < t.version
 }
 
+// staleReplica may hold the rows of a deleted database with the same name until it has version, so no copy may share its files.
+type staleReplica struct {
+	key     shardstore.Key
+	version uint64
+}
+
+func (r *Repairer) markStaleRelatives(tasks []task) {
+	families := map[shardstore.Key][]staleReplica{}
+	for _, t := range tasks {
+		if state, _ := r.store.GetState(t.key); state.BlockCount > 0 && state.AppliedLSN < t.version {
+			families[getFamilyKey(t.key)] = append(families[getFamilyKey(t.key)], staleReplica{t.key, t.version})
+		}
+	}
+	for index := range tasks {
+		tasks[index].staleRelatives = families[getFamilyKey(tasks[index].key)]
+	}
+}
+
+// awaitStaleRelatives waits for one attempt to repair each of t.staleRelatives, and returns the names of those that are still behind.
+// To avoid a deadlock, a task in their own queue waits only for running ones with lower keys.
+func (r *Repairer) awaitStaleRelatives(ctx context.Context, t *task, isInShortQueue bool) (staleNames []string, err error) {
+	for _, relative := range t.staleRelatives {
+		isBehind := func() bool { return r.isBehind(&task{key: relative.key, version: relative.version}) }
+		isPending := func() bool {
+			if isInShortQueue {
+				return relative.key.Compare(t.key) < 0 && r.shortQueue.isRunning(relative.key)
+			}
+			return relative.key != t.key && (r.shortQueue.isWaiting(relative.key) || r.shortQueue.isRunning(relative.key))
+		}
+		for isBehind() && isPending() {
+			if err := clock.Sleep(ctx, servertiming.RelativePollInterval); err != nil {
+				return nil, err
+			}
+		}
+		if isBehind() {
+			staleNames = append(staleNames, relative.key.Name)
+		}
+	}
+	return staleNames, nil
+}
+
 // startTransfer begins an empty or superseded replica as a fork of a local shard with which it shares files on source. The caller calls finish.
 func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement.Node) (transfer shardstore.Receiver, finish func(), err error) {
 	key, isSuperseded := t.key, r.isSupersededSnapshot(t)
 	if state, _ := r.store.GetState(key); state.BlockCount > 0 && !isSuperseded {
 		return r.store.StartTransfer(key), func() {}, nil
+	}
+	staleNames, err := r.awaitStaleRelatives(ctx, t, r.shortQueue.isRunning(key))
+	if err != nil {
+		return nil, nil, err
 	}
 	if finish, err = r.families.lockFamily(ctx, key); err != nil {
 		return nil, nil, err
@@ -76,6 +128,7 @@ func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement
 	request := &wire.ListRelatives{Name: key.Name, Shard: key.Shard}
 	relatives, err := transport.Fetch[*wire.RelativeList](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
 	if err == nil {
+		relatives.Names = slices.DeleteFunc(relatives.Names, func(name string) bool { return slices.Contains(staleNames, name) })
 		err = transfer.AdoptRelative(relatives)
 	}
 	if err != nil {

@@ -29,6 +29,8 @@ type task struct {
 	acceptsLostBlocks bool
 	// hasExcessiveHints puts the task at the front of its queue.
 	hasExcessiveHints bool
+	// staleRelatives are the replicas of the family that had content and were behind in the task's round.
+	staleRelatives []staleReplica
 }
 
 type source struct {
@@ -73,6 +75,12 @@ func (q *taskQueue) isRunning(key shardstore.Key) bool {
 	return q.running[key] != nil
 }
 
+func (q *taskQueue) isWaiting(key shardstore.Key) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.waiting, func(t task) bool { return t.key == key })
+}
+
 func (q *taskQueue) startTask(ctx context.Context) (taskContext context.Context, next task, isFound bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -108,6 +116,7 @@ func (q *taskQueue) cancelRunningTask(key shardstore.Key) {
 func (r *Repairer) queueTasks(tasks []task) {
 	r.shortQueue.replaceTasks(nil)
 	r.copyQueue.replaceTasks(nil)
+	r.markStaleRelatives(tasks)
 	var urgentTasks, otherTasks, shortTasks, copyTasks []task
 	for _, t := range tasks {
 		if t.hasExcessiveHints {

@@ -81,6 +81,21 @@ func TestReplacedContentLeavesFrozenFile(t *testing.T) {
 	})
 }
 
+func TestForkSharesNoReplacedContent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stale, _ := createReplica(t, wideBlockCount)
+		secret, history := stale.readSecret(), shardtest.NewHistory(testKey, testLayout, 2)
+		for _, blockCount := range []int{0, 0, 200} {
+			history.Commit(blockCount)
+		}
+		require.NoError(t, history.WriteBatch(stale.Store, 0))
+		snapshot := stale.requireFork(history, placement.GetSnapshotName(testKey.Name, "label"))
+		time.Sleep(erasureTimeout)
+		require.Empty(t, stale.fileSystem.FindFiles(secret))
+		require.NoError(t, snapshot.VerifyCurrent(stale.Store))
+	})
+}
+
 // undoObserver keeps the undo file, which has no name.
 type undoObserver struct {
 	disk.FileSystem

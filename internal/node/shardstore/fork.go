@@ -129,7 +129,8 @@ func (s *Store) foldBeforeFork(key Key) error {
 	source.mutex.RLock()
 	unfoldedSize, shardSize := source.pendingSize, int64(source.extent)*blockSize
 	source.mutex.RUnlock()
-	if unfoldedSize <= min(max(shardSize/copiedShareDivisor, minCopiedSize), maxCopiedSize) {
+	// The fork would keep replaced content, which may be that of a deleted database.
+	if source.replacedSerial.Load() == 0 && unfoldedSize <= min(max(shardSize/copiedShareDivisor, minCopiedSize), maxCopiedSize) {
 		return nil
 	}
 	source.fileWaiterCount.Add(1)

@@ -125,6 +125,8 @@ const (
 	CheckpointArrivalDelay = 200 * time.Millisecond
 	// SourceBatchDelay is the wait for a source to finish the batch that the copying replica has refused.
 	SourceBatchDelay = 20 * time.Millisecond
+	// RelativePollInterval is the period at which a copy checks whether the replica whose files it may share has caught up.
+	RelativePollInterval = 100 * time.Millisecond
 )
 
 // Audits.
