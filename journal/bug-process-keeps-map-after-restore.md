@@ -16,7 +16,7 @@ Two replaced processes that still run, cut off from the monitors, could cause a 
 
 ## Cost
 
-Nothing while the replies match the map. If updates have already replaced every row that differs, the client sees no restore, and [its leases continue](bug-use-after-accepted-loss.md).
+Nothing while the replies match the map. If updates have already replaced every row that differs, the client sees no restore, and each lease [checks its own history](bug-process-continues-lost-history.md).
 
 ## Tests
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
@@ -88,6 +89,16 @@ func (v *voter) admitOwner(claim *wire.Claim) (*lease, error) {
 	return l, err
 }
 
+// lacksGrant reports whether admitOwner would have to store the epoch of claim.
+func (v *voter) lacksGrant(claim *wire.Claim) bool {
+	l := v.findLease()
+	if l == nil {
+		return true
+	}
+	needsGrant, _ := l.AdmitClaim(l.database.GetLock(), claim) // admitOwner reports the error.
+	return needsGrant
+}
+
 func (n *Node) probeLock(request *wire.Probe) (*wire.LockState, error) {
 	v, err := n.lockVoter(&request.Route)
 	if err != nil {
@@ -127,7 +138,9 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.RenewResult {
 	result := &wire.RenewResult{Statuses: make([]wire.Status, len(request.Claims)), CheckpointLSNs: make([]uint64, len(request.Claims))}
 	for index := range request.Claims {
-		checkpointLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index])
+		_, isUnverified := slices.BinarySearch(request.UnverifiedIndexes, uint32(index))
+		mayAdopt := !isUnverified && (request.BootID == 0 || request.BootID == n.bootID)
+		checkpointLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index], mayAdopt)
 		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), checkpointLSN
 		if hasHandoverRequest {
 			result.HandoverIndexes = append(result.HandoverIndexes, uint32(index))
@@ -136,7 +149,7 @@ func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.Rene
 	return result
 }
 
-func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) (checkpointLSN uint64, hasHandoverRequest bool, err error) {
+func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, mayAdopt bool) (checkpointLSN uint64, hasHandoverRequest bool, err error) {
 	if err := authorizeName(peer, claim.Name); err != nil {
 		return 0, false, err
 	}
@@ -145,6 +158,9 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim) (checkpointLS
 		return 0, false, err
 	}
 	defer v.mutex.Unlock()
+	if !mayAdopt && v.lacksGrant(claim) {
+		return 0, false, fmt.Errorf("%w: the owner of epoch %d of %q has not verified this process", wire.StatusStaleReading, claim.Epoch, claim.Name)
+	}
 	l, err := v.admitOwner(claim)
 	if err != nil {
 		return 0, false, err

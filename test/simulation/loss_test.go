@@ -27,7 +27,11 @@ type operator struct {
 }
 
 func (s *scenario) startOperator() operator {
-	client := quorum.NewClient(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
+	return startOperatorWith(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
+}
+
+func startOperatorWith(options quorum.Options) operator {
+	client := quorum.NewClient(options)
 	volumes := volume.NewManager(client, volume.Options{Limits: volume.ComputeLimits(smallMemoryBudget)})
 	return operator{catalog.New(client, volumes), client, volumes}
 }

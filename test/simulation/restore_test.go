@@ -114,5 +114,17 @@ func listRestoreMutations() []mutation {
 		{"comparison of a disk with its watermark", harness.Patch{
 			Path: "internal/node/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
 		}, "TestPromiseWatermarksExposeRestoredDisks", "open on ABCDE"},
+		{"search for the owner's last commit", harness.Patch{
+			Path: "internal/client/lease/history.go", Function: "verifyLastCommit", Statement: "return nil",
+		}, "TestSurvivingOwnerNeedsItsLastCommit", "commit of the surviving owner"},
+		{"search for the batches of a checkpoint", harness.Patch{
+			Path: "internal/client/logwriter/verify_batches.go", Function: "verifyBatches", Statement: "return nil",
+		}, "TestSurvivingOwnerNeedsTheBatchesOfItsCheckpoint", "commit of the surviving owner"},
+		{"refusal of an unverified claim", harness.Patch{
+			Path: "internal/node/lease.go", Function: "lacksGrant", Statement: "return false",
+		}, "TestSurvivingOwnerNeedsItsGrant", "epoch of the new owner"},
+		{"search for the reader's last record", harness.Patch{
+			Path: "internal/client/logreader/follow.go", Function: "findLastRecord", Statement: "return true, nil",
+		}, "TestSurvivingReaderFollowsTheRestoredLog", "first byte"},
 	}
 }

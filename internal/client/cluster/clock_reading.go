@@ -33,6 +33,14 @@ func (p *Peer) ConvertDeadline(deadline time.Duration) wire.NodeTime {
 	return wire.NodeTime{BootID: reading.Node.BootID, Time: reading.Node.Time + SubtractDrift(deadline-reading.Client)}
 }
 
+// GetBootID returns the process of node that has answered last, or else the registered one.
+func (v *View) GetBootID(node placement.NodeID) uint64 {
+	if reading := v.GetPeer(node).reading.Load(); reading != nil {
+		return reading.Node.BootID
+	}
+	return v.GetNode(node).BootID
+}
+
 // ObserveClock records the clock reading in a reply from node.
 func (c *Client) ObserveClock(node placement.NodeID, reply *wire.Reply) {
 	c.view.Load().GetPeer(node).reading.Store(&ClockReading{reply.Clock, c.Clock()})
@@ -48,6 +56,14 @@ func (c *Client) CopyClockReadings() ClockReadings {
 	for index, p := range peers {
 		readings[index] = p.reading.Load()
 	}
+	return readings
+}
+
+// ReplaceReading returns a copy of r in which node has nodeTime, without a time on the client's clock.
+func (r ClockReadings) ReplaceReading(node placement.NodeID, nodeTime wire.NodeTime) ClockReadings {
+	readings := make(ClockReadings, max(len(r), int(node)))
+	copy(readings, r)
+	readings[node-1] = &ClockReading{Node: nodeTime}
 	return readings
 }
 

@@ -37,6 +37,7 @@ func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (gr
 			return cluster.MarkPermanent(ErrNotFound)
 		}
 		l.lossBase.Store(view.Map)
+		l.verifiedProcesses.Store(nil)
 		l.updateState(func(s *state) { s.epoch, s.isAcquiring = epoch, true })
 		if grant, err = l.ConfirmEpoch(ctx, view); errors.Is(err, wire.StatusLeaseHeld) {
 			return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrLocked, err))
@@ -68,8 +69,11 @@ func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint
 	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner, HandoverToken: l.handoverToken}
 	})
-	grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector)
-	return grant, err
+	if grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector); err != nil {
+		return grant, err
+	}
+	l.verifiedProcesses.CompareAndSwap(nil, grant.Term.listProcesses(grant.Responses...))
+	return grant, l.verifyResponders(ctx, view, grant.Responses)
 }
 
 // AwaitStates returns the responses of collector once a majority of group has answered with a lock state.

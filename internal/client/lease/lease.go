@@ -34,6 +34,10 @@ type Log interface {
 	GetPositions() (committed, inFlight wire.Position)
 	// ListGroups returns the groups of the records above the stored checkpoint, and of the next one.
 	ListGroups() []placement.LogGroup
+	// FindLogGroup returns the group of lsn. The result is arbitrary if the stored checkpoint has passed lsn.
+	FindLogGroup(lsn uint64) placement.LogGroup
+	// GetStoredCheckpointLSN returns the LSN of the last checkpoint that the owner has stored on a majority, or 0.
+	GetStoredCheckpointLSN() uint64
 	// SealEnd seals, at the epoch of grant, each group in which a record can follow the owner's.
 	// It returns the states of those groups and of the home group.
 	SealEnd(ctx context.Context, grant Grant) ([]*wire.LockState, error)
@@ -70,6 +74,12 @@ type Lease struct {
 	readDeadline atomic.Int64
 	// lossBase is the map with which checkNoLoss compares. It is nil before Acquire.
 	lossBase atomic.Pointer[placement.Map]
+	// verifiedProcesses may receive the owner's writes. It is nil before the first grant.
+	verifiedProcesses atomic.Pointer[processSet]
+	// verificationCount counts the successes of verifyHistory.
+	verificationCount atomic.Uint64
+	// isVerifying is set during the attempt of startVerification.
+	isVerifying atomic.Bool
 	// reacquisitionLock is held for each attempt to take a higher epoch.
 	reacquisitionLock *semaphore.Weighted
 	// isReacquiring is set during such an attempt, in which AwaitStates excludes the members with a contender's barrier.
@@ -108,7 +118,7 @@ func (l *Lease) BuildGuard(route wire.Route, epoch uint64, view *cluster.View, r
 	route.Reading = term.Readings.GetReading(receiver).Node
 	guard := wire.Guard{Claim: l.BuildClaim(route, epoch)}
 	if l.checkNoLoss(view) == nil {
-		guard.Deadline = view.GetPeer(receiver).ConvertDeadline(term.deadline)
+		guard.Deadline = l.convertDeadline(term, view, receiver)
 	}
 	return guard
 }

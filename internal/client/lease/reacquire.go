@@ -73,6 +73,9 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 	lateProbeCtx, cancel := context.WithTimeout(ctx, timing.LateProbeTimeout)
 	probes.AwaitAll(lateProbeCtx)
 	cancel()
+	if err := l.verifyResponders(ctx, view, probes.Successes); err != nil {
+		return err
+	}
 	grant, err := l.requestEpoch(ctx, view, max(ChooseEpoch(probes), l.GetEpoch()+1))
 	if errors.Is(err, wire.StatusLeaseHeld) {
 		// A member that has copied an epoch that this owner did not win assumes that the lease is another's.

@@ -95,10 +95,13 @@ type renewal struct {
 	lease        *Lease
 	epoch        uint64
 	missingCount atomic.Int32
+	// unverifiedAllowance is the number of further answers of unverified processes that start no verification.
+	unverifiedAllowance atomic.Int32
 }
 
 // renewalBatch is the renewals that go to one node.
 type renewalBatch struct {
+	node     placement.NodeID
 	request  wire.Renew
 	renewals []*renewal
 }
@@ -125,7 +128,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 	addBatches := func(group *placement.Group) {
 		for _, member := range group.Members {
 			if batches[member.Node] == nil {
-				batches[member.Node] = &renewalBatch{}
+				batches[member.Node] = &renewalBatch{node: member.Node, request: wire.Renew{BootID: view.GetBootID(member.Node)}}
 			}
 		}
 	}
@@ -136,27 +139,35 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 		group := view.Groups[lease.HomeGroup]
 		attempt := &renewal{lease: lease, epoch: lease.GetEpoch()}
 		attempt.missingCount.Store(int32(group.CountMajority()))
+		if !isRetry {
+			attempt.unverifiedAllowance.Store(int32(len(group.Members) - group.CountMajority()))
+		}
 		addBatches(group)
 		committed, _ := lease.log.GetPositions()
 		addBatches(view.GetLogGroup(cluster.LogAddress{Name: lease.Name, Group: committed.Next}))
 		for _, member := range group.Members {
 			batch := batches[member.Node]
 			claim := lease.BuildClaim(cluster.GetHomeAddress(lease.Name).GetRoute(group, member), attempt.epoch)
+			if !lease.isProcessVerified(member.Node, batch.request.BootID) {
+				batch.request.UnverifiedIndexes = append(batch.request.UnverifiedIndexes, uint32(len(batch.renewals)))
+			}
 			batch.request.Claims, batch.renewals = append(batch.request.Claims, claim), append(batch.renewals, attempt)
 		}
 	}
 	term := StartTerm(m.client)
+	processes := term.listProcesses()
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		batch := batches[node]
 		m.client.SendRequest(view, node, class, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
-				batch.countGrants(reply, term)
+				batch.countGrants(reply, term, processes)
 			}
 		}))
 	}
 }
 
-func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
+// countGrants extends each lease that a majority of verified processes has renewed, which verifies processes.
+func (b *renewalBatch) countGrants(reply *wire.Reply, term Term, processes *processSet) {
 	result, err := wire.GetBody[*wire.RenewResult](reply)
 	if err != nil || len(result.Statuses) != len(b.renewals) || len(result.CheckpointLSNs) != len(b.renewals) {
 		return
@@ -167,7 +178,12 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term) {
 			attempt.lease.NotifyHandoverRequest()
 		}
 		switch status := result.Statuses[index]; {
+		case status == wire.StatusStaleReading || status == wire.StatusOK && !attempt.lease.isProcessVerified(b.node, reply.Clock.BootID):
+			if attempt.missingCount.Load() > 0 && attempt.unverifiedAllowance.Add(-1) < 0 {
+				attempt.lease.startVerification()
+			}
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
+			attempt.lease.verifiedProcesses.Store(processes)
 			attempt.lease.updateState(func(s *state) { s.extendTerm(term) })
 		case status == wire.StatusStaleEpoch && attempt.epoch == attempt.lease.GetEpoch():
 			if attempt.missingCount.Load() > 0 {

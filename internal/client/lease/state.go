@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // state is everything about a lease that changes. A published state is immutable.
@@ -36,12 +37,14 @@ type Term struct {
 	sendTime, deadline time.Duration
 	// Readings are those of wire.Route.Reading.
 	Readings cluster.ClockReadings
+	// clusterMap is the client's map at sendTime.
+	clusterMap *placement.Map
 }
 
 // StartTerm must precede the request.
 func StartTerm(client *cluster.Client) Term {
-	now := client.Clock()
-	return Term{now, now + cluster.SubtractDrift(client.GetView().LeaseDuration), client.CopyClockReadings()}
+	now, view := client.Clock(), client.GetView()
+	return Term{now, now + cluster.SubtractDrift(view.LeaseDuration), client.CopyClockReadings(), view.Map}
 }
 
 func (s *state) getError() error {

@@ -2,10 +2,12 @@ package logreader
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -31,6 +33,15 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 	if !isComplete {
 		commits, err = reader.readCommits(ctx, probes, log.GetLast())
 	}
+	// After a restore of all servers, the log may end before known, or have other records at its LSNs.
+	if !isComplete && len(commits) == 0 && log.GetLast() == known.GetLast() && known.GetLast().LSN > 0 && (err == nil || errors.Is(err, commitlog.ErrBrokenChain)) {
+		if isFound, findErr := reader.findLastRecord(ctx, &log); findErr != nil {
+			return known, findErr
+		} else if !isFound {
+			log = Recovery{Checkpoint: home.Checkpoint}
+			commits, err = reader.readCommits(ctx, probes, log.GetLast())
+		}
+	}
 	if log.Records = append(log.Records, commits...); err != nil {
 		return log, err
 	}
@@ -40,6 +51,21 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 		log.advanceCheckpoint(*loaded)
 	}
 	return log, nil
+}
+
+// findLastRecord reports whether a member's log ends with the last position of log, or with its successor.
+func (r *Reader) findLastRecord(ctx context.Context, log *Recovery) (isFound bool, err error) {
+	last := log.GetLast()
+	hasLast := func(state *wire.LockState) bool { return state.Last == last }
+	if r.lastEntry.Record.PreviousChecksum == last.Checksum || slices.ContainsFunc(r.listAllStates(), hasLast) {
+		return true, nil
+	}
+	previous, hasPrevious := log.FindPosition(last.LSN - 1)
+	if !hasPrevious {
+		return false, nil
+	}
+	responses, err := r.fetchResponses(ctx, previous.Next)
+	return slices.ContainsFunc(lease.ListStates(responses), hasLast), err
 }
 
 // readCommits returns the committed records after known. With an error, it may return the first of them.

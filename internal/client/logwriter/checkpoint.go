@@ -35,6 +35,10 @@ func (w *Writer) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) 
 
 // SendCheckpoint is one attempt of SetCheckpoint. With releasesLease, the members also release the lease.
 func (w *Writer) SendCheckpoint(ctx context.Context, view *cluster.View, checkpoint wire.Checkpoint, releasesLease bool) error {
+	verificationCount := w.lease.GetVerificationCount()
+	if err := w.verifyBatches(ctx, view, &checkpoint, verificationCount); err != nil {
+		return err
+	}
 	checkpoint.Position = w.skipOwnRecords(checkpoint.Position)
 	w.checkpointLSN.Store(max(checkpoint.LSN, w.checkpointLSN.Load()))
 	epoch := w.lease.GetEpoch()
@@ -44,7 +48,11 @@ func (w *Writer) SendCheckpoint(ctx context.Context, view *cluster.View, checkpo
 		class = transport.ClassControl
 	}
 	collector := w.client.SendToMembers(view, cluster.GetHomeAddress(w.lease.Name), class, func(route wire.Route, receiver placement.NodeID) wire.Message {
-		return &wire.SetCheckpoint{Guard: w.lease.BuildGuard(route, epoch, view, receiver), Checkpoint: checkpoint, ReleasesLease: releasesLease}
+		guard := w.lease.BuildGuard(route, epoch, view, receiver)
+		if w.lease.GetVerificationCount() != verificationCount {
+			guard.Deadline = wire.NodeTime{} // The next attempt verifies the batches.
+		}
+		return &wire.SetCheckpoint{Guard: guard, Checkpoint: checkpoint, ReleasesLease: releasesLease}
 	})
 	if err := collector.AwaitSuccesses(ctx, view.Groups[w.lease.HomeGroup].CountMajority()); err != nil {
 		return err

@@ -27,17 +27,23 @@ type chunkTable struct {
 
 type storedChunk struct {
 	holders []placement.NodeID
+	// bootIDs are the processes that have acknowledged the chunk.
+	bootIDs []uint64
 	// isConfirmed says that the latest ConfirmChunks has kept this chunk, and has asked for others again.
 	isConfirmed bool
 }
 
-func (t *chunkTable) addChunk(id wire.ChunkID, holders []placement.NodeID) {
+func (t *chunkTable) addChunk(id wire.ChunkID, holders []placement.NodeID, view *cluster.View) {
+	chunk := storedChunk{holders: holders}
+	for _, node := range holders {
+		chunk.bootIDs = append(chunk.bootIDs, view.GetBootID(node))
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.lsn != id.LSN || t.chunks == nil {
 		t.lsn, t.firstTime, t.chunks = id.LSN, time.Now(), map[wire.ChunkID]storedChunk{}
 	}
-	t.chunks[id] = storedChunk{holders: holders}
+	t.chunks[id] = chunk
 }
 
 func (t *chunkTable) isConfirmed(id wire.ChunkID) bool {
@@ -62,13 +68,18 @@ func (t *chunkTable) listOldHolders() []placement.NodeID {
 	return slices.Sorted(maps.Keys(isHolder))
 }
 
-// removeChunks forgets the chunks that have fewer than copyCount holders among voters, and reports whether there was one.
-func (t *chunkTable) removeChunks(voters []placement.NodeID, copyCount int) (hasRemoved bool) {
+// removeChunks forgets the chunks that have fewer than copyCount holders among the senders of responses, and reports whether
+// there was one. It also forgets a chunk whose holders have all restarted, because a restore of all servers may have lost it.
+func (t *chunkTable) removeChunks(responses []fanout.Response, copyCount int) (hasRemoved bool) {
+	voters := listResponders(responses)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id, chunk := range t.chunks {
 		chunk.holders = slices.DeleteFunc(chunk.holders, func(node placement.NodeID) bool { return !slices.Contains(voters, node) })
-		if t.chunks[id] = (storedChunk{chunk.holders, true}); len(chunk.holders) < copyCount {
+		hasOriginalHolder := slices.ContainsFunc(responses, func(response fanout.Response) bool {
+			return slices.Contains(chunk.bootIDs, response.Reply.Clock.BootID)
+		})
+		if t.chunks[id] = (storedChunk{chunk.holders, chunk.bootIDs, true}); len(chunk.holders) < copyCount || !hasOriginalHolder {
 			delete(t.chunks, id)
 			hasRemoved = true
 		}
@@ -108,7 +119,7 @@ func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	if err := stream.replicateLargeWrite(large, len(payload)); err != nil {
 		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", cluster.ErrUnavailable, request.ID.LSN, err)
 	}
-	w.chunks.addChunk(request.ID, holders)
+	w.chunks.addChunk(request.ID, holders, w.client.GetView())
 	return request.ID, nil
 }
 
@@ -135,7 +146,7 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 			return wire.StatusStaleGeneration
 		}
 		// A majority is fewer than three only in a group of three, which continues on two copies.
-		isComplete = !w.chunks.removeChunks(listResponders(probes.Successes), group.CountMajority())
+		isComplete = !w.chunks.removeChunks(probes.Successes, group.CountMajority())
 		return nil
 	})
 	if err != nil {

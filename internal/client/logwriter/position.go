@@ -28,6 +28,8 @@ type positions struct {
 	unsettled []wire.Position
 	// spans locates the LSNs above the stored checkpoint, in ascending order.
 	spans []logSpan
+	// storedCheckpointLSN is the highest argument of trimSpans.
+	storedCheckpointLSN uint64
 }
 
 // getReported also returns the group of the next record.
@@ -84,6 +86,13 @@ func (p *positions) FindLogGroup(lsn uint64) placement.LogGroup {
 	return p.spans[max(p.countSpansLocked(lsn), 1)-1].group
 }
 
+// GetStoredCheckpointLSN implements lease.Log.
+func (p *positions) GetStoredCheckpointLSN() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.storedCheckpointLSN
+}
+
 // ListGroups implements lease.Log.
 func (p *positions) ListGroups() (groups []placement.LogGroup) {
 	p.mutex.Lock()
@@ -103,6 +112,7 @@ func (p *positions) countSpansLocked(lsn uint64) int {
 func (p *positions) trimSpans(checkpointLSN uint64) (groups []placement.LogGroup) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.storedCheckpointLSN = max(p.storedCheckpointLSN, checkpointLSN)
 	for _, span := range p.spans[:p.countSpansLocked(checkpointLSN)] {
 		if !slices.Contains(groups, span.group) {
 			groups = append(groups, span.group)

@@ -40,6 +40,8 @@ type Writer struct {
 	checkpointLSN         atomic.Uint64
 	checkpointRequests    chan struct{}
 	checkpointRequestTime time.Time
+	// batchVerificationCount is the lease's verification count at the last successful verifyBatches.
+	batchVerificationCount atomic.Uint64
 
 	// lock is full while a record is being appended, and guards the remaining fields.
 	lock        chan struct{}

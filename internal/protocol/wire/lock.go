@@ -185,11 +185,19 @@ func (*Release) GetType() Type { return 13 }
 // Renew extends all leases that one process holds on the receiver. The reply is a RenewResult.
 type Renew struct {
 	Claims []Claim
+	// BootID, unless it is 0, is the only process that may adopt a claim whose grant it lacks. Any other refuses it with StatusStaleReading.
+	BootID uint64
+	// UnverifiedIndexes lists, in ascending order, the claims that this process must not adopt either.
+	UnverifiedIndexes []uint32
 }
 
 // CodeFields implements codec.Value.
 func (r *Renew) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &r.Claims)
+	if c.HasVersion(version3) {
+		codec.CodeFixed64(c, &r.BootID)
+		codec.CodeSlice(c, &r.UnverifiedIndexes, codec.CodeInteger)
+	}
 }
 
 // GetType implements Message.

@@ -1,0 +1,51 @@
+# An owner or a reader continued a history that a restore of all servers had lost
+
+Found by a model that tested the monitors. All servers booted from disk snapshots while a client process survived. The status was `healthy`, and then:
+
+- The earlier owner overwrote the confirmed commits of a new owner, whose reused epoch was lower.
+- Its next record followed a gap, so that the database no longer opened.
+- A `mode=ro` connection returned the lost rows, and missed the new ones.
+
+## Cause
+
+Only [the map](bug-process-keeps-map-after-restore.md) showed a restore. The restarts can lift the restored map above the client's, and the comparison runs in the background.
+Meanwhile the nodes adopted the owner's higher epoch, as they must for a member that has missed a grant. A reader took an empty tail as proof that its position was current.
+
+## Fix
+
+Such a restore replaces every node's process. So each lease has a set of *verified* processes. Only those get a deadline, which every record, chunk, checkpoint, batch and hint needs.
+Only they may adopt its claim in a renewal, and only their grants extend the lease.
+
+A renewal by a verified majority verifies the processes that the client knew before it. If there is no such majority, the owner probes a majority of the home group, and of its last record's group if necessary.
+The lease fails unless they show its epoch, its last stored checkpoint and its last commit. A reacquisition makes the same check before it requests an epoch.
+
+A restore can also lose only chunks or batches, which the first version of this fix missed. A commit therefore sends a chunk again if all its holders have restarted.
+The first checkpoint after the probes requires a replica with each of its new shard versions.
+
+A reader that finds no new commit requires a member whose log ends with its last record, or with that record's successor. Otherwise it reads the log from the checkpoint.
+
+Two designs were rejected by reasoning. A node cannot check the owner's last commit alone, because two of five members normally lack it. A check at reacquisitions only misses an owner whose epoch no node refuses.
+
+## Cost
+
+- A write to a restarted node is refused until the owner's next renewal, which that write requests, unless a renewal has verified the process already.
+- Without a verified majority, as after a power loss, each lease needs one or two rounds of probes and another renewal. Until the group of its last record has a majority, the owner then cannot read either.
+- A large transaction that spans a restart of all holders of its chunks sends them again.
+- A renewal has 9 more bytes in `picket/3`. A node of release 0.2.0 still adopts the claim of a renewal, which can delay a new owner. It gets no write.
+- A reader whose last record is a move between two groups other than the home group probes both in each transaction.
+
+The latency was not measured.
+
+## What remains
+
+An owner reads without a request while its lease runs. If the restore takes less than one lease, it can so read lost commits until its next renewal reaches the nodes. It can store nothing.
+The restored nodes may have a released lock, or none, so they do not wait for that lease. Making every open wait one lease after each start of a cluster would close the gap, and was not tried.
+
+By reading, one more case is open: the snapshot has the owner's last commit, and the whole restore falls between its last check of a large commit's chunks or imported shards and that commit's record.
+That takes a paused process, or a restore within the record's timeout of 10 s. It was not reproduced.
+
+## Tests
+
+`TestSurvivingOwnerNeedsItsLastCommit`, `TestSurvivingOwnerNeedsItsGrant` and `TestSurvivingReaderFollowsTheRestoredLog` fail without the fix, and each has a mutation.
+`TestSurvivingOwnerNeedsTheBatchesOfItsCheckpoint` and `TestSurvivingOwnerSendsLostChunksAgain` cover batches and chunks.
+`TestSurvivingOwnerContinuesIfNothingIsLost` covers a power loss. `TestKnownBugSurvivingOwnerReadsUntilItsNextRenewal` shows what remains.
