@@ -15,3 +15,4 @@ the space that the runtime needs at that moment. The check is no reservation, so
 The cost is one `getrlimit` for each read transaction, a read of that file under a limit, and one `stat` a second.
 
 `TestHostAtItsLimits` and `TestCHostEndsWithItsLastThread` show these. The first runs 20 generations.
+It failed again at the 17th when another fix added two thread-local pointers: each copy of the library takes its static TLS from a fixed reserve of glibc. A bit mask in `call.c` replaced an array to make room.

@@ -16,11 +16,15 @@ enum { MAX_SPIN_NANOSECONDS = 1000000 };
 
 // The recent hand-offs of a thread. Each wake-up would add tens of microseconds to every request
 // of a chain, so both sides spin while the process has no other requests.
+// It is small, because each generation of forks takes the library's static TLS from the 1,664 bytes
+// that glibc spares for dlopen.
 static __thread struct {
     int64_t completion_time;
+    uint64_t slow_operations; // One bit for each.
     bool was_gap_short;
-    bool was_slow[OPERATION_COUNT];
 } history;
+
+_Static_assert(OPERATION_COUNT <= 64, "slow_operations needs a bit for each operation");
 
 picket_request_queue picket_requests = {.descriptor = -1};
 picket_request_queue *picket_current_queue = &picket_requests;
@@ -70,14 +74,18 @@ static void wait_for_completion(picket_request *request, int64_t spin_end_time) 
 static void hand_off_request(picket_request *request) {
     int64_t start_time = read_boot_time();
     bool is_gap_short = start_time - history.completion_time < MAX_GAP_NANOSECONDS;
-    bool *was_slow = &history.was_slow[request->call.operation];
+    uint64_t operation_bit = UINT64_C(1) << request->call.operation;
+    bool was_slow = history.slow_operations & operation_bit;
     request->is_chained = request->call.has_successor || (is_gap_short && history.was_gap_short);
-    bool spins = request->is_chained && !*was_slow && LOAD(picket_current_queue->busy_count) == 0;
+    bool spins = request->is_chained && !was_slow && LOAD(picket_current_queue->busy_count) == 0;
     submit_request(request);
     wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
     history.completion_time = read_boot_time();
     history.was_gap_short = is_gap_short;
-    *was_slow = history.completion_time - start_time > MAX_SPIN_NANOSECONDS;
+    history.slow_operations &= ~operation_bit;
+    if (history.completion_time - start_time > MAX_SPIN_NANOSECONDS) {
+        history.slow_operations |= operation_bit;
+    }
 }
 
 // A forked child uses the runtime of a copy, which fork.c has started.

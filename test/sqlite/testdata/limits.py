@@ -56,10 +56,13 @@ def start_after_descriptor_shortage() -> None:
 
 
 def open_in_each_generation() -> None:
-    load_extension()
-    for _ in range(20):
+    loader = load_extension()
+    for generation in range(20):
         continue_in_child()
-        sqlite3.connect(URI, uri=True).close()
+        try:
+            sqlite3.connect(URI, uri=True).close()
+        except sqlite3.OperationalError as error:
+            raise AssertionError(generation, loader.execute("SELECT picket_last_error()").fetchone()) from error
 
 
 def open_readers_until_refused() -> None:
