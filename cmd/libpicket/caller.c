@@ -47,6 +47,27 @@ static const void *find_object_base(const void *address) {
     return dladdr(address, &location) != 0 ? location.dli_fbase : NULL;
 }
 
+typedef struct {
+    const void *extension_base, *sqlite_base, *caller;
+} object_search;
+
+static _Unwind_Reason_Code visit_frame_object(struct _Unwind_Context *context, void *argument) {
+    object_search *search = argument;
+    const void *address = (const void *)_Unwind_GetIP(context);
+    const void *object_base = find_object_base(address);
+    if (object_base == search->extension_base || object_base == search->sqlite_base) {
+        return _URC_NO_REASON;
+    }
+    search->caller = address;
+    return _URC_END_OF_STACK;
+}
+
+const void *picket_find_external_caller(const abi_function *slots) {
+    object_search search = {find_object_base(&newest_copy), find_object_base(slots), NULL};
+    _Unwind_Backtrace(visit_frame_object, &search);
+    return search.caller;
+}
+
 bool picket_add_copy(const abi_function *slots) {
     for (const sqlite_copy *copy = newest_copy; copy != NULL; copy = copy->next) {
         if (copy->slots == slots) {

@@ -11,6 +11,10 @@
 // and otherwise NULL. It needs the unwind tables of the frames in between.
 const void *picket_find_caller(abi_function function);
 
+// Returns an address in the innermost caller that is in neither the extension nor the shared
+// object of slots, or NULL.
+const void *picket_find_external_caller(const abi_function *slots);
+
 // Records a copy of SQLite for picket_find_copy. It fails without memory.
 bool picket_add_copy(const abi_function *slots);
 

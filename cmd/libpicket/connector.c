@@ -27,10 +27,28 @@ static bool has_node(void) {
            dlsym(RTLD_DEFAULT, node_create_error);
 }
 
+static bool is_python_module(const Dl_info *caller) {
+    return strstr(caller->dli_fname, "/_sqlite3.") != NULL;
+}
+
+static bool has_builtin_module(void) {
+    const struct {
+        const char *name;
+        abi_function initialize;
+    } *const *table = dlsym(RTLD_DEFAULT, "PyImport_Inittab");
+    for (size_t index = 0; table != NULL && (*table)[index].name != NULL; index++) {
+        if (strcmp((*table)[index].name, "_sqlite3") == 0) {
+            return true;
+        }
+    }
+    return false;
+}
+
+// It is also true for the code of a program that links Python statically.
 static bool is_python_connector(const Dl_info *caller) {
     Dl_info interpreter; // Some builds contain the module.
     return dladdr(dlsym(RTLD_DEFAULT, python_symbol), &interpreter) != 0 &&
-           (strstr(caller->dli_fname, "/_sqlite3.") || caller->dli_fbase == interpreter.dli_fbase);
+           (is_python_module(caller) || caller->dli_fbase == interpreter.dli_fbase);
 }
 
 static bool is_node_connector(const Dl_info *caller) {
@@ -98,22 +116,34 @@ __attribute__((constructor)) static void detect_host(void) {
     has_known_host = dlsym(RTLD_DEFAULT, python_symbol) != NULL || has_node();
 }
 
+static void set_rollback_hook(sqlite3 *connection, const abi_function *slots) {
+    ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(
+        connection, handle_rollback, connection);
+}
+
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
     if (has_known_host) {
-        ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(
-            connection, handle_rollback, connection);
+        set_rollback_hook(connection, slots);
+    }
+    // Within sqlite3.connect the GIL is safe to take: no other thread has the connection yet.
+    Dl_info caller;
+    if (picket_is_wrapping_pending() && dladdr(picket_find_external_caller(slots), &caller) &&
+        is_python_module(&caller)) {
+        picket_finish_wrapping();
     }
 }
 
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
     Dl_info caller;
     bool has_caller = dladdr(picket_find_caller(slots[SLOT_load_extension]), &caller) != 0;
+    // Connection.load_extension keeps the GIL. A statement or a C program that loads may not.
     bool is_python = has_caller && is_python_connector(&caller);
-    if (is_python || (has_caller && is_node_connector(&caller))) {
-        picket_watch_rollbacks(connection, slots);
+    bool holds_gil = is_python && picket_holds_gil();
+    if ((holds_gil && has_builtin_module()) ||
+        (has_caller && (is_python_module(&caller) || is_node_connector(&caller)))) {
+        set_rollback_hook(connection, slots);
     }
     if (dlsym(RTLD_DEFAULT, python_symbol) != NULL) {
-        // Connection.load_extension keeps the GIL, and a statement that loads does not.
-        picket_wrap_python_methods(is_python && picket_find_caller(slots[SLOT_step]) == NULL);
+        picket_wrap_python_methods(holds_gil);
     }
 }

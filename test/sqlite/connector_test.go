@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,6 +13,16 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
+
+// findHiddenFailure returns an error if code is SQLITE_OK, and fails the test unless it is that or SQLITE_IOERR.
+func findHiddenFailure(t *testing.T, code string) error {
+	t.Helper()
+	if code == "0" {
+		return errors.New("result code 0, expected SQLITE_IOERR")
+	}
+	require.Equal(t, "10", code)
+	return nil
+}
 
 // Each script writes to the database "refused", whose commits fail as in an outage.
 func TestConnectorsReportEveryFailedCommit(t *testing.T) {
@@ -27,14 +38,24 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 			creator.executeStatements(createItems, "INSERT INTO item VALUES (1, 'old')")
 			creator.close()
 		}
-		t.Run("Python", func(t *testing.T) {
-			code := runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode))
-			var violation error
-			if code != "10\n" {
-				violation = fmt.Errorf("result code %q, expected SQLITE_IOERR", code)
-			}
-			knownbug.ExpectFailure(t, "a dropped cursor hides a failed commit", violation)
-		})
+		for _, loadMethod := range []string{"method", "statement"} {
+			t.Run("Python loads by "+loadMethod, func(t *testing.T) {
+				codes := strings.Fields(runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode, loadMethod)))
+				require.Len(t, codes, 4)
+				version := runCommand(t, harness.NewCommand(t, harness.RequirePython(t), "--version"))
+				if violation := findHiddenFailure(t, codes[3]); version == "Python 3.11.2\n" { // Later versions check the reset.
+					knownbug.ExpectFailure(t, "executemany under PRAGMA count_changes hides a failed commit", violation)
+				}
+				for _, code := range codes[:2] {
+					knownbug.ExpectFailure(t, "a dropped cursor hides a failed commit", findHiddenFailure(t, code))
+				}
+				if violation := findHiddenFailure(t, codes[2]); loadMethod == "statement" {
+					knownbug.ExpectFailure(t, "a connection that is older than the load hides a failed commit", violation)
+				} else {
+					require.NoError(t, violation)
+				}
+			})
+		}
 		t.Run("Node.js", func(t *testing.T) {
 			modulePath := getSourcePath("examples/node/node_modules/better-sqlite3")
 			if _, err := os.Stat(modulePath); err != nil {
@@ -58,6 +79,22 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 		})
 		expectStored(cluster, "refused"+mode, "SELECT * FROM item", "1|old")
 	})
+}
+
+func TestLoadInAProgramThatLinksPythonStatically(t *testing.T) {
+	t.Parallel()
+	archivePaths, err := filepath.Glob("/usr/lib/*/libpython3.*[0-9].a")
+	require.NoError(t, err)
+	if len(archivePaths) == 0 {
+		harness.SkipUnlessCI(t, "the test needs the static library of Python (libpython3-dev)")
+	}
+	programPath := filepath.Join(t.TempDir(), "program")
+	runCommand(t, harness.NewCommand(t, "cc", "-no-pie", "-rdynamic", "-o", programPath, getSourcePath("test/sqlite/testdata/embedded_python.c"), archivePaths[0], "-lsqlite3", "-lm", "-lz", "-lexpat"))
+	for _, state := range []string{"uninitialized", "released", "held", "finalized"} {
+		command := harness.NewCommand(t, programPath, harness.BuildExtension(t), state)
+		command.Env = append(command.Environ(), "PYTHONHOME=/usr")
+		runCommand(t, command)
+	}
 }
 
 func TestShellStoresNothingAfterAFailedOpen(t *testing.T) {

@@ -1,21 +1,25 @@
 """Commits through the calls whose result the sqlite3 module ignores.
 
-Usage: commits.py EXTENSION_PATH SUFFIX
+Usage: commits.py EXTENSION_PATH SUFFIX LOAD_METHOD
 
 SUFFIX is the journal mode of the databases.
 Commits to the database "refused" + SUFFIX fail, and those to "accepted" + SUFFIX succeed.
-It prints the result code of a refused commit whose cursor is dropped.
+LOAD_METHOD is "method" for Connection.load_extension, or "statement" for SQL in a worker thread.
+It prints the result codes of refused commits: one whose cursor is dropped in the current thread, one whose
+cursor is dropped in another thread, one on the connection that has loaded the extension, and one of
+executemany under PRAGMA count_changes.
 """
 
 import faulthandler
 import sqlite3
 import sys
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-EXTENSION_PATH, SUFFIX = sys.argv[1:]
+EXTENSION_PATH, SUFFIX, LOAD_METHOD = sys.argv[1:]
 INSERT = "INSERT INTO item(value) VALUES ('new'), ('new') RETURNING id"
 
 
@@ -35,7 +39,17 @@ def close_cursor(connection: sqlite3.Connection) -> None:
 
 
 def drop_cursor(connection: sqlite3.Connection) -> None:
-    connection.execute(INSERT)
+    connection.execute(INSERT).fetchone()
+    connection.commit()
+
+
+def execute_many(connection: sqlite3.Connection) -> None:
+    connection.executemany("INSERT INTO item(value) VALUES (?) RETURNING id", [("new",)])
+
+
+def execute_many_with_counts(connection: sqlite3.Connection) -> None:
+    connection.execute("PRAGMA count_changes=ON")
+    connection.executemany("INSERT INTO item(value) VALUES (?)", [("new",)])
 
 
 def fetch_all(connection: sqlite3.Connection) -> None:
@@ -63,12 +77,15 @@ def get_result_code(write: Callable[[sqlite3.Connection], None], connection: sql
     try:
         write(connection)
     except sqlite3.Error as error:
-        return error.sqlite_errorcode & 0xFF
+        code = error.sqlite_errorcode & 0xFF
+        expected_class = sqlite3.IntegrityError if code == sqlite3.SQLITE_CONSTRAINT else sqlite3.OperationalError
+        assert type(error) is expected_class, f"result code {code} raised {error!r}, expected {expected_class}"
+        return code
     return sqlite3.SQLITE_OK
 
 
 def run_writes(name: str, expected_code: int) -> None:
-    for write in [close_blob, leave_blob, close_cursor, fetch_all]:
+    for write in [close_blob, leave_blob, close_cursor, fetch_all, execute_many]:
         with closing(open_database(name)) as connection:
             code = get_result_code(write, connection)
             assert code == expected_code, f"{write.__name__} on {name} gave result code {code}"
@@ -87,7 +104,7 @@ def check_lock_conflict() -> None:
 def check_deferred_constraint() -> None:
     with closing(open_database("accepted")) as connection:
         connection.execute("PRAGMA foreign_keys=ON")
-        connection.execute("CREATE TABLE child(id REFERENCES item DEFERRABLE INITIALLY DEFERRED)")
+        connection.execute("CREATE TABLE IF NOT EXISTS child(id REFERENCES item DEFERRABLE INITIALLY DEFERRED)")
         cursor = connection.execute("INSERT INTO child VALUES (-1) RETURNING id")
         code = get_result_code(lambda _: cursor.close(), connection)
         assert code == sqlite3.SQLITE_CONSTRAINT, f"a missing parent row gave result code {code}"
@@ -107,8 +124,56 @@ def check_shared_connection() -> None:
         assert code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR), f"a shared connection gave result code {code}"
 
 
-def get_dropped_cursor_code() -> int:
-    with closing(open_database("refused")) as connection:
+def check_executemany_stops() -> None:
+    """Fails the commit of the second of three rows, with a deferred constraint."""
+    requested_ids = []
+
+    def generate_rows() -> Iterator[tuple[int]]:
+        for parent_id in [1, -1, 1]:
+            requested_ids.append(parent_id)
+            yield (parent_id,)
+
+    def insert_rows(connection: sqlite3.Connection) -> None:
+        connection.cursor().executemany("INSERT INTO child VALUES (?) returning id", generate_rows())
+
+    with closing(open_database("accepted")) as connection:
+        connection.executescript("PRAGMA foreign_keys=ON; DELETE FROM child")
+        code = get_result_code(insert_rows, connection)
+        assert code == sqlite3.SQLITE_CONSTRAINT, f"executemany gave result code {code}"
+        rows = connection.execute("SELECT id FROM child").fetchall()
+        assert (rows, requested_ids) == ([(1,)], [1, -1]), f"stored {rows} after requesting {requested_ids}"
+
+
+def check_unrelated_fetch() -> None:
+    """Fails a commit of one connection within the fetchone of another."""
+    with closing(open_database("refused")) as writer, closing(sqlite3.connect(":memory:")) as memory:
+        def drop_writer_cursor(cursor: sqlite3.Cursor, row: tuple[int]) -> None:
+            drop_cursor(writer)
+
+        memory.row_factory = drop_writer_cursor
+        assert memory.execute("SELECT 1").fetchone() is None
+
+
+def check_concurrent_close() -> None:
+    """Closes the connection in another thread, between a failed commit and the end of the wrapped method."""
+    shared = open_database("refused")
+
+    def close_after_failure(cursor: sqlite3.Cursor, row: tuple[int]) -> None:
+        drop_cursor(shared)
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(shared.close).result()
+
+    def fetch_row(connection: sqlite3.Connection) -> None:
+        query.fetchone()
+
+    query = shared.execute("SELECT 1")
+    query.row_factory = close_after_failure  # type: ignore[assignment]
+    code = get_result_code(fetch_row, shared)
+    assert code == sqlite3.SQLITE_IOERR, f"a closed connection gave result code {code}"
+
+
+def get_dropped_cursor_code(name: str) -> int:
+    with closing(open_database(name)) as connection:
         code = get_result_code(drop_cursor, connection)
         connection.execute("SELECT 1").close()  # An unrelated statement gets no exception.
         return code
@@ -122,18 +187,44 @@ def roll_back() -> None:
     del cursor  # SQLite has deferred the close and its rollback until this sqlite3_finalize.
 
 
+def run_checks() -> None:
+    loader = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
+    loader.enable_load_extension(True)
+    for _ in range(2):  # A second load must not wrap the wrappers.
+        if LOAD_METHOD == "method":
+            loader.load_extension(EXTENSION_PATH)
+        else:
+            loader.execute("SELECT load_extension(?)", (EXTENSION_PATH,))
+    roll_back()
+    run_writes("accepted", sqlite3.SQLITE_OK)
+    assert get_dropped_cursor_code("accepted") == sqlite3.SQLITE_OK
+    run_writes("refused", sqlite3.SQLITE_IOERR)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_writes, "refused", sqlite3.SQLITE_IOERR).result()
+        thread_code = executor.submit(get_dropped_cursor_code, "refused").result()
+    if SUFFIX != "wal":  # In WAL mode, a reader blocks no commit.
+        check_shared_connection()
+        check_lock_conflict()
+    check_deferred_constraint()
+    check_executemany_stops()
+    check_unrelated_fetch()
+    check_concurrent_close()
+    dropped_code = get_dropped_cursor_code("refused")
+    loader.execute(f"ATTACH 'file:refused{SUFFIX}?vfs=picket' AS refused")
+    loader_code = get_result_code(close_cursor, loader)
+    loader.close()
+    with closing(open_database("refused")) as connection:
+        print(dropped_code, thread_code, loader_code, get_result_code(execute_many_with_counts, connection))
+
+
+def run_checks_in_worker() -> None:
+    time.sleep(0.2)  # The main thread runs pending calls until it blocks.
+    run_checks()
+
+
 faulthandler.dump_traceback_later(120, exit=True)  # It needs no GIL, so it ends a deadlock.
-loader = sqlite3.connect(":memory:")
-loader.enable_load_extension(True)
-loader.load_extension(EXTENSION_PATH)
-loader.load_extension(EXTENSION_PATH)  # A second load must not wrap the wrappers.
-roll_back()
-run_writes("accepted", sqlite3.SQLITE_OK)
-run_writes("refused", sqlite3.SQLITE_IOERR)
-with ThreadPoolExecutor(1) as executor:
-    executor.submit(run_writes, "refused", sqlite3.SQLITE_IOERR).result()
-if SUFFIX != "wal":  # In WAL mode, a reader blocks no commit.
-    check_shared_connection()
-    check_lock_conflict()
-check_deferred_constraint()
-print(get_dropped_cursor_code())
+if LOAD_METHOD == "method":
+    run_checks()
+else:
+    with ThreadPoolExecutor(1) as worker:
+        worker.submit(run_checks_in_worker).result()
