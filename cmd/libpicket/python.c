@@ -70,39 +70,44 @@ static close_counters *get_close_counters(const sqlite3 *connection) {
 }
 
 // The state of a thread's innermost wrapped call. It is copied, because greenlets move stacks.
+// Keep it small: each generation of forked processes needs static thread-local storage for it.
 typedef struct {
-    sqlite3 *connection;              // NULL matches every connection.
-    const abi_function *failed_slots; // NULL unless a commit has failed.
-    unsigned finished_close_count;    // At the time of the failure.
+    sqlite3 *connection;           // NULL matches every connection.
+    unsigned finished_close_count; // At the time of the failure.
+    bool is_active, has_failed;
 } call_state;
 
 static __thread call_state current_call;
+static const abi_function *_Atomic module_slots; // Of the SQLite that the wrapped module uses.
 
 void picket_record_python_failure(sqlite3 *connection, const abi_function *slots) {
-    if (current_call.connection == NULL || current_call.connection == connection) {
-        current_call =
-            (call_state){connection, slots, get_close_counters(connection)->finished_count};
+    if (current_call.is_active &&
+        (current_call.connection == NULL || current_call.connection == connection)) {
+        module_slots = slots;
+        current_call.connection = connection;
+        current_call.finished_close_count = get_close_counters(connection)->finished_count;
+        current_call.has_failed = true;
     }
 }
 
 // Returns the state of the enclosing call, for end_call.
 static call_state begin_call(sqlite3 *connection) {
     call_state outer_call = current_call;
-    current_call = (call_state){.connection = connection};
+    current_call = (call_state){.connection = connection, .is_active = true};
     return outer_call;
 }
 
 // Returns the primary result code of the current call's failed commit, or ABI_OK.
 static int get_failure_code(void) {
     sqlite3 *connection = current_call.connection;
-    if (current_call.failed_slots == NULL) {
+    if (!current_call.has_failed) {
         return ABI_OK;
     }
     if (get_close_counters(connection)->started_count != current_call.finished_close_count) {
         return ABI_IOERR;
     }
     // As in the module's own errors, another thread may have replaced the connection's result code.
-    int code = ((int (*)(sqlite3 *))current_call.failed_slots[SLOT_errcode])(connection)&0xff;
+    int code = ((int (*)(sqlite3 *))module_slots[SLOT_errcode])(connection)&0xff;
     return code == ABI_OK ? ABI_IOERR : code;
 }
 
