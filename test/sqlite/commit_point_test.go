@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -90,20 +91,31 @@ func TestLocalSuperJournalStoresNothingThatIsUndone(t *testing.T) {
 	})
 }
 
+var (
+	beginStatements = []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"}
+	writeOrders     = [][2]string{{"item", "entry"}, {"entry", "item"}}
+	// unguardedBegins has the transactions over two databases that are not refused. TestWriteBesideUnguardedLocalFile runs each.
+	unguardedBegins = map[[2]databaseSetup][]string{
+		{{"unix", "off"}, {"picket", "delete"}}: beginStatements,
+		{{"unix", "wal"}, {"picket", "wal"}}:    beginStatements,
+		{{"unix", "wal"}, {"picket", "memory"}}: {"BEGIN EXCLUSIVE"},
+	}
+)
+
 func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster, local := startCluster(t), databaseSetup{"unix", "wal"}
 	for _, journalMode := range []string{"delete", "memory", "wal"} {
 		remote := databaseSetup{"picket", journalMode}
 		for index, setups := range [][2]databaseSetup{{local, remote}, {remote, local}} {
-			name, begins := fmt.Sprint(journalMode, "-", index), []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"}
-			if index == 0 { // TestWriteBesideUnguardedLocalFile has the others.
-				begins = begins[:map[string]int{"delete": 3, "memory": 2, "wal": 0}[journalMode]]
-			}
+			name := fmt.Sprint(journalMode, "-", index)
 			t.Run(name, func(t *testing.T) {
 				c := openTwoDatabases(t, cluster, name, setups)
-				for _, begin := range begins {
-					for _, tables := range [][2]string{{"item", "entry"}, {"entry", "item"}} {
+				for _, begin := range beginStatements {
+					if slices.Contains(unguardedBegins[setups], begin) {
+						continue
+					}
+					for _, tables := range writeOrders {
 						c.executeStatements(begin, insertItems(tables[0], 1, 1), insertItems(tables[1], 1, 1))
 						c.expectError("COMMIT", sqlite3.ErrIoErr)
 						c.expectOutput("SELECT count(*) FROM item, entry", "1")
@@ -127,13 +139,33 @@ func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 func TestWriteBesideUnguardedLocalFile(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	runForEach(t, [][2]databaseSetup{{{"unix", "off"}, {"picket", "delete"}}, {{"unix", "wal"}, {"picket", "wal"}}, {{"unix", "wal"}, {"picket", "memory"}}}, func(t *testing.T, setups [2]databaseSetup) {
-		c := openTwoDatabases(t, cluster, setups[1].journalMode, setups)
-		c.executeStatements("BEGIN EXCLUSIVE", insertItems("item", 1, 1), insertItems("entry", 1, 1))
+	checkCommit := func(t *testing.T, c *connection, statements ...string) {
 		var violation error
-		if _, err := sqlclient.QueryRows(t.Context(), c.Conn, "COMMIT"); err == nil {
+		if _, err := sqlclient.QueryRows(t.Context(), c.Conn, statements[0]); err == nil {
+			c.executeStatements(statements[1:]...)
 			violation = errors.New("a transaction has changed two databases in separate commits")
 		}
 		knownbug.ExpectFailure(t, "a local file commits before the VFS can know of a change", violation)
+	}
+	for setups, begins := range unguardedBegins {
+		name := setups[0].journalMode + "-" + setups[1].journalMode
+		t.Run(name, func(t *testing.T) {
+			c, rowCount := openTwoDatabases(t, cluster, name, setups), 1
+			for _, begin := range begins {
+				for _, tables := range writeOrders {
+					c.executeStatements(begin, insertItems(tables[0], 1, 1), insertItems(tables[1], 1, 1))
+					checkCommit(t, c, "COMMIT")
+					rowCount++
+					c.expectOutput(countItems, strconv.Itoa(rowCount))
+					c.expectOutput(countOtherItems, strconv.Itoa(rowCount))
+				}
+			}
+		})
+	}
+	t.Run("unopened-wal", func(t *testing.T) {
+		c := openTwoDatabases(t, cluster, "unopened", [2]databaseSetup{{"unix", "delete"}, {"picket", "wal"}})
+		c.executeStatements("PRAGMA main.journal_mode=WAL", "BEGIN", insertItems("entry", 1, 1), countItems)
+		checkCommit(t, c, insertItem, "COMMIT")
+		c.expectOutput("SELECT count(*) FROM item, entry", "4")
 	})
 }

@@ -49,9 +49,12 @@ typedef struct picket_file {
     const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
     bool is_exclusive;              // From PRAGMA locking_mode. SQLite itself stays in normal mode.
     enum { MODE_INITIAL, MODE_CHANGED, MODE_CHECKED } mode_check; // See locking_mode.c.
-    bool follows_default;            // is_exclusive is from the connection's default mode.
-    bool restores_default;           // That default is suspended until the end of the transaction.
-    int held_level;                  // At least state->level. is_exclusive keeps it from falling.
+    bool follows_default;    // is_exclusive is from the connection's default mode.
+    bool needs_conversion;   // SQLite itself may be in exclusive mode, until the next transaction.
+    bool has_delegated_mode; // The VFS has set that mode, by this database's name.
+    bool follows_pager;      // is_exclusive ends unless SQLite is still in that mode.
+    bool restores_default;   // That default is suspended until the end of the transaction.
+    int held_level;          // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;

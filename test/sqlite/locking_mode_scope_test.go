@@ -1,0 +1,138 @@
+package sqlite_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+// setPragmaAuthorizer installs an authorizer that returns result for each PRAGMA, and allows everything else.
+func setPragmaAuthorizer(t *testing.T, c *connection, result int) {
+	t.Helper()
+	require.NoError(t, c.Raw(func(driverConnection any) error {
+		driverConnection.(interface {
+			RegisterAuthorizer(callback func(int, string, string, string) int)
+		}).RegisterAuthorizer(func(action int, _, _, _ string) int {
+			if action == sqlite3.SQLITE_PRAGMA {
+				return result
+			}
+			return sqlite3.SQLITE_OK
+		})
+		return nil
+	}))
+}
+
+func isLocalFileLocked(t *testing.T, path string) bool {
+	t.Helper()
+	pool := openLocalPool(t, path+"?_busy_timeout=0")
+	_, err := pool.ExecContext(t.Context(), "PRAGMA user_version=1")
+	require.Contains(t, []sqlite3.ErrNo{0, sqlite3.ErrBusy}, getCode(err))
+	require.NoError(t, pool.Close())
+	return err != nil
+}
+
+func TestAuthorizerHidesNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		runForEach(t, []int{sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE}, func(t *testing.T, result int) {
+			runForEach(t, []string{"memory", "local"}, func(t *testing.T, attachmentKind string) {
+				name, attach := fmt.Sprint(journalMode, "-", result, "-", attachmentKind), "ATTACH ':memory:' AS other"
+				if attachmentKind == "local" {
+					attach = formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other")
+				}
+				owner := openConnection(t, cluster, name)
+				owner.executeStatements("PRAGMA journal_mode="+journalMode, createItems, attach, setExclusiveLockingMode)
+				setPragmaAuthorizer(t, owner, result)
+				if attachmentKind == "local" {
+					_, err := sqlclient.QueryRows(t.Context(), owner.Conn, countItems)
+					knownbug.ExpectFailure(t, "an authorizer refuses the conversion of locking_mode=EXCLUSIVE", err)
+					require.Equal(t, sqlite3.ErrAuth, getCode(err))
+					setPragmaAuthorizer(t, owner, sqlite3.SQLITE_OK)
+					owner.expectOutput(countItems, "0")
+					setPragmaAuthorizer(t, owner, result)
+				}
+				owner.executeStatements(insertItem)
+				owner.expectOutput(countItems, "1")
+				cluster.StartClient(harness.Driver, name+"?takeover=1").MustExecute(insertItem)
+				owner.expectError(countItems, sqlite3.ErrIoErr)
+			})
+		})
+	})
+}
+
+// The VFS cannot tell these two connections apart at the start of their transactions.
+func TestAuthorizerWithLocalMain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner, normal, exclusive := openConnection(t, cluster, "orders"), openLocalMain(t), openLocalMain(t)
+	owner.executeStatements(createItems)
+	for reader, mode := range map[*connection]string{normal: "NORMAL", exclusive: "EXCLUSIVE"} {
+		reader.executeStatements(fmt.Sprintf("ATTACH 'file:orders?vfs=picket&config=%s&mode=ro' AS other", cluster.ClientConfigPath), "PRAGMA locking_mode="+mode)
+		setPragmaAuthorizer(t, reader, sqlite3.SQLITE_DENY)
+		reader.expectOutput(countItems, "0")
+	}
+	owner.executeStatements(insertItem)
+	normal.expectOutput(countItems, "1")
+	var violation error
+	if exclusive.executeStatements(countItems) != "1" {
+		violation = errors.New("a new transaction misses an acknowledged commit")
+	}
+	knownbug.ExpectFailure(t, "locking_mode=EXCLUSIVE and then an authorizer, with a main database that is not on Picket", violation)
+}
+
+func TestSchemaLoadKeepsExclusiveModeOfLocalFile(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"EXCLUSIVE", "NORMAL"}, func(t *testing.T, mainMode string) {
+		c, path := openConnection(t, cluster, mainMode), filepath.Join(t.TempDir(), "other.db")
+		c.executeStatements(createItems, formatLocalAttach(path, "other"), createOtherItems, "VACUUM",
+			"PRAGMA main.locking_mode="+mainMode, "PRAGMA other.locking_mode=EXCLUSIVE", insertItem, "INSERT INTO entry VALUES (1)")
+		require.True(t, isLocalFileLocked(t, path))
+	})
+}
+
+// During a schema load SQLite accepts only the unqualified PRAGMA.
+func TestSchemaLoadKeepsNormalModeOfLocalMain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	c := openLocalMain(t)
+	path := c.executeStatements("SELECT file FROM pragma_database_list WHERE name = 'main'")
+	c.executeStatements(createItems, formatAttach(cluster, "orders"), createOtherItems,
+		setExclusiveLockingMode, "PRAGMA main.locking_mode=NORMAL", "VACUUM", countOtherItems, countItems)
+	var violation error
+	if isLocalFileLocked(t, path) {
+		violation = errors.New("a file with locking_mode=NORMAL stays locked")
+	}
+	knownbug.ExpectFailure(t, "a schema load applies the default locking mode to every database", violation)
+}
+
+func TestUnqualifiedNormalModeReleasesNamedAttachment(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"picket", "local"}, func(t *testing.T, mainKind string) {
+		runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+			name := mainKind + "-" + journalMode
+			c := openMain(t, cluster, mainKind, name)
+			c.executeStatements(formatAttach(cluster, name), "PRAGMA other.journal_mode="+journalMode, createOtherItems,
+				"PRAGMA other.locking_mode=EXCLUSIVE", "INSERT INTO entry VALUES (1)", "PRAGMA main.locking_mode=NORMAL", countOtherItems)
+			require.Equal(t, sqlite3.ErrBusy, getCode(openPool(t, cluster, name+"?_busy_timeout=0").Ping()))
+			c.executeStatements("PRAGMA locking_mode=NORMAL", countOtherItems)
+			err := openPool(t, cluster, name+"?_busy_timeout=0").Ping()
+			if mainKind == "local" {
+				knownbug.ExpectFailure(t, "an unqualified locking_mode=NORMAL, with a main database that is not on Picket", err)
+				c.executeStatements("PRAGMA other.locking_mode=NORMAL", countOtherItems)
+				err = openPool(t, cluster, name+"?_busy_timeout=0").Ping()
+			}
+			require.NoError(t, err)
+		})
+	})
+}
