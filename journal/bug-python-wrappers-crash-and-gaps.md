@@ -21,7 +21,7 @@ I did not measure the cost, which is a search of the SQL in each `executemany`, 
 ## What remains
 
 - A connection that was open before the load has no rollback hook, unless it loaded the extension with `Connection.load_extension`. SQLite has no list of connections. A load from SQL does not show whose connection it is, and the hook would replace that of a C program.
-- If Python's module contains SQLite, or is part of the interpreter, the stack does not identify `sqlite3.connect`. A load from SQL then still waits for the main thread. This is by reading, and has no test, because Debian has no such build.
+- If Python's module or the interpreter contains SQLite, or the module is built in, the stack does not identify `sqlite3.connect`. A load from SQL then still waits for the main thread. This is by reading, and has no test, because Debian has no such build.
 - `PRAGMA count_changes`, which is deprecated, makes every write return a row, so `executemany` in Python 3.11.2 hides its failed commit. Covering it would put the iterator into every `executemany` of the process, which I judged the greater risk.
 
 ## Tests
