@@ -36,6 +36,13 @@ Two designs were rejected by reasoning. A node cannot check the owner's last com
 
 The latency was not measured.
 
+## Two holes in the first fix
+
+A model that tested the fix found both.
+
+- A new owner that took the survivor's epoch wrote an identical barrier, so the survivor passed its verification, and both renewed their leases. The verification now compares the lock's token too (`TestSurvivingOwnerNeedsItsToken`).
+- A reader kept a checkpoint that the restore had lost, because its last record still existed, and no pin succeeded again. A reader that cannot pin even one replica now compares its checkpoint with the home group's (`TestSurvivingReaderForgetsLostCheckpoint`).
+
 ## What remains
 
 An owner reads without a request while its lease runs. If the restore takes less than one lease, it can so read lost commits until its next renewal reaches the nodes. It can store nothing.

@@ -14,9 +14,12 @@ the end of the reservation and the next request.
 
 The owner waits as long as the reservation lasts, and each repeated request prolongs it. The limit, a round trip of 1.2 s, is in the manual.
 
+A model that tested this fix found that the requester, after a refused withdrawal, still waited only 1.2 s. With replies of 700 ms it gave `SQLITE_BUSY`, and the owner lost the database all the same.
+It now waits 4 s, which `TestAcceptedHandoverOutlastsTimeout` checks.
+
 ## Cost
 
-An owner that cannot reach a majority holds new transactions for 1.2 s in each attempt, instead of 400 ms.
+An open whose withdrawal fails can exceed its `lock_timeout` by 4 s. An owner that cannot reach a majority holds new transactions for 1.2 s in each attempt, instead of 400 ms.
 
 ## Tests
 

@@ -89,14 +89,17 @@ func TestEndedHandoverRequestShortensNoLease(t *testing.T) {
 
 // The owner accepts before the timeout, and releases after it.
 func TestAcceptedHandoverOutlastsTimeout(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		owner, deadline := s.openOn(memberLetters), time.Now().Add(s.Lease)
-		_, wait := s.requestHandover(new(s.Lease))
-		time.Sleep(time.Until(deadline) - 100*time.Millisecond)
-		s.requireEqual("the owner has handed over", owner.volume.HandOver(s.ctx, func() { time.Sleep(500 * time.Millisecond) }), true)
-		_, err := wait()
-		s.requireSuccess("open", err)
-	})
+	// The longer delay stands for three round trips at the limit of a handover.
+	for _, releaseDelay := range []time.Duration{500 * time.Millisecond, 3 * wire.HandoverLifetime} {
+		runScenario(t, func(s *scenario) {
+			owner, deadline := s.openOn(memberLetters), time.Now().Add(s.Lease)
+			_, wait := s.requestHandover(new(s.Lease))
+			time.Sleep(time.Until(deadline) - 100*time.Millisecond)
+			s.requireEqual("the owner has handed over", owner.volume.HandOver(s.ctx, func() { time.Sleep(releaseDelay) }), true)
+			_, err := wait()
+			s.requireSuccess("open", err)
+		})
+	}
 }
 
 func TestOwnerIsFoundInOneRoundTrip(t *testing.T) {

@@ -215,6 +215,26 @@ func TestFirstOpenAfterALossWaitsForStoppedNodes(t *testing.T) {
 	})
 }
 
+// No owner ever opens a snapshot, so its epoch never records a verification.
+func TestSnapshotIsReadAfterALossBesideAStoppedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		snapshot := s.requireSnapshot("nightly")
+		s.loseLastCommits()
+		s.waitForDamage()
+		s.getMember('E').killProcess()
+		time.Sleep(10 * time.Second)
+		databases := s.startOperator()
+		defer databases.Close()
+		reader, err := databases.volumes.OpenReader(s.ctx, snapshot.getLockName())
+		s.requireSuccess("open the snapshot", err)
+		defer func() { s.requireSuccess("close the snapshot", reader.Close(s.ctx)) }()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		reader.EndRead()
+	})
+}
+
 func TestRefusedDeleteKeepsADatabaseWithABrokenLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()

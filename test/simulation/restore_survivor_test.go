@@ -119,6 +119,27 @@ func TestSurvivingOwnerNeedsItsGrant(t *testing.T) {
 	})
 }
 
+// The new owner takes the survivor's epoch, and writes an identical barrier.
+func TestSurvivingOwnerNeedsItsToken(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivor, other := s.startOperator(), s.startOperator()
+		defer survivor.Close()
+		defer other.Close()
+		s.commitAsNewOwner(other, "a")
+		restoreServers := s.copyAllServers()
+		owner := s.requireOpen(survivor, survivorDatabaseName)
+		unblockRenewals := s.blockMessages(selectTypes("", &wire.Renew{}))
+		restoreServers()
+		successor := s.requireOpen(other, survivorDatabaseName)
+		s.requireEqual("epoch of the new owner", successor.GetStatus().Epoch, owner.GetStatus().Epoch)
+		unblockRenewals()
+		s.requireLostOwnership(owner, lease.ErrHistoryLost)
+		s.commitValues(successor, "M")
+		s.requireSuccess("close", successor.Close(s.ctx))
+		s.requireStoredByte(other, 'M')
+	})
+}
+
 func TestSurvivingOwnerContinuesIfNothingIsLost(t *testing.T) {
 	runSurvivorScenarios(t, func(s *scenario, survivor, other operator) {
 		owner := s.requireOpen(survivor, survivorDatabaseName)
@@ -159,6 +180,28 @@ func TestSurvivingReaderFollowsTheRestoredLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The snapshot has the commits in the log, and lacks the checkpoint that the reader has seen.
+func TestSurvivingReaderForgetsLostCheckpoint(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivor, other := s.startOperator(), s.startOperator()
+		defer survivor.Close()
+		defer other.Close()
+		s.commitAsNewOwner(other, "a")
+		unblock := s.blockCheckpoints()
+		owner := s.requireOpen(other, survivorDatabaseName)
+		s.commitValues(owner, "b")
+		restoreServers := s.copyAllServers()
+		unblock()
+		s.requireSuccess("close", owner.Close(s.ctx))
+		reader, err := survivor.volumes.OpenReader(s.ctx, survivorDatabaseName)
+		s.requireSuccess("open a reader", err)
+		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
+		s.requireFirstByte(reader, 'b')
+		restoreServers()
+		s.requireFirstByte(reader, 'b')
+	})
 }
 
 // The restored nodes have a released lock, so they grant an epoch while the survivor's lease still runs.

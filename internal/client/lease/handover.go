@@ -58,7 +58,7 @@ func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.T
 }
 
 // WithdrawHandover ends the request for the database called name, if there is one. After an
-// error the owner may have accepted it, and then releases the lease within wire.HandoverLifetime.
+// error the owner may have accepted it, and then releases the lease within timing.AcceptedHandoverTimeout.
 func (w *Watcher) WithdrawHandover(ctx context.Context, name string) (err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.ReleaseTimeout)
 	defer cancel()

@@ -101,8 +101,12 @@ func (l *Lease) verifyHistory(ctx context.Context, view *cluster.View) error {
 		return err
 	}
 	states := ListStates(responses)
-	if !slices.ContainsFunc(states, func(state *wire.LockState) bool { return max(state.Lock.Epoch, state.Floors.Epoch) >= start.epoch }) {
-		return l.RecordFailure(fmt.Errorf("%w: a majority of group %d lacks epoch %d", ErrHistoryLost, l.HomeGroup, start.epoch))
+	// A later owner can have taken the same epoch, and its barrier is then identical.
+	hasGrant := func(state *wire.LockState) bool {
+		return state.Lock.Epoch > start.epoch || state.Floors.Epoch >= start.epoch || state.Lock.Epoch == start.epoch && state.Lock.Owner.Token == l.Owner.Token
+	}
+	if !slices.ContainsFunc(states, hasGrant) {
+		return l.RecordFailure(fmt.Errorf("%w: a majority of group %d lacks this owner's grant of epoch %d", ErrHistoryLost, l.HomeGroup, start.epoch))
 	}
 	// A takeover has read the log under its grant, so the grant suffices.
 	if start.knowsLogEnd {

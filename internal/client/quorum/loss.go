@@ -135,7 +135,9 @@ func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
 		return err
 	})
 	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
-		err = verifyUnsealedLog(ctx, r.lease, r.loader, true)
+		// No owner's open ever verifies a snapshot. It never changes, so its lost commits can only have deleted it.
+		_, _, isSnapshot := placement.SplitSnapshotName(r.name)
+		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot)
 	}
 	if err == nil {
 		r.verifiedLossCount = lossCount
@@ -153,9 +155,23 @@ func (s *readStart) discardLostLog(view *cluster.View) (isDiscarded bool) {
 		!view.HasLossSince(previous, s.name, append(s.known.ListGroups(), new(s.getLog()).ListGroups()...)...) {
 		return false
 	}
+	s.discardLog()
+	return true
+}
+
+// discardLostCheckpoint makes the reader forget its log if the home group lacks the log's checkpoint. After a restore of
+// all servers, the last record can still exist although no replica has the shard versions of that checkpoint.
+func (s *readStart) discardLostCheckpoint(ctx context.Context) {
+	if stored, err := logreader.FetchCheckpoint(ctx, s.lease, s.progress); err == nil {
+		if s.hasComparedCheckpoint = true; stored.LSN < s.known.Checkpoint.LSN {
+			s.discardLog()
+		}
+	}
+}
+
+func (s *readStart) discardLog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releasePinsLocked()
 	s.log, s.known, s.lsnBound = Recovery{}, Recovery{}, 0
-	return true
 }

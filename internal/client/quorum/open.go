@@ -121,7 +121,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			if watcher.WithdrawHandover(ctx, name) == nil {
 				return nil, nil, err
 			}
-			deadline, options.RequestsHandover = time.Now().Add(wire.HandoverLifetime), false
+			deadline, options.RequestsHandover = time.Now().Add(timing.AcceptedHandoverTimeout), false
 		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}

@@ -25,6 +25,8 @@ type readStart struct {
 	attemptCount, pinAttemptCount int
 	// lsnBound is the first result of logreader.FindLSNBound, or 0.
 	lsnBound uint64
+	// hasComparedCheckpoint limits discardLostCheckpoint to one repeated read of the log.
+	hasComparedCheckpoint bool
 }
 
 func (s *readStart) runAttempt(ctx context.Context, view *cluster.View) error {
@@ -53,6 +55,9 @@ func (s *readStart) startAtLastRecord(ctx context.Context, view *cluster.View) (
 	}
 	if err = s.pinLog(ctx, s.known, replicaCount); errors.Is(err, errOtherVersion) {
 		s.progress.ReportsEveryTakeover = true // The shards may be at a record that FollowLog has omitted.
+	}
+	if err != nil && replicaCount == 1 && !s.hasComparedCheckpoint {
+		s.discardLostCheckpoint(ctx)
 	}
 	return err
 }

@@ -76,6 +76,9 @@ const (
 const (
 	// HandoverPrefetchTimeout bounds the requester's read of the log before its first request.
 	HandoverPrefetchTimeout = 200 * time.Millisecond
+	// AcceptedHandoverTimeout is the requester's wait after a refused withdrawal. It covers the owner's
+	// acceptance, the move of its log and its release, each with a round trip of up to wire.HandoverLifetime.
+	AcceptedHandoverTimeout = 4 * time.Second
 	// HandoverPollInterval separates two checks for a running transaction.
 	HandoverPollInterval = 2 * time.Millisecond
 	// HandoverNoticeLifetime is how long they continue without another report of the request.
