@@ -43,6 +43,11 @@ strength of the same peer, could not write a new copy while the errors lasted, a
 - Copying into a second replica beside the unreadable one would save the transfers that only verify. It needs two headers for one shard.
 - Freezing the unreadable file would let patches replace it window by window. That does not work for a run file, whose unreadable index names the affected blocks.
 
+## What remains
+
+A model that tested the drain failed every read of a shard file on two replicas. The first drain makes a second good copy, but its move ends only when every replica has its shards, which the second node never does.
+That node's own role cannot move during another move, unless it is down. No fix has been tried. `TestKnownBugDrainOfTwoReplicasThatCannotCopyNeverEnds` shows it.
+
 ## Cost
 
 - If two replicas of a shard stay unreadable, the status stays `degraded` or `unavailable` until the operator drains one of the nodes, or removes the file that its log names.

@@ -22,6 +22,11 @@ A log write counts for its whole duration. Any other call, such as the flush of 
 | Report the stall in the heartbeat | It needs a protocol change, and a second path through the failure detector |
 | End the process | A process cannot end while a thread waits in the kernel, and the stall may pass |
 
+## What remains
+
+A model that tested the fix delayed each write by 8 to 10 s. Each finished write lets a heartbeat out, which restarts the promote timeout, so the node keeps most of its roles. With two such nodes of five,
+4 or 5 of 12 takeovers took 33 to 44 s, against 21 s with hung disks. No fix has been tried; withholding heartbeats until a write is fast again is the likely one. `TestKnownBugReplicaWithVerySlowDiskKeepsItsRole` shows it.
+
 ## Cost
 
 A standby is promoted 2 s later than after a crash, counted from the first write that hangs. Each write takes a mutex twice; its effect on speed is not measured.

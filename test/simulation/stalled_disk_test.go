@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // stallDisks blocks every write of the members until resume is called, or the cluster ends.
@@ -62,5 +66,30 @@ func TestRegressionCheckAndReadsWorkBesideStalledDisk(t *testing.T) {
 		damages, err := databases.FindDamage(s.ctx)
 		s.requireSuccess("check", err)
 		s.requireEqual("databases that the check lists", len(damages), 0)
+	})
+}
+
+// Each finished write lets a heartbeat out, which restarts the promote timeout.
+func TestKnownBugReplicaWithVerySlowDiskKeepsItsRole(t *testing.T) {
+	const writeDuration = 9 * time.Second
+	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
+		s.createStripes()
+		owner, slow := s.openOn(memberLetters), s.getMember('A')
+		slow.changeDisk(func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+				if operation.Kind == memdisk.OperationWrite {
+					// All writes end at the same moments. Only the end of the cluster is an error.
+					_ = clock.Sleep(s.ctx, time.Until(time.Now().Truncate(writeDuration).Add(writeDuration)))
+				}
+				return nil
+			})
+		})
+		isReplica := true
+		for start := time.Now(); isReplica && time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			owner.requireCommit(1, time.Since(start).String())
+			isReplica = slices.Contains(placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount]), slow.id)
+		}
+		knownbug.ExpectFailure(t, "a replica whose writes take 9 s keeps its role", checkEqual(isReplica, false))
+		slow.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(nil) })
 	})
 }
