@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -171,15 +172,40 @@ func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 // failCommits leaves each case's record on no node, or with isStored on two nodes that are part of every later majority.
 func failCommits(t *testing.T, cases []*settlementCase, proxies []*harness.MessageProxy, isStored bool) {
 	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) { c.prepareCommit(t) })
-	refuseRequests(proxies[:2], !isStored, false)
-	refuseRequests(proxies[2:], true, false)
+	// A failed commit's last attempt can reach a proxy after COMMIT has returned, so its epoch stays refused.
+	type databaseEpoch struct {
+		name  string
+		epoch uint64
+	}
+	var refusedEpochs sync.Map
+	var haveCommitsFailed atomic.Bool
+	for proxyIndex, proxy := range proxies {
+		proxy.RewriteRequests(func(message wire.Message) {
+			switch request := message.(type) {
+			case *wire.Append:
+				for index := 0; (proxyIndex >= 2 || !isStored) && index < len(request.Records); index++ {
+					record := &request.Records[index]
+					key := databaseEpoch{record.Name, record.Epoch}
+					if !haveCommitsFailed.Load() {
+						refusedEpochs.Store(key, true)
+					}
+					if _, isRefused := refusedEpochs.Load(key); isRefused {
+						record.Generation = 0
+					}
+				}
+			case *wire.Acquire, *wire.Seal:
+				if proxyIndex >= 3 && haveCommitsFailed.Load() {
+					request.(interface{ GetRoute() *wire.Route }).GetRoute().Generation = 0
+				}
+			}
+		})
+	}
 	runConcurrently(t, cases, func(t *testing.T, c *settlementCase) {
 		c.writer.expectCode(t, sqlclient.CodeIOError, "COMMIT")
 		cause, _ := c.writer("PRAGMA picket_last_error")
 		assert.Contains(t, cause, "is unknown")
 	})
-	refuseRequests(proxies[:3], false, false)
-	refuseRequests(proxies[3:], false, true)
+	haveCommitsFailed.Store(true)
 }
 
 func checkFailureLog(t *testing.T, path string, failureCount int) {
