@@ -30,3 +30,8 @@ A few comparisons for each record. After a tenant has raised a floor to the limi
 
 `TestFaultyTenantStopsNoOtherTenant` sends random extreme values in 24 kinds of request; three more runs with other seeds and five times the requests passed.
 `TestRegressionHighestEpochStopsNoOtherDatabase`, `TestReplayLimitsStoredFloorsAndOrigins`.
+
+## Not limited
+
+The number of a database's chunks. About 600,000 would overflow the reply that lists them. The client uploads early only once for each LSN, so it leaves at most about a fifth of that;
+more takes a program that is written to do harm. A limit on each member would not bound the union that a catch-up stores, unless it were too low for a transaction of 96 GiB.

@@ -110,6 +110,10 @@ func (l *Log) advanceErasures(queue []*erasure, compact func(segment uint64) err
 			return err == nil
 		case e.age > prefixErasureDelay || e.age > entryErasureDelay && e.prefixEnd == 0:
 			err = l.removeEntries(e, compact)
+			if errors.Is(err, ErrUnreadable) && e.age >= prefixErasureDelay {
+				// A bad sector prevents the erasure in place, and would block all later ones.
+				e.prefixEnd = uint64(l.GetEnd())
+			}
 			e.isResidueLeft = err == nil
 		}
 		return false

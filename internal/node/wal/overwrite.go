@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -103,7 +104,12 @@ func (l *Log) editPiece(start, end uint64, edit func(piece)) error {
 	extents := l.appendExtentsLocked(nil, start, data)
 	l.mutex.Unlock()
 	if err := readExtents(extents); err != nil {
-		return err
+		// An edit that zeroes every byte needs no earlier content, and the write replaces a bad sector.
+		copy(data, bytes.Repeat([]byte{1}, len(data)))
+		if edit(piece{start, data}); !isZero(data) {
+			return fmt.Errorf("%w: positions %d to %d of log %s: %w", ErrUnreadable, start, end, l.pool.directory, err)
+		}
+		return l.writeErasedExtent(extents[0])
 	}
 	original := bytes.Clone(data)
 	if edit(piece{start, data}); extents[0].file == nil || bytes.Equal(data, original) {
