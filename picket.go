@@ -7,8 +7,9 @@
 // or a "file:" URI with a percent-encoded name. Its parameters are config,
 // lock_timeout, owner_address, takeover, and those of SQLite and mattn/go-sqlite3.
 //
-// The process owns a database while it has a connection to it. Close the
-// sql.DB before exiting, or the next owner has to wait for the lease to expire.
+// The process owns a database while it has a connection to it that is not
+// read-only. Close the sql.DB before exiting, or the next owner has to wait for
+// the lease to expire.
 package picket
 
 import (

@@ -25,7 +25,8 @@ PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.S
 			deployment.DefaultNodePort, deployment.DefaultMonitorPort, deployment.PeerPortOffset, deployment.MetricsPortOffset),
 		Example: `  picket cluster init --dir prod \
     --node 10.0.1.1,rack=a,data=/var/lib/picket/node --node 10.0.2.1,rack=b,data=/var/lib/picket/node \
-    --node 10.0.3.1,rack=c,data=/var/lib/picket/node --monitor 10.0.1.1,data=/var/lib/picket/monitor
+    --node 10.0.3.1,rack=c,data=/var/lib/picket/node --monitor 10.0.1.1,data=/var/lib/picket/monitor \
+    --monitor 10.0.2.1,data=/var/lib/picket/monitor --monitor 10.0.3.1,data=/var/lib/picket/monitor
   picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt --groups 4096`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -96,9 +97,9 @@ func newClusterAddClientCommand(directory *string) *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&peer.NamePrefix, "prefix", "", "limit the client to databases whose names start with this")
+	command.Flags().StringVar(&peer.NamePrefix, "prefix", "", "limit the client to names with this prefix; one that does not end with one of /-_.: allows that name and those below PREFIX/")
 	command.Flags().BoolVar(&isAdmin, "admin", false, "give the certificate the admin role")
-	command.Flags().BoolVar(&peer.IsReadOnly, "read-only", false, "allow only reads without the lease: mode=ro, snapshot=LABEL and exports")
+	command.Flags().BoolVar(&peer.IsReadOnly, "read-only", false, "allow only reads without the lease: mode=ro, snapshot=LABEL, lists and exports")
 	command.MarkFlagsMutuallyExclusive("prefix", "admin")
 	command.MarkFlagsMutuallyExclusive("read-only", "admin")
 	return command

@@ -21,8 +21,8 @@ func newDeleteCommand(flags *databaseFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete NAME...",
 		Short: "Delete databases and free their space",
-		Long: `Delete databases permanently. A database that a live process has open is refused.
-Repeat an interrupted delete to free the remaining space.
+		Long: `Delete databases permanently. A database that a live process has open for writing is refused.
+The nodes free the space in the background, also if the command is killed after its commit.
 
 Exit status: 0 if every database was deleted, otherwise 1.`,
 		Example: "  picket db delete orders\n  picket db delete -- -name-with-a-leading-dash",
