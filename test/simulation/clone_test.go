@@ -6,42 +6,63 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-// A clone of the owner's memory has its epoch and its token, and sends another record for the same LSN.
+// storeRivalRecord commits a record on A, B and C. A clone of the owner's memory, which has its epoch and its token, stores another for that LSN on D and E.
+func (s *scenario) storeRivalRecord() *session {
+	s.blockCheckpoints()
+	owner := s.openOn(memberLetters)
+	var requests sync.Map
+	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if request, isAppend := message.Request.(*wire.Append); isAppend {
+			requests.Store(message.Server, request)
+		}
+		return simnet.Deliver
+	})
+	unblock := s.blockMessages(selectTypes("AB", &wire.Append{}))
+	owner.requireCommit(1, "on CDE")
+	unblock()
+	unblock = s.blockMessages(selectTypes("DE", &wire.Append{}))
+	owner.requireCommit(1, "on ABC")
+	owner.client.killProcess()
+	unblock()
+
+	getRequest := func(letter rune) wire.GuardedRecord {
+		request, _ := requests.Load(s.getMember(letter).name)
+		return request.(*wire.Append).Records[0]
+	}
+	rival := getRequest('C').Record
+	rival.Payload = nil
+	rival.Checksum = rival.ComputeChecksum()
+	for _, letter := range "CDE" {
+		request := getRequest(letter)
+		request.Record = rival
+		err := s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{request}})
+		s.requireEqual("acceptance of the clone's record by "+string(letter), err == nil, letter != 'C')
+	}
+	return owner
+}
+
+func TestKnownBugLostDiskHidesCommitOfClonedOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.storeRivalRecord()
+		unblock := s.blockMessages(selectTypes("B", &wire.ListLocks{}))
+		s.restartOnDisk('C', nil)
+		time.Sleep(registrationDelay)
+		s.requireSuccess("catch up", s.waitUntil(func() error { return checkEqual(s.isVoter('C'), true) }))
+		unblock()
+		s.model.mutex.Lock()
+		s.model.contents[owner.state-1] = nil // The model forgets a state at its session's next commit.
+		s.model.mutex.Unlock()
+		knownbug.ExpectFailure(t, "a lost disk hides the commit of a cloned owner", s.checkUnmodeledOpen(owner))
+	})
+}
+
 func TestRegressionClonedOwnerCannotReplaceRecord(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.blockCheckpoints()
-		owner := s.openOn(memberLetters)
-		var requests sync.Map
-		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if request, isAppend := message.Request.(*wire.Append); isAppend {
-				requests.Store(message.Server, request)
-			}
-			return simnet.Deliver
-		})
-		unblock := s.blockMessages(selectTypes("AB", &wire.Append{}))
-		owner.requireCommit(1, "on CDE")
-		unblock()
-		unblock = s.blockMessages(selectTypes("DE", &wire.Append{}))
-		owner.requireCommit(1, "on ABC")
-		owner.client.killProcess()
-		unblock()
-
-		getRequest := func(letter rune) wire.GuardedRecord {
-			request, _ := requests.Load(s.getMember(letter).name)
-			return request.(*wire.Append).Records[0]
-		}
-		rival := getRequest('C').Record
-		rival.Payload = nil
-		rival.Checksum = rival.ComputeChecksum()
-		for _, letter := range "CDE" {
-			request := getRequest(letter)
-			request.Record = rival
-			err := s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{request}})
-			s.requireEqual("acceptance of the clone's record by "+string(letter), err == nil, letter != 'C')
-		}
+		owner := s.storeRivalRecord()
 		releaseGrants, grantCount := s.addFilter(simnet.Hold, selectTypes("AB", &wire.Acquire{}))
 		startOperation(func() error {
 			defer releaseGrants()
