@@ -43,13 +43,20 @@ A model that tested the fix found both.
 - A new owner that took the survivor's epoch wrote an identical barrier, so the survivor passed its verification, and both renewed their leases. The verification now compares the lock's token too (`TestSurvivingOwnerNeedsItsToken`).
 - A reader kept a checkpoint that the restore had lost, because its last record still existed, and no pin succeeded again. A reader that cannot pin even one replica now compares its checkpoint with the home group's (`TestSurvivingReaderForgetsLostCheckpoint`).
 
+## Two more, found by reading
+
+A model then showed both in the simulation.
+
+- The snapshot had the owner's last record, and the restore fell between the last check of a large commit's chunks, or of an import's shards, and that commit's record. The commit succeeded without its content.
+  Such a record now gets no deadline once the lease has verified new processes, until the owner has found its chunks on a majority, or each shard on a replica. Otherwise the lease fails (`TestRecordNeedsItsStagedContent`).
+  A commit that meets a restart of a majority so needs one more round trip, or one for each shard. Failing it at every such restart was rejected, because a power loss loses nothing.
+  A takeover and a settlement rewrite such a record without the check: they have read it under a grant that the snapshot must have.
+- With an old map, the check of a checkpoint's batches asked members that had been drained, and failed the lease although nothing was lost. A reply with a later map version now proves no loss (`TestStaleMapProvesNoLossOfBatches`).
+
 ## What remains
 
 An owner reads without a request while its lease runs. If the restore takes less than one lease, it can so read lost commits until its next renewal reaches the nodes. It can store nothing.
 The restored nodes may have a released lock, or none, so they do not wait for that lease. Making every open wait one lease after each start of a cluster would close the gap, and was not tried.
-
-By reading, one more case is open: the snapshot has the owner's last commit, and the whole restore falls between its last check of a large commit's chunks or imported shards and that commit's record.
-That takes a paused process, or a restore within the record's timeout of 10 s. It was not reproduced.
 
 ## Tests
 

@@ -35,6 +35,9 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 		if err := part.writer.lease.GetFailure(); err != nil {
 			return err
 		}
+		if part.writer.hasUnverifiedContent() {
+			return errContentUnverified
+		}
 		isSuperseded = isSuperseded || part.writer.lease.GetEpoch() != part.epoch
 	}
 	shortfall := &fanout.ShortfallError{SuccessCount: r.acknowledgementCount, RequiredCount: placement.ReplicaCount, SpareCount: len(r.copies) - r.group.CountMajority()}

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
@@ -167,6 +168,9 @@ func (r *round) sendCopies(receivers []*memberCopy) {
 		for index, part := range r.parts {
 			route := cluster.LogAddress{Name: part.writer.lease.Name, Group: part.group}.GetRoute(r.group, c.member)
 			*part.guard = part.writer.lease.BuildGuard(route, r.progress[index].epoch, r.view, c.member.Node)
+			if part.writer.hasUnverifiedContent() {
+				part.guard.Deadline = wire.NodeTime{}
+			}
 		}
 		r.stream.client.Network.Send(r.view.GetEndpoint(c.member.Node), r.class, r.request, c)
 	}

@@ -43,7 +43,9 @@ func (w *Writer) verifyShardVersion(ctx context.Context, view *cluster.View, ori
 	if lists.AwaitCondition(ctx, func() bool { return hasState(func(state wire.ShardState) bool { return state.AppliedLSN >= version }) }) {
 		return nil
 	}
-	if len(lists.Successes) == len(members) && !hasState(func(state wire.ShardState) bool { return state.MaxWrittenLSN >= version }) {
+	// The shard may have moved to members that only a later map has.
+	isMapStale := slices.ContainsFunc(lists.Successes, func(list fanout.Response) bool { return list.Reply.MapVersion > view.Version })
+	if !isMapStale && len(lists.Successes) == len(members) && !hasState(func(state wire.ShardState) bool { return state.MaxWrittenLSN >= version }) {
 		return w.lease.RecordFailure(fmt.Errorf("%w: no member has version %d of shard %d", lease.ErrHistoryLost, version, shard))
 	}
 	return fmt.Errorf("%w: %d of %d members have answered, and none has applied version %d of shard %d", cluster.ErrUnavailable, len(lists.Successes), len(members), version, shard)

@@ -24,6 +24,10 @@ type Commit struct {
 	// Exists is false for the commit that deletes the database.
 	Exists  bool
 	Payload []byte
+	// Chunks are those that Payload indexes.
+	Chunks []wire.ChunkID
+	// Origin is wire.Checkpoint.Origin, which locates the shards of a bulk load.
+	Origin string
 }
 
 // Writer appends the records of one database. Beside the caller's commits it has its own
@@ -42,6 +46,9 @@ type Writer struct {
 	checkpointRequestTime time.Time
 	// batchVerificationCount is the lease's verification count at the last successful verifyBatches.
 	batchVerificationCount atomic.Uint64
+	// contentVerificationCount is the same for verifyContent. hasStagedContent is set while a record that needs it is in flight.
+	contentVerificationCount atomic.Uint64
+	hasStagedContent         atomic.Bool
 
 	// lock is full while a record is being appended, and guards the remaining fields.
 	lock        chan struct{}
@@ -113,7 +120,7 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 	}
 	w.commitCount++
 	record := w.buildRecord(commit, w.chooseNextGroup(commit.Size))
-	if err := w.replicateRecord(record, timing.OperationTimeout); err != nil {
+	if err := w.replicateCommit(record, &commit); err != nil {
 		return wire.Position{}, w.abandonCommit(record.Position, err)
 	}
 	return record.Position, nil

@@ -76,7 +76,10 @@ func (s *Session) CheckLease() error { return s.lease.CheckLease() }
 func (s *Session) GetReadDeadline() *atomic.Int64 { return s.lease.GetReadDeadline() }
 
 // Append makes commit the next record, and returns once three members have it on disk.
-func (s *Session) Append(commit Commit) (wire.Position, error) { return s.writer.Append(commit) }
+func (s *Session) Append(commit Commit) (wire.Position, error) {
+	commit.Origin = s.shards.GetOrigin()
+	return s.writer.Append(commit)
+}
 
 // SettleCommit follows ErrUnknownOutcome. It passes the commit's record to install if that is stored.
 func (s *Session) SettleCommit(ctx context.Context, install func(wire.Record) error) error {

@@ -67,6 +67,11 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 		c.decodedChanges = content.changes
 	}
 	defer clear(c.decodedChanges[:min(len(content.changes), cap(c.decodedChanges))])
+	if content.chunks != nil {
+		for _, reference := range slices.Concat(content.chunks.chunksByShard...) {
+			record.Chunks = append(record.Chunks, reference.id)
+		}
+	}
 	position, err := c.session.Append(record)
 	if err != nil {
 		if errors.Is(err, quorum.ErrUnknownOutcome) {
