@@ -76,7 +76,8 @@ func (l *BulkLoad) appendIntent(ctx context.Context) error {
 		return err
 	}
 	// The clone of an empty database needs an intent too, whose size must be positive.
-	err = c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: wire.EncodeBulkLoadIntent(max(l.target.Size, 1))})
+	intent := wire.EncodeBulkLoadIntent(max(l.target.Size, 1), c.session.GetStatus().Owner.Token)
+	err = c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: intent})
 	l.target.LSN, l.startTime = c.session.GetStatus().LSN, time.Now()
 	return err
 }

@@ -11,11 +11,12 @@ import (
 // and counts as a checkpoint: until the next one is stored, only the log tells which shard versions the database needs.
 
 // EncodeBulkLoadIntent returns the payload that precedes a bulk load of size bytes.
-func EncodeBulkLoadIntent(size uint64) []byte {
-	return binary.AppendUvarint([]byte{byte(RecordBulkLoadIntent)}, size)
+// No record has the loaded content, so ownerToken makes the checksums differ from those of another load at the same LSN.
+func EncodeBulkLoadIntent(size, ownerToken uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint([]byte{byte(RecordBulkLoadIntent)}, size), ownerToken)
 }
 
-// DecodeBulkLoadIntent returns the argument of EncodeBulkLoadIntent, or 0 for any other payload.
+// DecodeBulkLoadIntent returns the size of EncodeBulkLoadIntent, or 0 for any other payload.
 func DecodeBulkLoadIntent(payload []byte) (size uint64) {
 	if len(payload) > 0 && RecordKind(payload[0]) == RecordBulkLoadIntent {
 		size, _ = binary.Uvarint(payload[1:])

@@ -14,7 +14,7 @@ const (
 	RecordDeltas RecordKind = 1
 	// RecordChunkIndex is followed by the index of a large commit's chunks (package volume).
 	RecordChunkIndex RecordKind = 2
-	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint.
+	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint, and optionally by the owner's token.
 	RecordBulkLoadIntent RecordKind = 3
 	// RecordBulkLoadCommit is the whole payload.
 	RecordBulkLoadCommit RecordKind = 4

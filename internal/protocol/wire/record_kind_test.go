@@ -28,5 +28,5 @@ func TestBulkLoadIsFoundWithoutItsPayload(t *testing.T) {
 	}
 	require.Equal(t, []uint64{8, 6}, findBulkLoad(EncodeBulkLoadCommit()).ShardVersions)
 	require.Nil(t, findBulkLoad(nil))
-	require.Nil(t, findBulkLoad(EncodeBulkLoadIntent(1)))
+	require.Nil(t, findBulkLoad(EncodeBulkLoadIntent(1, 2)))
 }
