@@ -19,12 +19,18 @@ A snapshot costs one more round trip. For one lease after a delete was killed, `
 
 The first version ignored a deleter that had released its lock. But a failed delete can leave its record on a minority, and a later takeover can commit that.
 
-## What remains
+## A failed open hid the deleter
 
-If a delete fails or pauses, and another process then takes an epoch and dies before its first record, the lock no longer names the deleter. A snapshot then succeeds, and the deletion can still be committed.
-`db delete --with-snapshots` removes that snapshot. Two fixes were considered, and neither was built. Opening the database whenever its last owner may be dead would evict owners that have only paused.
-A record that announces the delete would survive that process, but not a checkpoint, so it needs a new field in the stored checkpoint.
+If a delete failed or paused, and another process then took an epoch and died before its first record, the lock no longer named the deleter. A snapshot succeeded, and the deletion could still be committed.
+
+A deleter now stores no checkpoint before its deletion, so the log ends with its empty barrier until another owner's barrier fences it. A creator therefore also opens the database if the last commit
+is an empty record of another epoch than the lock's. It first waits for the contender's barrier, or for the end of its lease.
+The first attempt took that record from a reader's log, and failed: a reader omits an empty record that it cannot confirm.
+
+Opening the database whenever its last owner may be dead was rejected, because it would evict owners that have only paused. A record that names the deleter needs a new kind, which release 0.2.0 cannot read.
+
+This has two costs. If the log has records, a snapshot reads it twice. And it ends the ownership of a paused process whose last record is empty and above the checkpoint, if a contender has taken its lease and died.
 
 ## Tests
 
-`test/simulation/snapshot_delete_test.go` stops each command before its commit, and runs the other. `TestSnapshotSettlesFailedDeleteAfterAbandonedTakeover` is expected to fail.
+`test/simulation/snapshot_delete_test.go` stops each command before its commit, and runs the other. `TestSnapshotSettlesFailedDeleteAfterAbandonedTakeover` and `TestSnapshotFencesHiddenDeleter` cover the failed open.

@@ -9,7 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -123,14 +122,55 @@ func TestSnapshotSettlesFailedDelete(t *testing.T) {
 	})
 }
 
-// The contender's epoch hides that of the deleter.
+// The contender's epoch hides that of the deleter. Its lease has expired, or still runs.
 func TestSnapshotSettlesFailedDeleteAfterAbandonedTakeover(t *testing.T) {
-	var violation error
+	for _, leaseCount := range []time.Duration{0, 2} {
+		runScenario(t, func(s *scenario) {
+			s.requireEqual("the snapshot has outlived its database", s.createSnapshotAfterDeletionOnA(func() {
+				s.abandonTakeover(memberLetters, 0)
+				time.Sleep(leaseCount * s.Lease)
+			}), false)
+		})
+	}
+}
+
+// The deleter waits for longer than the interval of checkpoints. It is then cut off, and a failed contender replaces its lock.
+func TestSnapshotFencesHiddenDeleter(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		violation = checkEqual(s.createSnapshotAfterDeletionOnA(func() {
-			s.abandonTakeover(memberLetters, 0)
-			time.Sleep(2 * s.Lease)
-		}), false)
+		s.createStripes()
+		creator, process := s.startOperator(), s.startLimitedClient(memberLetters)
+		defer creator.Close()
+		deleter, err := process.openSession(s.model, quorum.OpenOptions{AnnouncesDeletion: true})
+		s.requireSuccess("open", err)
+		time.Sleep(3 * time.Minute)
+		unblock := s.blockMessages(selector{client: process.name})
+		time.Sleep(2 * s.Lease)
+		s.abandonTakeover(memberLetters, 0)
+		_, err = creator.CreateSnapshot(s.ctx, s.model.name, "nightly")
+		s.requireSuccess("create the snapshot", err)
+		unblock()
+		s.requireError("delete", deleter.deleteDatabase(), quorum.ErrTakenOver)
 	})
-	knownbug.ExpectFailure(t, "a snapshot outlives its database after a failed delete and a failed open", violation)
+}
+
+func TestSnapshotLeavesPausedOwner(t *testing.T) {
+	for _, hasCommit := range []bool{false, true} {
+		runScenario(t, func(s *scenario) {
+			s.createStripes()
+			creator, owner := s.startOperator(), s.openOn(memberLetters)
+			defer creator.Close()
+			if hasCommit {
+				owner.requireCommit(1, "before")
+			}
+			unblock := s.blockMessages(selector{client: owner.client.name})
+			if time.Sleep(2 * s.Lease); hasCommit {
+				s.abandonTakeover(memberLetters, 0)
+				time.Sleep(2 * s.Lease)
+			}
+			_, err := creator.CreateSnapshot(s.ctx, s.model.name, "nightly")
+			s.requireSuccess("create the snapshot", err)
+			unblock()
+			owner.requireCommit(1, "after")
+		})
+	}
 }

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -111,19 +113,26 @@ func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bo
 
 // excludeDeleter returns nil if no delete of name that has already listed the snapshots can still commit.
 func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
-	hasDeleter, err := c.client.HasDeleter(ctx, name)
-	if err != nil || !hasDeleter {
-		return err
+	deadline := time.Now().Add(c.client.GetDefaultLockTimeout())
+	var openErr error
+	for {
+		deleter, err := c.client.FindDeleter(ctx, name)
+		if err != nil || deleter == quorum.DeleterAbsent {
+			return err
+		}
+		// A live deleter may be waiting for the snapshot's lease. A contender writes its barrier, or its lease expires.
+		if openErr != nil && (deleter == quorum.DeleterPresent || time.Now().After(deadline)) {
+			return openErr
+		}
+		// This open fences a dead deleter.
+		openErr = c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
+		if !errors.Is(openErr, quorum.ErrLocked) {
+			return openErr
+		}
+		if deleter == quorum.DeleterPossible {
+			_ = clock.Sleep(ctx, timing.MaxRetryDelay) // FindDeleter reports the end of ctx.
+		}
 	}
-	// This open fences a dead deleter. It does not wait, because a live one may be waiting for the snapshot's lease.
-	openErr := c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
-	if !errors.Is(openErr, quorum.ErrLocked) {
-		return openErr
-	}
-	if hasDeleter, err = c.client.HasDeleter(ctx, name); err != nil || !hasDeleter {
-		return err // Another owner has taken over.
-	}
-	return openErr
 }
 
 // listSettledSnapshots first ends each unfinished creation or deletion of a snapshot. It wraps quorum.ErrLocked if one goes on.

@@ -45,6 +45,10 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 	if log.Records = append(log.Records, commits...); err != nil {
 		return log, err
 	}
+	log.OmittedEpoch = 0
+	if last := &reader.lastEntry.Record; last.LSN > log.GetLast().LSN && len(last.Payload) == 0 {
+		log.OmittedEpoch = last.OriginEpoch
+	}
 	log.advanceCheckpoint(home.Checkpoint)
 	if loaded := log.Checkpoint.FindBulkLoad(readerLease.Layout, log.Records...); loaded != nil {
 		loaded.Origin = log.GetOrigin()

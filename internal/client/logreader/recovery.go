@@ -22,6 +22,8 @@ type Recovery struct {
 	// NeedsCheckpoint obliges the owner to store a checkpoint even if it commits nothing: one lost disk may undo
 	// Checkpoint, or a group other than the home group waits to free the barrier.
 	NeedsCheckpoint bool
+	// OmittedEpoch is the OriginEpoch of an empty record after Records that FollowLog has not confirmed, or 0. That record may be committed.
+	OmittedEpoch uint64
 }
 
 // GetOrigin returns the wire.Checkpoint.Origin after the last record.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,6 +30,8 @@ type checkpointer struct {
 	state   *committedState
 	batches batchWriter
 	random  *rand.Rand
+	// start runs the goroutine, unless it has done so before.
+	start func()
 	// wake makes the goroutine examine the memtable, stop ends it through stopCtx, and it closes done.
 	wake, done chan struct{}
 	stopCtx    context.Context
@@ -64,6 +67,7 @@ func newCheckpointer(d *database, state *committedState) *checkpointer {
 		finished:      make(chan struct{}),
 		recoveredSize: state.memtable.memorySize,
 	}
+	c.start = sync.OnceFunc(func() { go c.runCheckpoints() })
 	c.stopCtx, c.stop = context.WithCancel(context.Background())
 	c.batches = batchWriter{d, c.stopCtx}
 	copy(c.shardVersions, c.state.memtable.checkpoint.ShardVersions)
@@ -243,6 +247,7 @@ func (c *checkpointer) adoptBulkLoad(appendCommit func() error) error {
 func (c *checkpointer) drainMemtable() error {
 	finished, _ := c.getLastResult()
 	c.stop()
+	c.start()
 	<-c.done
 	if nextFinished, err := c.getLastResult(); nextFinished != finished && err != nil {
 		// A running attempt has just failed. Another would double the time to close.

@@ -133,7 +133,11 @@ func (m *Manager) Open(ctx context.Context, name string, options quorum.OpenOpti
 	if err != nil {
 		return nil, err
 	}
-	v, err := m.openSession(ctx, quorumSession{opened}, recovery)
+	open := m.openSession
+	if options.AnnouncesDeletion {
+		open = m.newOwnedVolume // quorum.Client.FindDeleter needs the barrier in the log.
+	}
+	v, err := open(ctx, quorumSession{opened}, recovery)
 	if err == nil {
 		m.client.GetTracker().AddDatabase(v.ctx, v.readSample)
 	}

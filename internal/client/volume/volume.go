@@ -75,6 +75,15 @@ func (m *Manager) newVolume(ctx context.Context, opened session, recovery *quoru
 
 // openSession is newVolume for an owner.
 func (m *Manager) openSession(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
+	v, err := m.newOwnedVolume(ctx, opened, recovery)
+	if err == nil {
+		v.checkpointer.start()
+	}
+	return v, err
+}
+
+// newOwnedVolume is openSession for a volume that stores no checkpoint before Delete or Close.
+func (m *Manager) newOwnedVolume(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
 	v, err := m.newVolume(ctx, opened, recovery)
 	if err != nil {
 		return nil, err
@@ -83,7 +92,6 @@ func (m *Manager) openSession(ctx context.Context, opened session, recovery *quo
 		// While the database has an owner, only a stored checkpoint tells others which shard versions it needs.
 		v.checkpointer.isRequested = true
 	}
-	go v.checkpointer.runCheckpoints()
 	return v, nil
 }
 
@@ -120,6 +128,7 @@ func (v *Volume) Delete(ctx context.Context) error {
 	if err := v.committer.appendRecord(quorum.Commit{}); err != nil {
 		return fmt.Errorf("delete database %q: %w", v.name, err)
 	}
+	v.checkpointer.start()
 	if err := v.checkpointer.runCheckpoint(ctx); err != nil {
 		return fmt.Errorf("database %q is deleted, but its space is not freed: %w", v.name, err)
 	}
