@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -33,9 +34,14 @@ var errOtherVersion = errors.New("too few replicas are between the checkpoint an
 type pinnedLog struct {
 	client *cluster.Client
 	name   string
+	// lease names the database, and is never acquired.
+	lease  *lease.Lease
+	loader *logreader.Loader
 
 	mutex sync.Mutex
 	log   Recovery
+	// logMap is a map from before the read of log. It is nil until a BeginRead has succeeded.
+	logMap *placement.Map
 	// shardPins is indexed by shard. It may have nil for one without blocks, and is nil while nothing is pinned.
 	shardPins []*shardclient.Pin
 	// isInUse lasts from pinLog to endUse, and wasUsed until the next renewal.
@@ -219,7 +225,7 @@ func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (
 // borrowOtherPin is BorrowPin that also tries to replace failedPin, whose remaining replicas do not answer.
 func (p *pinnedLog) borrowOtherPin(ctx context.Context, shard placement.ShardIndex, failedPin *shardclient.Pin) (pin *shardclient.Pin, release func(), err error) {
 	p.mutex.Lock()
-	log, pins := p.log, p.shardPins
+	log, logMap, pins := p.log, p.logMap, p.shardPins
 	if int(shard) < len(pins) {
 		pin = pins[shard]
 	}
@@ -231,7 +237,7 @@ func (p *pinnedLog) borrowOtherPin(ctx context.Context, shard placement.ShardInd
 	if hasReplica && pin != failedPin {
 		return pin, func() {}, nil
 	}
-	replacement, err := p.pinShard(ctx, &log, shard, 1)
+	replacement, err := p.pinShardAgain(ctx, log, logMap, shard)
 	if err != nil && hasReplica {
 		return pin, func() {}, nil // Its replica may answer again.
 	} else if err != nil {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
@@ -20,9 +19,6 @@ import (
 
 // Reader reads a database without its lease. One goroutine at a time calls BeginRead, EndRead and ReleasePins. The other methods are safe for concurrent use.
 type Reader struct {
-	// lease names the database, and is never acquired.
-	lease        *lease.Lease
-	loader       *logreader.Loader
 	readDeadline atomic.Int64
 	pinnedLog
 	// lossBase is the map with which discardLostLog compares, or nil.
@@ -38,7 +34,7 @@ func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 	if err != nil && !mayBeDiscarded {
 		return nil, err
 	}
-	r := &Reader{lease: c.leases.NewLease(name, false), loader: c.logLoader, pinnedLog: pinnedLog{client: c.cluster, name: name}}
+	r := &Reader{pinnedLog: pinnedLog{client: c.cluster, name: name, lease: c.leases.NewLease(name, false), loader: c.logLoader}}
 	if mayBeDiscarded {
 		// Only a minority may have the deletion.
 		if _, err := r.BeginRead(ctx); err != nil {
@@ -69,11 +65,15 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 	start := readStart{Reader: r, known: r.getLog(), progress: r.loader.NewProgress(r.name)}
 	err := r.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		start.discardLostLog(view)
-		// The attempt may use a later view.
-		if err := start.runAttempt(ctx, view); !start.discardLostLog(r.client.GetView()) {
-			return err
+		err := start.runAttempt(ctx, view)
+		if err == nil {
+			r.setLogMap(view.Map)
 		}
-		return errLossDuringRead
+		// The attempt may use a later view.
+		if start.discardLostLog(r.client.GetView()) {
+			return errLossDuringRead
+		}
+		return err
 	})
 	if err == nil {
 		err = r.verifyAfterLoss(ctx, new(r.getLog()))
