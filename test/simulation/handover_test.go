@@ -55,10 +55,11 @@ func TestHandoverReservesLease(t *testing.T) {
 		requester, wait := s.requestHandover(nil)
 		s.awaitHandoverRequest(owner)
 		unblock := s.blockMessages(selector{client: requester.name})
-		s.requireEqual("the owner has handed over", owner.tryHandover(), true)
+		waitForOwner := startOperation(func() error { return checkEqual(owner.tryHandover(), true) })
 		_, err := owner.client.openSession(s.model, quorum.OpenOptions{LockTimeout: new(wire.HandoverLifetime / 2)})
 		s.requireError("the old owner's next open", err, quorum.ErrLocked)
 		unblock()
+		s.requireSuccess("the owner has handed over", waitForOwner())
 		_, err = wait()
 		s.requireSuccess("the requester's open", err)
 	})
@@ -121,16 +122,65 @@ func TestOwnerIsFoundInOneRoundTrip(t *testing.T) {
 }
 
 func TestHandoverWithSlowRepliesToOwner(t *testing.T) {
-	const replyDelay = 2 * wire.HandoverWaitTimeout
-	runScenarioWith(t, useLongLease, func(s *scenario) {
+	for _, replyDelay := range []time.Duration{2 * wire.HandoverWaitTimeout, 2 * wire.HandoverLifetime} {
+		runScenarioWith(t, useLongLease, func(s *scenario) {
+			owner := s.openOn(memberLetters)
+			_, wait := s.requestHandover(nil)
+			s.awaitHandoverRequest(owner)
+			s.delayMessages(selector{client: owner.client.name, isReply: true, types: []wire.Message{&wire.Handover{}}}, replyDelay)
+			time.Sleep(time.Millisecond)
+			s.requireEqual("the owner has handed over", owner.tryHandover(), true)
+			_, err := wait()
+			s.requireSuccess("open", err)
+		})
+	}
+}
+
+// The requester dies before its grant, or before its barrier. The second handover needs the token of the regained lease.
+func TestOwnerOutlivesDeadRequester(t *testing.T) {
+	for _, blocked := range []wire.Message{&wire.Acquire{}, &wire.Append{}} {
+		runScenarioWith(t, useLongLease, func(s *scenario) {
+			owner := s.openOn(memberLetters)
+			owner.requireCommit(0, "before")
+			requester, wait := s.requestHandover(nil)
+			_, blockedCount := s.addFilter(simnet.Reset, selector{client: requester.name, types: []wire.Message{blocked}})
+			s.awaitHandoverRequest(owner)
+			waitForOwner := startOperation(func() error { return checkEqual(owner.tryHandover(), false) })
+			s.requireSuccess("wait for the requester", s.waitUntil(func() error { return checkEqual(blockedCount.Load() > 0, true) }))
+			requester.killProcess()
+			_, _ = wait()
+			s.requireSuccess("the owner has handed over", waitForOwner())
+			owner.requireCommit(1, "after")
+			time.Sleep(2 * s.Lease)
+			s.requireFailedOpen(memberLetters, quorum.ErrLocked)
+
+			_, wait = s.requestHandover(nil)
+			s.awaitHandoverRequest(owner)
+			s.requireEqual("the second handover", owner.tryHandover(), true)
+			successor, err := wait()
+			s.requireSuccess("open", err)
+			s.requireEqual("state after the handover", successor.state, owner.state)
+		})
+	}
+}
+
+// The owner cannot see its successor, and the reply to a renewal arrives after the release.
+func TestReleasedLeaseStaysInvalid(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Lease = time.Minute }, func(s *scenario) {
 		owner := s.openOn(memberLetters)
 		_, wait := s.requestHandover(nil)
 		s.awaitHandoverRequest(owner)
-		s.delayMessages(selector{client: owner.client.name, isReply: true, types: []wire.Message{&wire.Handover{}}}, replyDelay)
-		time.Sleep(time.Millisecond)
-		s.requireEqual("the owner has handed over", owner.tryHandover(), true)
-		_, err := wait()
+		s.delayMessages(selector{client: owner.client.name, isReply: true, types: []wire.Message{&wire.Renew{}}}, time.Second)
+		unblock := s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Probe{}}})
+		_, renewalCount := s.addFilter(simnet.Deliver, selector{client: owner.client.name, types: []wire.Message{&wire.Renew{}}})
+		s.requireSuccess("wait for a renewal", s.waitUntil(func() error { return checkEqual(renewalCount.Load() > 0, true) }))
+		s.requireEqual("the owner knows of a successor", owner.tryHandover(), false)
+		successor, err := wait()
 		s.requireSuccess("open", err)
+		successor.requireCommit(0, "successor")
+		s.requireError("read", owner.volume.CheckLease(), quorum.ErrUnavailable)
+		unblock()
+		s.requireError("commit", owner.fillBlocks(0, 1, 'x'), quorum.ErrHandedOver)
 	})
 }
 
@@ -141,14 +191,21 @@ func TestRepeatedRequestProlongsReservation(t *testing.T) {
 		requester, wait := s.requestHandover(nil)
 		s.awaitHandoverRequest(owner)
 		var unblock func()
-		s.requireEqual("the owner has handed over", owner.volume.HandOver(s.ctx, func() {
-			time.Sleep(wire.HandoverLifetime - time.Millisecond)
-			unblock = s.blockMessages(selector{client: requester.name})
-			time.Sleep(10 * time.Millisecond)
-		}), true)
+		releasing := make(chan struct{})
+		waitForOwner := startOperation(func() error {
+			return checkEqual(owner.volume.HandOver(s.ctx, func() {
+				time.Sleep(wire.HandoverLifetime - time.Millisecond)
+				unblock = s.blockMessages(selector{client: requester.name})
+				time.Sleep(10 * time.Millisecond)
+				close(releasing)
+			}), true)
+		})
+		<-releasing
+		time.Sleep(10 * time.Millisecond)
 		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
 		s.requireError("another process's open", err, quorum.ErrLocked)
 		unblock()
+		s.requireSuccess("the owner has handed over", waitForOwner())
 		_, err = wait()
 		s.requireSuccess("the requester's open", err)
 	})

@@ -18,7 +18,6 @@ import (
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -131,9 +130,6 @@ func TestHandoverToFailedRequester(t *testing.T) {
 		})
 	}
 	require.Error(t, openPoolWithConfig(t, configPath, "orders?takeover=1&lock_timeout=1m").Ping())
-	_, err := owner.Execute(insertItem)
-	knownbug.ExpectFailure(t, "a handover to a requester that fails ends the owner's connections", err)
-	owner.MustClose()
 	owner.MustExecute(insertItem)
 }
 

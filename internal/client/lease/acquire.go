@@ -66,8 +66,10 @@ func (l *Lease) FinishAcquisition() {
 
 func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint64) (grant Grant, err error) {
 	grant = Grant{Epoch: epoch, Term: StartTerm(l.Client)}
+	owner := l.Owner
+	owner.Token = l.state.Load().getToken(epoch)
 	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Acquire{Route: route, Epoch: epoch, Owner: l.Owner, HandoverToken: l.handoverToken}
+		return &wire.Acquire{Route: route, Epoch: epoch, Owner: owner, HandoverToken: l.handoverToken}
 	})
 	if grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector); err != nil {
 		return grant, err

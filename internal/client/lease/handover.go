@@ -73,14 +73,42 @@ func (w *Watcher) WithdrawHandover(ctx context.Context, name string) (err error)
 }
 
 // AcceptHandover returns nil if another open still waits for the lease, which is then reserved for it.
-// The owner should release the lease at once. After an error it continues.
+// The owner should call HandOver at once. After an error it continues.
 func (l *Lease) AcceptHandover(ctx context.Context) error {
 	if !l.IsValid() {
 		return fmt.Errorf("%w: the lease of %q is not valid", cluster.ErrUnavailable, l.Name)
 	}
-	// A later reply does not show that the reservation still exists.
-	ctx, cancel := context.WithTimeout(ctx, wire.HandoverLifetime)
+	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
 	replies, majority := new(handoverRequest).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
 	return replies.AwaitSuccesses(ctx, majority)
+}
+
+// HandOver releases the lease, and reports whether it has failed within timing.HandoverGracePeriod, as it does when another open succeeds.
+// Otherwise the owner regains it as after a lapse, so a requester that dies ends no ownership. No commit may be running.
+func (l *Lease) HandOver(ctx context.Context) (hasFailed bool) {
+	token := l.Client.GenerateToken()
+	previous := l.updateState(func(s *state) {
+		if !s.isAcquiring {
+			s.releasedEpoch, s.releasedToken, s.token = s.epoch, s.getToken(s.epoch), token
+			s.term.deadline, s.foreignGrantEnd, s.isAcquiring = 0, time.Now().Add(timing.HandoverGracePeriod), true
+		}
+	})
+	if previous.isAcquiring {
+		return false // The requester repeats its request.
+	}
+	defer l.startReacquisition()
+	defer l.FinishAcquisition()
+	ctx, cancel := context.WithTimeout(ctx, timing.HandoverGracePeriod)
+	defer cancel()
+	claim := l.BuildClaim(wire.Route{Name: l.Name}, previous.epoch)
+	// A lease that is not released expires.
+	_ = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error { return l.manager.releaseClaim(ctx, view, claim) })
+	for delay := timing.FirstRetryDelay; l.GetFailure() == nil && clock.Sleep(ctx, delay) == nil; delay = min(2*delay, timing.SuccessorPollInterval) {
+		// Both record the failure.
+		view := l.Client.GetView()
+		_, _ = l.probeHistory(ctx, view, placement.HomeGroup, true)
+		_ = l.checkMovedLog(ctx, view)
+	}
+	return l.GetFailure() != nil
 }

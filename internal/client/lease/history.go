@@ -103,7 +103,7 @@ func (l *Lease) verifyHistory(ctx context.Context, view *cluster.View) error {
 	states := ListStates(responses)
 	// A later owner can have taken the same epoch, and its barrier is then identical.
 	hasGrant := func(state *wire.LockState) bool {
-		return state.Lock.Epoch > start.epoch || state.Floors.Epoch >= start.epoch || state.Lock.Epoch == start.epoch && state.Lock.Owner.Token == l.Owner.Token
+		return state.Lock.Epoch > start.epoch || state.Floors.Epoch >= start.epoch || state.Lock.Epoch == start.epoch && state.Lock.Owner.Token == start.getToken(start.epoch)
 	}
 	if !slices.ContainsFunc(states, hasGrant) {
 		return l.RecordFailure(fmt.Errorf("%w: a majority of group %d lacks this owner's grant of epoch %d", ErrHistoryLost, l.HomeGroup, start.epoch))

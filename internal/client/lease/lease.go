@@ -5,6 +5,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,8 @@ var (
 	ErrFailed = errors.New("database must be reopened")
 	// ErrTakenOver is wrapped by the failure of a lease that another owner has got.
 	ErrTakenOver = errors.New("another owner has taken over")
+	// ErrHandedOver is ErrTakenOver after HandOver.
+	ErrHandedOver = fmt.Errorf("%w: the database was handed over to a process that opened it with takeover=1", ErrTakenOver)
 	// ErrUnknownOutcome is wrapped by the error of a commit that may be stored.
 	ErrUnknownOutcome = errors.New("the outcome of the commit is unknown")
 )
@@ -102,7 +105,7 @@ func (m *Manager) NewLease(name string, awaitsAllStates bool) *Lease {
 		NotifyHandoverRequest: func() {},
 		manager:               m, awaitsAllStates: awaitsAllStates, reacquisitionLock: semaphore.NewWeighted(1),
 	}
-	l.state.Store(&state{})
+	l.state.Store(&state{token: l.Owner.Token})
 	return l
 }
 
@@ -125,5 +128,5 @@ func (l *Lease) BuildGuard(route wire.Route, epoch uint64, view *cluster.View, r
 
 // BuildClaim returns the identity of the owner under epoch.
 func (l *Lease) BuildClaim(route wire.Route, epoch uint64) wire.Claim {
-	return wire.Claim{Route: route, Epoch: epoch, Token: l.Owner.Token}
+	return wire.Claim{Route: route, Epoch: epoch, Token: l.state.Load().getToken(epoch)}
 }

@@ -13,7 +13,7 @@ func (l *Lease) ProbeLock(view *cluster.View) *fanout.Collector {
 	collector := l.Client.ProbeMembers(view, cluster.GetHomeAddress(l.Name))
 	collector.Check = func(response *fanout.Response) error {
 		state, err := wire.GetBody[*wire.LockState](&response.Reply)
-		if err == nil && state.RemainingLease > 0 && state.Lock.Owner.Token != l.Owner.Token {
+		if err == nil && state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
 			return wire.StatusLeaseHeld
 		}
 		return err

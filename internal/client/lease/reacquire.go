@@ -150,5 +150,8 @@ func (l *Lease) CheckNotForeign(position wire.Position) error {
 	if !l.log.IsForeign(position) {
 		return nil
 	}
+	if l.state.Load().isReleased() {
+		return l.RecordFailure(ErrHandedOver)
+	}
 	return l.RecordFailure(fmt.Errorf("%w and written LSN %d under an epoch above %d", ErrTakenOver, position.LSN, l.GetEpoch()))
 }

@@ -21,7 +21,8 @@ func (l *Lease) ReleaseGrants(ctx context.Context) {
 
 // SendRelease makes one attempt to release the grants of a majority.
 func (l *Lease) SendRelease(ctx context.Context, view *cluster.View) error {
-	return l.manager.releaseClaim(ctx, view, l.BuildClaim(wire.Route{Name: l.Name}, l.GetEpoch()))
+	s := l.state.Load()
+	return l.manager.releaseClaim(ctx, view, wire.Claim{Route: wire.Route{Name: l.Name}, Epoch: s.epoch, Token: s.token})
 }
 
 // maxUnreleasedCount bounds the failed releases that a process remembers.

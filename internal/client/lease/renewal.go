@@ -112,7 +112,14 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 			lease.setFailure(err)
 		}
 	})
-	if leases = slices.DeleteFunc(leases, func(l *Lease) bool { return l.checkNoLoss(view) != nil }); len(leases) == 0 {
+	leases = slices.DeleteFunc(leases, func(l *Lease) bool {
+		if l.state.Load().isReleased() {
+			l.startReacquisition() // A renewal would prolong the lease on a member that has missed the release.
+			return true
+		}
+		return l.checkNoLoss(view) != nil
+	})
+	if len(leases) == 0 {
 		return
 	}
 	if isRetry {

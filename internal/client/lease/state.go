@@ -15,6 +15,9 @@ import (
 type state struct {
 	epoch uint64
 	term  Term
+	// releasedEpoch is the last epoch that HandOver has released, or 0. The members refuse its token for good, and a
+	// late release must not end a later lease. So releasedToken belongs to the epochs up to that one, and token to the others.
+	releasedEpoch, releasedToken, token uint64
 	// failure wraps ErrFailed once the lease has ended, and never changes after that.
 	failure error
 	// suspension is the error of every use of the lease between Suspend and a successful Resume.
@@ -54,8 +57,22 @@ func (s *state) getError() error {
 	return s.suspension
 }
 
+// isReleased is true from HandOver until the owner has regained the lease.
+func (s *state) isReleased() bool { return s.releasedEpoch > 0 && s.epoch == s.releasedEpoch }
+
+func (s *state) getToken(epoch uint64) uint64 {
+	if s.releasedEpoch > 0 && epoch <= s.releasedEpoch {
+		return s.releasedToken
+	}
+	return s.token
+}
+
 // extendTerm records that a majority has granted the request of term.
-func (s *state) extendTerm(term Term) { s.term, s.needsRenewal = term, false }
+func (s *state) extendTerm(term Term) {
+	if !s.isReleased() {
+		s.term, s.needsRenewal = term, false
+	}
+}
 
 // suspendTerm ends the term, because a member has refused the epoch in the request of refused. If this
 // machine's clock has stood still, another owner may have opened the database. A majority's grant restores the lease.

@@ -91,6 +91,16 @@ func (w *Writer) leaveGroup() {
 	})
 }
 
+// PrepareHandover moves the log home if it can. Unlike after MoveLogHome, commits may follow.
+func (w *Writer) PrepareHandover() {
+	w.tryOwnRecord(func() error {
+		if w.isNextLSNReserved() {
+			return nil
+		}
+		return w.moveLog(placement.HomeGroup, timing.OwnRecordTimeout)
+	})
+}
+
 // MoveLogHome prepares for Close, so that the next open needs only the home group. No commit
 // may follow. It returns the position that replaces head, the last one that the caller knows.
 func (w *Writer) MoveLogHome(head wire.Position) wire.Position {

@@ -36,6 +36,8 @@ var (
 	ErrFailed = lease.ErrFailed
 	// ErrTakenOver accompanies ErrFailed if another owner has got the database.
 	ErrTakenOver = lease.ErrTakenOver
+	// ErrHandedOver is ErrTakenOver after Session.HandOver.
+	ErrHandedOver = lease.ErrHandedOver
 	// ErrUnknownOutcome reports a commit that may be stored. Later calls give ErrUnavailable until SettleCommit succeeds.
 	ErrUnknownOutcome = lease.ErrUnknownOutcome
 )

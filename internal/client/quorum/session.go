@@ -125,8 +125,14 @@ func (s *Session) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint)
 // GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint.
 func (s *Session) GetCheckpointRequests() <-chan struct{} { return s.writer.GetCheckpointRequests() }
 
-// AcceptHandover returns nil if the lease is reserved for another open. Close should then follow at once.
+// AcceptHandover returns nil if the lease is reserved for another open. HandOver should then follow at once.
 func (s *Session) AcceptHandover(ctx context.Context) error { return s.lease.AcceptHandover(ctx) }
+
+// HandOver releases the lease, and reports whether the session has ended. Otherwise it regains the lease, unless another open succeeds first.
+func (s *Session) HandOver(ctx context.Context) (hasFailed bool) {
+	s.writer.PrepareHandover()
+	return s.lease.HandOver(ctx)
+}
 
 // MoveLogHome prepares for Close, and returns the position that replaces head.
 func (s *Session) MoveLogHome(head wire.Position) wire.Position { return s.writer.MoveLogHome(head) }

@@ -136,8 +136,8 @@ func (d *Database) GetFailure() error {
 
 func (d *Database) setFailure(err error) {
 	// A close during a request gives the lease to the requester too.
-	if d.handover.usesTakeover.Load() && (errors.Is(err, quorum.ErrTakenOver) || d.getStatus().Load()&statusHandover != 0) {
-		processRegistry.lostDatabases.Store(d.key, nil)
+	if errors.Is(err, quorum.ErrTakenOver) || d.getStatus().Load()&statusHandover != 0 {
+		d.recordLoss()
 	}
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)

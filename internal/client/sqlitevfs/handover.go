@@ -12,7 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
-var errHandedOver = fmt.Errorf("%w: %w: the database was handed over to a process that opened it with takeover=1", quorum.ErrFailed, quorum.ErrTakenOver)
+var errHandedOver = fmt.Errorf("%w: %w", quorum.ErrFailed, quorum.ErrHandedOver)
 
 // handoverState is the owner's side of a handover. While one is requested, the status has statusHandover, so
 // each transaction starts in Go. The database is released at the first instant without a running transaction.
@@ -115,7 +115,17 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 		return false, false // Another goroutine has made the attempt.
 	}
 	defer d.endHandoverRequest()
-	return d.volume.HandOver(context.Background(), func() { d.setFailure(errHandedOver) }), false
+	if isHandedOver = d.volume.HandOver(context.Background(), d.recordLoss); isHandedOver {
+		d.setFailure(errHandedOver)
+	}
+	return isHandedOver, false
+}
+
+// recordLoss keeps the process from asking for the database back.
+func (d *Database) recordLoss() {
+	if d.handover.usesTakeover.Load() {
+		processRegistry.lostDatabases.Store(d.key, nil)
+	}
 }
 
 func (d *Database) hasRunningTransaction() bool {

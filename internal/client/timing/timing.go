@@ -79,6 +79,10 @@ const (
 	// AcceptedHandoverTimeout is the requester's wait after a refused withdrawal. It covers the owner's
 	// acceptance, the move of its log and its release, each with a round trip of up to wire.HandoverLifetime.
 	AcceptedHandoverTimeout = 4 * time.Second
+	// HandoverGracePeriod is the time from the owner's release to its first attempt to regain the lease. It outlasts
+	// the reservation, so that a slow requester gets the lease too. The owner looks for a successor every SuccessorPollInterval.
+	HandoverGracePeriod   = 4 * time.Second
+	SuccessorPollInterval = 20 * time.Millisecond
 	// HandoverPollInterval separates two checks for a running transaction.
 	HandoverPollInterval = 2 * time.Millisecond
 	// HandoverNoticeLifetime is how long they continue without another report of the request.

@@ -11,9 +11,9 @@ func (m *Manager) FindOwner(ctx context.Context, name string) (*quorum.LockedErr
 	return m.client.FindOwner(ctx, name)
 }
 
-// HandOver reports whether it has closed v, and released the lease to an open that has requested it. It calls stopReads
-// before the release. The memtable stays in the commit log, so the time does not depend on a checkpoint. No commit may be running.
-func (v *Volume) HandOver(ctx context.Context, stopReads func()) bool {
+// HandOver releases the lease to an open that has requested it, and calls beforeRelease first. It reports whether that has ended the ownership,
+// and then closes v. The memtable stays in the commit log, so the time does not depend on a checkpoint. No commit may be running.
+func (v *Volume) HandOver(ctx context.Context, beforeRelease func()) bool {
 	owner, isOwner := v.session.(quorumSession)
 	if !isOwner {
 		return false
@@ -22,8 +22,10 @@ func (v *Volume) HandOver(ctx context.Context, stopReads func()) bool {
 		v.manager.logger.Debug("cannot accept a handover", "database", v.name, "error", err)
 		return false
 	}
-	stopReads()
+	if beforeRelease(); !owner.HandOver(ctx) {
+		return false
+	}
 	v.cancel()
-	_ = v.Close(ctx) // It reports the canceled checkpoint. A lease that it cannot release expires.
+	_ = v.Close(ctx) // It reports the canceled checkpoint.
 	return true
 }
