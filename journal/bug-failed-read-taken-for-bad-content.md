@@ -43,14 +43,22 @@ strength of the same peer, could not write a new copy while the errors lasted, a
 - Copying into a second replica beside the unreadable one would save the transfers that only verify. It needs two headers for one shard.
 - Freezing the unreadable file would let patches replace it window by window. That does not work for a run file, whose unreadable index names the affected blocks.
 
-## What remains
+## A drain of two unreadable replicas
 
-A model that tested the drain failed every read of a shard file on two replicas. The first drain makes a second good copy, but its move ends only when every replica has its shards, which the second node never does.
-That node's own role cannot move during another move, unless it is down. No fix has been tried. `TestKnownBugDrainOfTwoReplicasThatCannotCopyNeverEnds` shows it.
+A model that tested the drain failed every read of a shard file on two replicas. The first drain made a second good copy, but its move ended only when every replica had its shards, which the second node never did.
+That node's own role could not move during another move.
+
+A move now also ends without one replica, if that is up, draining and not the successor (`canReleaseLeaving`). The successor and the third replica then have every shard and fence, and are a majority.
+The former replica still deletes a shard only when three replicas have it intact, so the first drain returns together with the second. With the tester's script on five and seven nodes, the second drain took 2.5 s.
+
+Letting the second role move during the first move was rejected. The map names one leaving node, so the second would stop being a shard holder without a handover.
+A draining successor is not skipped either: that would release a complete replica for an empty one. If its disk cannot copy, stopping it moves its role.
+
+The planner's model test required that every replica is complete at the end of a move. It now allows exactly this exception.
 
 ## Cost
 
-- If two replicas of a shard stay unreadable, the status stays `degraded` or `unavailable` until the operator drains one of the nodes, or removes the file that its log names.
+- If two replicas of a shard stay unreadable, the status stays `degraded` or `unavailable` until the operator drains one of the nodes (both if new files are unreadable too), or removes the file that its log names.
 - Replacing an unreadable file transfers the shard three times.
 - A node does not start while an image file is unreadable: without it, the node cannot tell which frozen files are in use. The error names the file, and removing it lets the node copy that shard.
 - A block that is unreadable on every current replica stops the copying of its shard, and a checkpoint that needs its content, until a disk returns it.
@@ -60,4 +68,4 @@ That node's own role cannot move during another move, unless it is down. No fix 
 
 `TestFailedReadDestroysNothing` fails each open, read and size check of a start, two reads and a fold in turn. `TestShortageReportsNoDamage`, `TestBadSectorFailsFoldsUntilPatched`,
 `TestUnopenableFileIsReplacedFromPeers` and `TestUnreadableReplicasStayWithoutTwoReadablePeers` cover the other files.
-`TestFailedReadsKeepRecordAndChunk` and `TestFailedReadKeepsHint` cover the logs.
+`TestFailedReadsKeepRecordAndChunk` and `TestFailedReadKeepsHint` cover the logs. `TestDrainOfTwoReplicasThatCannotCopyEnds` and `TestMoveKeepsLeavingNodeForIncompleteReplicas` cover the drain.

@@ -141,10 +141,7 @@ func (p *planner) finishSteps(group Group) bool {
 			next.SourceCount = normalCount
 		}
 	}
-	isCopying := func(replica Member) bool {
-		return !p.isUp(replica) || p.observer.GetProgress(&group, replica).ShardGeneration < group.Generation
-	}
-	if group.Leaving != 0 && !slices.ContainsFunc(group.Members[:ReplicaCount], isCopying) {
+	if group.Leaving != 0 && p.canReleaseLeaving(&group) {
 		next.Leaving = 0
 	}
 	if next.ChangeGeneration == group.ChangeGeneration && next.SourceCount == group.SourceCount && next.Leaving == group.Leaving {
@@ -152,6 +149,25 @@ func (p *planner) finishSteps(group Group) bool {
 	}
 	p.editor.SetGroup(next)
 	return true
+}
+
+// canReleaseLeaving reports whether the replicas no longer need group.Leaving. The successor and one more replica, a majority,
+// must have every shard. The third need not if it is draining: its disk may never complete a copy, and its own move follows this one.
+func (p *planner) canReleaseLeaving(group *Group) bool {
+	incompleteCount := 0
+	for index, replica := range group.Members[:ReplicaCount] {
+		if !p.isUp(replica) {
+			return false
+		}
+		if p.observer.GetProgress(group, replica).ShardGeneration >= group.Generation {
+			continue
+		}
+		if index == incomingReplicaIndex || p.base.GetNode(replica.Node).State != NodeDraining {
+			return false
+		}
+		incompleteCount++
+	}
+	return incompleteCount <= 1
 }
 
 // canMoveReplica reports whether the replica at index can lose its role while

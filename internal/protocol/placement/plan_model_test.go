@@ -138,6 +138,10 @@ func (m *model) findViolation(previous, next *Group) string {
 	}
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
+	// One draining replica may lack shards at the end of a move, unless it is the successor.
+	copying := slices.DeleteFunc(slices.Clone(previous.Members[:ReplicaCount]), func(member Member) bool { return !isCopying(member) })
+	isMoveComplete := len(copying) == 0 || len(copying) == 1 && copying[0] != previous.Members[incomingReplicaIndex] &&
+		isUp(copying[0]) && m.current.GetNode(copying[0].Node).State == NodeDraining
 	kept := subtractMembers(previous.Members, removed)
 	// A reversal keeps all four shard holders, and the move continues.
 	isReversal := len(demoted) == 1 && next.Leaving == demoted[0].Node &&
@@ -164,7 +168,7 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:
 		return "a replica moved without tracking the copy"
-	case previous.Leaving != 0 && next.Leaving != previous.Leaving && !isReversal && slices.ContainsFunc(previous.Members[:ReplicaCount], isCopying):
+	case previous.Leaving != 0 && next.Leaving != previous.Leaving && !isReversal && !isMoveComplete:
 		return "the leaving replica was released before its successor was complete"
 	case slices.ContainsFunc(next.Demotions, isInvalidDemotion):
 		return "a demotion does not name a standby and a replica"
