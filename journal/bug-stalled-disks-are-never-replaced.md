@@ -22,15 +22,24 @@ A log write counts for its whole duration. Any other call, such as the flush of 
 | Report the stall in the heartbeat | It needs a protocol change, and a second path through the failure detector |
 | End the process | A process cannot end while a thread waits in the kernel, and the stall may pass |
 
-## What remains
+## Very slow disks
 
-A model that tested the fix delayed each write by 8 to 10 s. Each finished write lets a heartbeat out, which restarts the promote timeout, so the node keeps most of its roles. With two such nodes of five,
-4 or 5 of 12 takeovers took 33 to 44 s, against 21 s with hung disks. No fix has been tried; withholding heartbeats until a write is fast again is the likely one. `TestKnownBugReplicaWithVerySlowDiskKeepsItsRole` shows it.
+A model that tested the fix delayed each write by 8 to 10 s. Each finished write let a heartbeat out, which restarted the promote timeout, so the node kept most of its roles. With two such nodes of five,
+4 or 5 of 12 takeovers took 33 to 44 s, against 21 s with hung disks.
+
+After a stall of 5 s, which makes it count as down, a node now stays silent until a write to a probe file takes less than 2 s. Clients avoid a node that is down, so its own writes could not show a recovery.
+It still serves requests, so between two probes it fetches the map and reports its disk's position to its witnesses.
+If half of the active nodes are down, it sends heartbeats as before: the monitors would replace nobody, and an overload of all disks must not keep all nodes down.
+
+With the tester's script, and a delay of 9 s or 4 s on two nodes, all 12 takeovers ended within 17 s.
+
+Keeping the promote timer across short returns in the monitors was not built. A node that is up and votes regains its role, so that would also need a delay of the restoration.
 
 ## Cost
 
-A standby is promoted 2 s later than after a crash, counted from the first write that hangs. Each write takes a mutex twice; its effect on speed is not measured.
+A standby is promoted 2 s later than after a crash, counted from the first write that hangs. A node that was down for a stall returns one probe write later. Each write takes a mutex twice; its effect on speed is not measured.
 
 ## Tests
 
-`TestRegressionStandbyReplacesReplicaWithStalledDisk`, `TestRegressionCheckAndReadsWorkBesideStalledDisk` and `TestDirectWritesExcuseOnlyOtherSlowOperations`.
+`TestRegressionStandbyReplacesReplicaWithStalledDisk`, `TestRegressionCheckAndReadsWorkBesideStalledDisk`, `TestRegressionStandbyReplacesReplicaWithVerySlowDisk`,
+`TestNodesSendHeartbeatsIfAllDisksAreVerySlow` and `TestDirectWritesExcuseOnlyOtherSlowOperations`.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -126,22 +127,25 @@ func (n *Node) getRegisteredMap() *placement.Map {
 // fetchMapFromNode asks a node that has a newer map for it, so that a catch-up does not depend on this node reaching a monitor.
 func (n *Node) fetchMapFromNode(id placement.NodeID) {
 	channels.Notify(n.heartbeatRequest)
-	clusterMap := n.clusterMap.Load()
-	source := clusterMap.GetNode(id)
+	source := n.clusterMap.Load().GetNode(id)
 	if source == nil || !n.isFetchingMap.CompareAndSwap(false, true) {
 		return
 	}
 	n.startTask(func() {
 		defer n.isFetchingMap.Store(false)
-		ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
-		defer cancel()
-		request := &wire.GetMap{Since: clusterMap.Version}
-		body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, transport.GetNodeEndpoint(source), transport.ClassControl, request)
-		if err == nil {
-			err = n.installMap(&body.Update)
-		}
-		if err != nil {
+		if err := n.fetchMap(transport.GetNodeEndpoint(source), servertiming.CatchUpRequestTimeout); err != nil {
 			n.options.Logger.Debug("cannot fetch the cluster map", "node", id.GetName(), "error", err)
 		}
 	})
+}
+
+// fetchMap advances the cluster map, which must not be nil, to that of a node or of the leading monitor.
+func (n *Node) fetchMap(source transport.Endpoint, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(n.ctx, timeout)
+	defer cancel()
+	body, err := transport.Fetch[*wire.MapUpdate](ctx, n.options.Network, source, transport.ClassControl, &wire.GetMap{Since: n.clusterMap.Load().Version})
+	if err != nil {
+		return err
+	}
+	return n.installMap(&body.Update)
 }

@@ -25,7 +25,7 @@ func (n *Node) runHeartbeats() {
 	updates := make(chan *wire.MapUpdate, maxQueuedUpdateCount)
 	trigger := newFlushTrigger(n.heartbeatRequest)
 	var followerTime time.Time
-	for n.awaitDiskProgress() && n.handleMonitorUpdates(updates) {
+	for n.awaitDiskProgress(monitors) && n.handleMonitorUpdates(updates) {
 		if len(n.options.MonitorChanges) > 0 {
 			monitors, monitorIndex, silentIndex, followerTime = <-n.options.MonitorChanges, 0, -1, time.Time{}
 		}

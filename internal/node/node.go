@@ -83,6 +83,8 @@ type Node struct {
 	pointReads pointReadBatch
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
+	// isDiskSlow is set during awaitFastWrite.
+	isDiskSlow atomic.Bool
 
 	// requestLatencies is indexed by wire.Operation.
 	requestLatencies [wire.OperationFlush]latency.Histogram

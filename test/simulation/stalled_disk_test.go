@@ -9,7 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // stallDisks blocks every write of the members until resume is called, or the cluster ends.
@@ -69,27 +68,57 @@ func TestRegressionCheckAndReadsWorkBesideStalledDisk(t *testing.T) {
 	})
 }
 
-// Each finished write lets a heartbeat out, which restarts the promote timeout.
-func TestKnownBugReplicaWithVerySlowDiskKeepsItsRole(t *testing.T) {
-	const writeDuration = 9 * time.Second
+// slowDownDisks makes all writes of the members end at the multiples of period, until restore is called.
+func (s *scenario) slowDownDisks(members string, period time.Duration) (restore func()) {
+	setHook := func(hook func(memdisk.Operation) error) {
+		s.applyToMembers(members, func(host *nodeHost) {
+			host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(hook) })
+		})
+	}
+	setHook(func(operation memdisk.Operation) error {
+		if operation.Kind == memdisk.OperationWrite {
+			// Only the end of the cluster is an error.
+			_ = clock.Sleep(s.ctx, time.Until(time.Now().Truncate(period).Add(period)))
+		}
+		return nil
+	})
+	return func() { setHook(nil) }
+}
+
+func TestRegressionStandbyReplacesReplicaWithVerySlowDisk(t *testing.T) {
 	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
 		s.createStripes()
 		owner, slow := s.openOn(memberLetters), s.getMember('A')
-		slow.changeDisk(func(fileSystem *memdisk.FileSystem) {
-			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
-				if operation.Kind == memdisk.OperationWrite {
-					// All writes end at the same moments. Only the end of the cluster is an error.
-					_ = clock.Sleep(s.ctx, time.Until(time.Now().Truncate(writeDuration).Add(writeDuration)))
-				}
-				return nil
-			})
-		})
-		isReplica := true
-		for start := time.Now(); isReplica && time.Since(start) < time.Minute; time.Sleep(time.Second) {
-			owner.requireCommit(1, time.Since(start).String())
-			isReplica = slices.Contains(placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount]), slow.id)
+		isReplica := func() bool {
+			return slices.Contains(placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount]), slow.id)
 		}
-		knownbug.ExpectFailure(t, "a replica whose writes take 9 s keeps its role", checkEqual(isReplica, false))
-		slow.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetFaultHook(nil) })
+		restore := s.slowDownDisks("A", 9*time.Second)
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			owner.requireCommit(1, time.Since(start).String())
+			if time.Since(start) > 30*time.Second {
+				s.requireEqual("A is a replica", isReplica(), false)
+			}
+		}
+		s.requireEqual("state of A", s.requireStatus().Nodes[slow.id-1].State, status.NodeDown)
+		restore()
+		s.requireHealth()
+		s.requireEqual("A is a replica with a fast disk", isReplica(), true)
+		s.requireSuccess("close", owner.closeSession())
+		s.verifyOn("ABD", owner)
+	})
+}
+
+func TestNodesSendHeartbeatsIfAllDisksAreVerySlow(t *testing.T) {
+	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		restore := s.slowDownDisks(memberLetters, 6*time.Second)
+		owner.requireCommit(1, "the first slow write")
+		time.Sleep(30 * time.Second)
+		for _, node := range s.monitors.getMap().Nodes {
+			s.requireEqual(node.ID.GetName()+" is up", node.IsUp, true)
+		}
+		restore()
+		s.requireHealth()
 	})
 }
