@@ -34,11 +34,14 @@ A wrong guess: a refused batch first woke the log's maintenance to check the spa
 Replicas now reach their limits at different batches. `TestPromiseDeleteFreesFullDisks` then failed in 5 of 30 runs: two full replicas beside a third that was current or behind
 gave `SQLITE_IOERR` instead of `SQLITE_FULL`, because the error counted the nodes of another step. A batch now reports a full disk whenever two replicas are full.
 
+**A reader.** A full replica ended a pin at the first change of a pinned block, so a `mode=ro` transaction beside a writer failed. It now keeps up to 64 MiB of such blocks in memory.
+Beyond that the largest pins end, and so do the pins of freed chunks after one lease. Refusing the writer instead was rejected: one stuck reader could then fill every disk and keep it full.
+
 ## Other places
 
 - A reader's confirmation copies the last record too, and now uses the reserve.
 - Under a quota that `statfs` does not show, stripes can take all space. The logs then work from their prepared segments, as with any other full disk.
-- A replica refuses changes to a shard with a snapshot, and drops a reader's pin, because both need a copy of the old blocks. Those are a failed commit and a read that succeeds when it is repeated.
+- A replica refuses changes to a shard with a snapshot, because that needs a copy of the old blocks. That is a failed commit.
 - A start needs space only on a new disk, or one that has lost files.
 
 ## What remains
@@ -53,9 +56,10 @@ and 17 to 25 of the 32 opens then failed. The record may be committed, with its 
 
 ## Cost
 
-Two new entry formats, which only a full disk writes. An open beside full disks can wait 250 ms for the last members. On a nearly full disk the logs copy more.
+Two new entry formats, which only a full disk writes. An open beside full disks can wait 250 ms for the last members. On a nearly full disk the logs copy more, and pins take up to 64 MiB of memory.
 
 ## Tests
 
-`test/simulation/full_disk_test.go`, `TestFullDiskRaisesEpochOfStoredRecord`, `TestRecoveredRecordsLeaveSpaceForCheckpoints`, `TestFencesOnFullDiskPassShardsThatCannotFold` and `TestLogReturnsDeadSpaceWhenSpaceIsLow`.
+`test/simulation/full_disk_test.go`, `TestFullDiskRaisesEpochOfStoredRecord`, `TestRecoveredRecordsLeaveSpaceForCheckpoints`, `TestFencesOnFullDiskPassShardsThatCannotFold`,
+`TestPinSurvivesFullDisk`, `TestMemoryLimitEndsPinOnFullDisk` and `TestLogReturnsDeadSpaceWhenSpaceIsLow`.
 The tests of `test/fault` that mount a tmpfs now fail in CI if they may not.

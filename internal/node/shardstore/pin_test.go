@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,20 +55,12 @@ func TestPinsKeepVersionsDuringWritesAndFolds(t *testing.T) {
 }
 
 func TestPinEndsWithDistinctError(t *testing.T) {
-	changeBlock := func(r *replica, history *shardtest.History) {
-		history.Commit(48, 12, 13, 14)
-		require.NoError(r.t, history.WriteBatch(r.Store, 1))
-	}
 	for name, endPin := range map[string]func(*replica, *shardtest.History){
 		"release": func(r *replica, _ *shardtest.History) { r.ReleasePin(testKey, 1) },
 		"expiry":  func(*replica, *shardtest.History) { time.Sleep(pinTimeout / 2) },
 		"restart": func(r *replica, _ *shardtest.History) { r.restartOn(r.fileSystem.Crash()) },
 		"drop":    func(r *replica, _ *shardtest.History) { require.NoError(r.t, r.DropShard(testKey, 1)) },
 		"discard": func(r *replica, _ *shardtest.History) { require.NoError(r.t, r.DiscardVersion(testKey, 1)) },
-		"full disk": func(r *replica, history *shardtest.History) {
-			r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
-			changeBlock(r, history)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -137,11 +131,11 @@ func TestPinsSurviveReleasesInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestPinSurvivesLargeShrink(t *testing.T) {
-	const stripeBlockCount, blockCount = 12, 2 * (1<<16 + 256)
-	r, content := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), bytes.Repeat([]byte{7}, placement.BlockSize)
+// createFilledReplica returns version 1 of a database of blockCount blocks that all equal content.
+func createFilledReplica(t *testing.T, blockCount uint64) (r *replica, content []byte) {
+	r, content = openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions), bytes.Repeat([]byte{7}, placement.BlockSize)
 	part := wire.ShardPart{Target: 1, StreamID: 1, BlockCount: blockCount}
-	for block := range uint64(blockCount) {
+	for block := range blockCount {
 		if testLayout.GetShard(block) == testKey.Shard {
 			part.Deltas = delta.AppendWholeBlock(part.Deltas, block, delta.ComputeChecksum(delta.GetSeed(testKey.Name), block, content), content)
 		}
@@ -150,10 +144,65 @@ func TestPinSurvivesLargeShrink(t *testing.T) {
 			part.Index, part.Deltas = part.Index+1, nil
 		}
 	}
+	return r, content
+}
+
+func TestPinSurvivesLargeShrink(t *testing.T) {
+	const stripeBlockCount, blockCount = 12, 2 * (1<<16 + 256)
+	r, content := createFilledReplica(t, blockCount)
 	pinID := r.pinVersion()
 	require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &wire.ShardPart{Base: 1, Target: 2, StreamID: 2, IsLast: true, BlockCount: 1}))
 	read := wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, FirstBlock: 5001 * stripeBlockCount, BlockCount: 1, MinVersion: 1, MaxVersion: 1}
 	blocks, err := r.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: read, PinID: pinID})
 	require.NoError(t, err)
 	require.Equal(t, content, blocks.Data)
+}
+
+func TestPinSurvivesFullDisk(t *testing.T) {
+	for name, fillDisk := range map[string]func(*memdisk.FileSystem){
+		"no free space": func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes()) },
+		"quota": func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+				if operation.Kind == memdisk.OperationWrite && strings.HasSuffix(operation.Path, ".undo") {
+					return syscall.EDQUOT
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, history := createReplica(t, 48)
+			changePinnedBlocks := func(blocks ...int) {
+				base := r.pinVersion()
+				history.Commit(48, blocks...)
+				require.NoError(t, history.WriteBatch(r.Store, base))
+			}
+			changePinnedBlocks(12, 13)
+			fillDisk(r.fileSystem)
+			changePinnedBlocks(13, 14, 15)
+			require.EqualValues(t, 2*placement.BlockSize, r.getCounter("shard_pinned_bytes"), "only the first change is on disk")
+			require.NoError(t, history.VerifyPin(r.Store, 2, 2))
+			r.ReleasePin(testKey, 2)
+			require.NoError(t, history.VerifyPin(r.Store, 1, 1))
+			r.ReleasePin(testKey, 1)
+			require.Zero(t, r.getCounter("shard_pinned_bytes"))
+		})
+	}
+}
+
+func TestMemoryLimitEndsPinOnFullDisk(t *testing.T) {
+	// The shard has every second stripe, so each shrink removes three quarters of the limit of 64 MiB from it.
+	const shrinkBlockCount = 64 << 20 / placement.BlockSize * 3 / 2
+	r, _ := createFilledReplica(t, 2*shrinkBlockCount)
+	require.NoError(t, r.FoldAll())
+	pinID := r.pinVersion()
+	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+	shrinkShard := func(base, blockCount uint64) {
+		require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &wire.ShardPart{Base: base, Target: base + 1, StreamID: base + 1, IsLast: true, BlockCount: blockCount}))
+	}
+	shrinkShard(1, shrinkBlockCount)
+	require.NoError(t, r.RenewPin(testKey, pinID, pinTimeout))
+	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+	shrinkShard(2, 0)
+	require.ErrorIs(t, r.RenewPin(testKey, pinID, pinTimeout), wire.StatusPinLost)
 }

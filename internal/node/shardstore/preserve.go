@@ -19,13 +19,21 @@ func (s *Store) preservePinnedBlocks(shard *shard, next *header, added *run) {
 		return
 	}
 	err := walwire.CheckUnreservedSpace(s.fileSystem, uint64(len(slots))*blockSize)
-	if err == nil {
+	isDiskFull := wire.IsDiskFullError(err)
+	if err == nil || isDiskFull && len(slots) <= maxMemoryBlockCount {
 		err = s.visitStoredBlocks(shard, slots, func(index slot, block windowBlock, content []byte) error {
 			if block.isUnreadable {
 				return fmt.Errorf("block %d is unreadable", shard.getBlockIndex(index))
 			}
 			// A lost block keeps the checksum that it ought to have, and so stays lost.
-			return s.saveBlock(shard, index, block.checksum, content)
+			if !isDiskFull {
+				err := s.saveBlock(shard, index, block.checksum, content)
+				if isDiskFull = wire.IsDiskFullError(err); !isDiskFull {
+					return err
+				}
+			}
+			s.saveBlockInMemory(shard, index, block.checksum, content)
+			return nil
 		})
 	}
 	if err != nil {
@@ -99,15 +107,32 @@ func (s *Store) saveBlock(shard *shard, index slot, checksum uint64, content []b
 	defer s.closeUnusedUndoFile()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if newest := t.getNewestLocked(shard.key); err == nil && newest != nil && newest.needsSlot(index) {
+	if err != nil {
+		t.undo.releaseBlock(saved)
+		return err
+	}
+	s.addSavedBlockLocked(shard.key, index, saved)
+	return nil
+}
+
+func (s *Store) saveBlockInMemory(shard *shard, index slot, checksum uint64, content []byte) {
+	defer s.closeUnusedUndoFile()
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	s.addSavedBlockLocked(shard.key, index, s.pins.undo.copyToMemory(checksum, content))
+}
+
+// addSavedBlockLocked gives saved to the newest version of a shard, and ends pins while their blocks exceed a limit.
+func (s *Store) addSavedBlockLocked(key Key, index slot, saved savedBlock) {
+	t := &s.pins
+	if newest := t.getNewestLocked(key); newest != nil && newest.needsSlot(index) {
 		newest.savedBlocks[index] = saved
 	} else {
 		t.undo.releaseBlock(saved)
 	}
-	for t.undo.referenceCount > s.options.SavedBlockCount && len(t.versions) > 0 {
+	for (t.undo.referenceCount > s.options.SavedBlockCount || t.undo.memoryBlockCount > maxMemoryBlockCount) && len(t.versions) > 0 {
 		t.removeOldestVersionLocked(t.findLargestShardLocked())
 	}
-	return err
 }
 
 // findLargestShardLocked returns the shard with the most saved blocks, so that one slow reader does not fail the others.
@@ -127,10 +152,11 @@ func (s *Store) readSavedBlock(version *pinnedVersion, index slot, block uint64,
 	saved, isSaved := version.findSavedBlock(index)
 	file := s.pins.undo.file
 	s.pins.mutex.Unlock()
-	if !isSaved || file == nil {
+	if saved.content != nil {
+		copy(content, saved.content)
+	} else if !isSaved || file == nil {
 		return 0, isSaved, nil
-	}
-	if _, err := file.ReadAt(content, saved.page*blockSize); err != nil {
+	} else if _, err := file.ReadAt(content, saved.page*blockSize); err != nil {
 		return 0, true, fmt.Errorf("%w: read the saved block %d of %v: %w", wire.StatusPinLost, block, GetKey(&version.state), err)
 	}
 	if saved.checksum != delta.ComputeChecksum(delta.GetSeed(version.state.Name), block, content) {

@@ -14,6 +14,8 @@ const (
 	undoCapacityDivisor = 2
 	// undoErasureDelay lets a busy store overwrite most released pages by itself.
 	undoErasureDelay = 20 * time.Second
+	// maxMemoryBlockCount limits the saved blocks that are in memory because the disk is full.
+	maxMemoryBlockCount = 64 << 20 / blockSize
 )
 
 // undoFile holds the blocks that only pins need, one in each page. The file has no name,
@@ -28,6 +30,8 @@ type undoFile struct {
 	erasureTimer *time.Timer
 	// referenceCount is the number of saved blocks, plus one during eraseFreePages.
 	referenceCount int
+	// memoryBlockCount is the number of saved blocks that have no page.
+	memoryBlockCount int
 	// creationCount makes the temporary names unique.
 	creationCount uint64
 }
@@ -35,6 +39,8 @@ type undoFile struct {
 type savedBlock struct {
 	page     int64
 	checksum uint64
+	// content, unless it is nil, replaces the page.
+	content []byte
 }
 
 func (u *undoFile) countUsedPages() int64 { return u.pageCount - int64(len(u.freePages)) }
@@ -51,9 +57,18 @@ func (u *undoFile) allocateBlock(checksum uint64) savedBlock {
 	return saved
 }
 
+func (u *undoFile) copyToMemory(checksum uint64, content []byte) savedBlock {
+	u.referenceCount++
+	u.memoryBlockCount++
+	return savedBlock{checksum: checksum, content: slices.Clone(content)}
+}
+
 func (u *undoFile) releaseBlock(saved savedBlock) {
-	u.referenceCount--
-	u.freePages = append(u.freePages, saved.page)
+	if u.referenceCount--; saved.content != nil {
+		u.memoryBlockCount--
+	} else {
+		u.freePages = append(u.freePages, saved.page)
+	}
 }
 
 // closeUnusedUndoFile follows each release. If the file stays open, it schedules the erasure of the released pages.
