@@ -13,7 +13,7 @@ In that mode SQLite takes no lock at the start of a transaction and releases non
 
 ## Fix
 
-SQLite stays in normal mode. The VFS answers the PRAGMA (`locking_mode.c`), and keeps the connection's lock against the others of the process (`locks.c`).
+SQLite is in normal mode during each transaction (`locking_mode.c`). The VFS keeps the connection's lock against the others of the process (`locks.c`).
 The timers, the guesses, the private WAL index and the failure after a stored commit are gone. A transaction that has waited for the cluster in vain now fails at once
 until its end, which the lock calls show. That keeps its rollback from waiting a second time.
 
@@ -22,27 +22,27 @@ An unqualified PRAGMA on a main database that is not on Picket never reaches the
 | Option | Result |
 |---|---|
 | Filter the main file's `xFileControl` | Rejected: `:memory:` has no file, and the PRAGMA can precede the `ATTACH` |
-| Clear the flag in SQLite's pager | Rejected: it is a private structure |
 | Refuse such a connection | Rejected: it would refuse `VACUUM INTO` from a local file in exclusive mode |
 | Replace the default mode with a qualified PRAGMA for each database | Built first. A model that tested it found that an unqualified `NORMAL` then released nothing, and that every statement failed after a reload of the schema |
-| Keep the default, and at each transaction move only that database's mode from SQLite to the VFS | Chosen |
-
-A nested statement resets the count of the busy handler, so a timeout would never expire. It therefore runs inside `sqlite3_file_control`, which restores the count.
-While SQLite loads a schema it accepts no qualified name, so the whole connection is in normal mode for that transaction. The same steps serve a build with `SQLITE_DEFAULT_LOCKING_MODE=1`,
-and a Picket main database with attachments, which lets SQLite run the PRAGMA because the file control does not say whether it names a schema.
+| Keep the default, and at each transaction move only that database's mode to the VFS with nested PRAGMAs | Built second. [It left four cases](bug-locking-mode-conversion-fails.md) |
+| Clear the flag in SQLite's pager for each transaction | First rejected, because the structure is private. Chosen |
 
 `immutable=1` makes SQLite treat the file as a private one, and from 3.55 on SQLite reads that parameter before `xOpen`. It is refused unless the URI names a snapshot.
 
-## What remains
+## The PRAGMA inside a transaction
 
-After `BEGIN`, a read of the attached database, the unqualified PRAGMA and `COMMIT`, SQLite is in exclusive mode. From the source, it calls no method of that file
-from the read until a later transaction misses its page cache, so the VFS cannot act in between. `TestExclusiveModeSetInsideTransactionOfLocalMain` shows the stale read.
+After `BEGIN`, a read of the attached database, the unqualified PRAGMA and `COMMIT`, SQLite is in exclusive mode and has called no method of that file. It calls none at the next transaction either.
+That transaction does get page 1 through the pager's `xGet`, which the VFS replaces under such a main database. It then does the omitted unlock and returns `SQLITE_SCHEMA`, on which SQLite restarts the statement.
+A write in WAL mode is restarted in the same way, where it used to fail.
+
+The first version acted only if the flag was set. A fuzzer showed stale reads once a `NORMAL` had cleared it again, so the sign is now a second request for page 1 outside a transaction.
+It also showed that SQLite restarts a preparation only once, so one request ends the hidden transactions of all databases.
 
 ## Cost
 
-Exclusive mode no longer saves the lock calls, which need no call into Go. Without attachments, or inside a transaction, the VFS answers for a Picket main database alone, and SQLite
-names the result column after that answer. Letting SQLite run it there too would make the most common use depend on nested statements, which an authorizer can refuse.
+Exclusive mode no longer saves the lock calls, which need no call into Go. Inside a transaction of a Picket database, the VFS answers for a Picket main database alone, and SQLite
+names the result column after that answer. Under another main database each page access has one more call, and a handover treats a hidden transaction as running until the connection next uses a database that has one.
 
 ## Tests
 
-`locking_mode_test.go`. The settlement tests now require that every connection works right after an outage, without a sleep, and `TestDifferential` still compares the locks with a local file's.
+`locking_mode_test.go`, with `TestExclusiveModeSetInsideTransactionOfLocalMain`. The settlement tests now require that every connection works right after an outage, without a sleep, and `TestDifferential` still compares the locks with a local file's.

@@ -6,33 +6,35 @@ A model that tested [the fix for exclusive mode](bug-exclusive-mode-hides-transa
 - After `VACUUM`, a local file that was set to `EXCLUSIVE` was not locked, or one that was set to `NORMAL` stayed locked.
 - An unqualified `NORMAL` did not release an attachment that was set to `EXCLUSIVE` by name.
 
+The first fix left four cases: `SQLITE_AUTH` under that authorizer, stale reads under it with a main database that is not on Picket, the default mode on every database after a schema load,
+and the missed `NORMAL` with such a main database.
+
 ## Cause
 
-The VFS takes a database out of SQLite's exclusive mode with a nested PRAGMA at its next transaction. It took a denial of that PRAGMA to mean normal mode.
-During a schema load SQLite accepts only the unqualified PRAGMA, which sets every database. And the file control of a PRAGMA does not say whether it names a schema.
+The VFS took a database out of SQLite's exclusive mode with nested PRAGMAs. An authorizer can refuse them, and during a schema load SQLite accepts only the unqualified one, which sets every database.
+And an unqualified `NORMAL` changed nothing that the VFS could read. No public call reads or sets the mode without a statement, so three versions of that design each left cases.
 
 ## Fix
 
-- In-memory and temporary attachments have no locking mode, so with only those SQLite never enters exclusive mode.
-- If the VFS knows that SQLite may be in that mode, a denied or ignored PRAGMA fails the transaction with `SQLITE_AUTH`.
-- The VFS loads the schemas before it lets SQLite enter that mode, and runs no unqualified PRAGMA after `NORMAL`.
-- Before `NORMAL` on a Picket main database, the VFS returns the mode of each idle attachment that was set by name to SQLite. The next conversion shows whether the PRAGMA has ended it.
+The VFS reads and writes the flag in SQLite's `Pager` (`pager.h`). It clears the flag at the start of each transaction and sets it again at the end. Between transactions SQLite runs the PRAGMA itself,
+so its scope, the default for later attachments and the result column are SQLite's. The conversions, the delegation and the schema loads are gone.
+
+The structure is private. The fields that are used have the same offsets in the sources of 3.39.2, 3.54.1 and 3.55.0, and `pager.c` verifies three pointers across them for each database.
+With another layout a Picket main database works and declines exclusive mode. A Picket database that is attached to another kind, and a write beside a local file, get `SQLITE_IOERR` with the cause. No such build was at hand to test that.
+
+A differential fuzzer with lock probes found no difference from local files in 992 sequences. With PRAGMAs inside transactions, on `SQLITE_DEBUG` builds, results were equal in 1,240 sequences.
+Locks differed in 51 of 691: 49 with the documented scope of `EXCLUSIVE` inside a transaction of a Picket main database, and 2 where a WAL was free after `EXCLUSIVE` inside a transaction that was rolled back.
 
 ## What remains
 
-| Case | Why | Test |
-|---|---|---|
-| With attached files, the refusing authorizer fails statements | Only a PRAGMA changes the pager's mode, and no call reaches the VFS between the host's PRAGMA and the authorizer. Treating `main.locking_mode` as unqualified would avoid it, but would lock files that the host shares | `TestAuthorizerHidesNoTransaction` |
-| With a main database that is not on Picket, that authorizer still allows stale reads | The host's PRAGMA never reaches the VFS, so both modes look alike. A refusal would fail every such connection, also in normal mode | `TestAuthorizerWithLocalMain` |
-| A schema load can apply the default mode to every database | `sqlite3TwoPartName` refuses a schema name then, so the modes can be neither read nor restored. Skipping the conversion would allow stale reads after a repeated `EXCLUSIVE` | `TestSchemaLoadKeepsNormalModeOfLocalMain` |
-| With a main database that is not on Picket, an unqualified `NORMAL` misses an attachment that was set by name | That PRAGMA changes nothing that the VFS can read | `TestUnqualifiedNormalModeReleasesNamedAttachment` |
-
-These alternatives were rejected from SQLite's source, and not built. The last case also applies to an attachment that is inside a transaction.
+An unqualified `NORMAL` inside a transaction of an attached database writes 0 over the cleared flag. If the mode came from the default, one query of the default shows that at the next transaction.
+If it was set by name, the PRAGMA changes no byte of the connection, and with a Picket main database its file control equals that of `main.locking_mode=NORMAL`. The database then stays locked
+against the process's other connections. Leaving the flag set would hide the end of the transaction. `TestUnqualifiedNormalModeInsideTransaction` shows it.
 
 ## Cost
 
-`EXCLUSIVE` on a Picket main database with attached files loads the schemas at once, where the next statement would.
+The VFS depends on a private structure. Each transaction of an attached Picket database in exclusive mode runs `PRAGMA locking_mode`, and ignores its failure.
 
 ## Tests
 
-`TestAuthorizerHidesNoTransaction`, `TestSchemaLoadKeepsExclusiveModeOfLocalFile` and `TestUnqualifiedNormalModeReleasesNamedAttachment` fail without the fix.
+`TestAuthorizerHidesNoTransaction`, `TestAuthorizerWithLocalMain`, `TestSchemaLoadKeepsNormalModeOfLocalMain`, `TestUnqualifiedNormalModeReleasesNamedAttachment` and `TestExclusiveModeAppliesToLaterAttachment` fail without the fix.

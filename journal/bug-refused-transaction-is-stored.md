@@ -12,24 +12,24 @@ A local file in WAL mode shows no change before its commit frame, which can prec
 
 - Beside a Picket main database the super-journal is Picket's. Its deletion is SQLite's commit point and can report an error, so it now stores the commit.
 - Beside a local main database the VFS gets no such call. The commit is refused if a later database could still be refused or write to a file. No commit is ever undone.
-- `local_wal.c` replaces `xWrite` of each local WAL, and refuses a frame while a Picket database of the connection is known to have changes.
-  A WAL that SQLite has yet to open is refused its write lock instead. Opening it with a nested read was rejected: inside a backup, the end of that statement would commit the destination.
+- The state of [SQLite's pager](bug-locking-mode-conversion-fails.md#fix) shows whether a database has changes, in every journal mode.
+- The write lock of a Picket database puts a guard on each local file (`local_guard.c`). It refuses a WAL frame, or the first write with `journal_mode=OFF`, while a Picket database of the writing connection has changes.
+
+The first version took changes from journal headers, and so missed `journal_mode=OFF` and a local WAL before a Picket WAL. Counting the write lock as a change refused `BEGIN IMMEDIATE` transactions that only read the Picket database.
+A guard that was found through its file's `pMethods` crashed a test program that copies those methods, so guards are found by the file's address.
 
 Refusing in Picket's own first phase was rejected, because an earlier local file has committed by then, so each such transaction would keep one half.
 
 ## What remains
 
-A local file with `journal_mode=OFF` is not guarded. Any refusal makes SQLite roll back, and without a journal the pages that it has spilled stay, which corrupts the file.
-Only the commit shows whether both databases change, so no refusal can precede that spill.
-
-Nor is a local WAL file that precedes a Picket database whose changes are unknown when that file commits: one in WAL mode, or one with a journal in memory that `BEGIN EXCLUSIVE` has locked.
-SQLite calls no method for a change in its page cache. The first version counted the write lock as a change. A model that tested the fix showed that this refused
-`BEGIN IMMEDIATE` transactions that only read the Picket database, which the manual promises. `TestWriteBesideUnguardedLocalFile` shows all three cases.
+A local file with `journal_mode=OFF` is exempt once it has spilled pages before the Picket database's first change, or before that database could guard it because it was attached later.
+The old content of those pages is gone, and a refusal makes SQLite or the program roll back, which corrupts the file. So both commits proceed. `TestWriteBesideSpilledUnjournaledFile` shows it.
+The spill can precede every call to the VFS in that transaction. Refusing or delaying all spills was rejected: it would fail, or hold in memory, each large export from Picket to such a file.
 
 ## Cost
 
-With a local main database, `BEGIN IMMEDIATE` counts as a change of a later database in WAL mode. With a Picket main database, two in WAL mode and two local files, which was refused, it now commits.
+A transaction that changes a Picket database and a local file in WAL mode or with `journal_mode=OFF` must be split. Each write to a guarded WAL inspects the connection's databases.
 
 ## Tests
 
-`TestTwoDatabasesWithSuperJournal`, `TestLocalSuperJournalStoresNothingThatIsUndone`, `TestWriteBesideLocalWALIsRefused` and `TestOpenStatementReadsNoRefusedCommit` fail without the fix.
+`TestTwoDatabasesWithSuperJournal`, `TestLocalSuperJournalStoresNothingThatIsUndone`, `TestWriteBesideLocalWALIsRefused`, `TestWriteBesideUnjournaledFileIsRefused`, `TestUnchangedLaterWALDoesNotRefuseCommit` and `TestOpenStatementReadsNoRefusedCommit` fail without the fix.

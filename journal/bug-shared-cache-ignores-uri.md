@@ -21,8 +21,13 @@ Rejected from SQLite's source, and not built:
 | A suffix on every call | It changes `sqlite3_db_filename` for all programs |
 | Refuse in `xOpen` | SQLite removes the shared flag before that call |
 
+## What remains
+
 A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup can still find one that has the same name and `vfs=picket`.
-The automatic extension refuses such an open. It does not run for `ATTACH`, which then attaches the program's own in-memory database.
+The automatic extension refuses such an open. It does not run for `ATTACH`, which then attaches the program's own in-memory database, as on 0.2.0. `TestAttachWithNameOfSharedMemoryDatabase` shows it.
+
+The lookup's only call to the VFS has the same arguments as the call that names a private cache, so any name that one of them gets, the other gets too. Two ways around that were rejected and not built.
+A suffix on every call would have to be cut out of SQLite's constant name block in each open. A probe for the in-memory database would create it, and so cause the fault for another thread.
 
 ## Cost
 

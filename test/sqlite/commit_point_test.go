@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -54,7 +53,7 @@ func exportDatabase(t *testing.T, cluster *harness.Cluster, name string) []byte 
 	return content
 }
 
-// SQLite's rollback keeps a WAL commit that it has published.
+// SQLite's rollback would keep a WAL commit that it has published, so the first database must refuse.
 func TestOpenStatementReadsNoRefusedCommit(t *testing.T) {
 	t.Parallel()
 	c := openTwoDatabases(t, startCluster(t), "orders", [2]databaseSetup{{"picket", "wal"}, {"picket", "wal"}})
@@ -66,7 +65,7 @@ func TestOpenStatementReadsNoRefusedCommit(t *testing.T) {
 	c.executeStatements("BEGIN", "UPDATE item SET value = 'refused'", insertItems("entry", 1, 1))
 	c.expectError("COMMIT", sqlite3.ErrIoErr)
 	const countRefused = countItems + " WHERE value = 'refused'"
-	c.expectError(countRefused, sqlite3.ErrIoErr)
+	c.expectOutput(countRefused, "0")
 	require.NoError(t, rows.Close())
 	c.expectOutput(countRefused, "0")
 }
@@ -94,17 +93,29 @@ func TestLocalSuperJournalStoresNothingThatIsUndone(t *testing.T) {
 var (
 	beginStatements = []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"}
 	writeOrders     = [][2]string{{"item", "entry"}, {"entry", "item"}}
-	// unguardedBegins has the transactions over two databases that are not refused. TestWriteBesideUnguardedLocalFile runs each.
-	unguardedBegins = map[[2]databaseSetup][]string{
-		{{"unix", "off"}, {"picket", "delete"}}: beginStatements,
-		{{"unix", "wal"}, {"picket", "wal"}}:    beginStatements,
-		{{"unix", "wal"}, {"picket", "memory"}}: {"BEGIN EXCLUSIVE"},
-	}
 )
 
 func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster, local := startCluster(t), databaseSetup{"unix", "wal"}
+	cluster := startCluster(t)
+	checkRefusedBesideLocalFile(t, cluster, "wal")
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		runForEach(t, []string{"NORMAL", "EXCLUSIVE"}, func(t *testing.T, lockingMode string) {
+			c := openTwoDatabases(t, cluster, "unopened-"+journalMode+lockingMode, [2]databaseSetup{{"unix", "delete"}, {"picket", journalMode}})
+			c.executeStatements("PRAGMA main.locking_mode="+lockingMode, "PRAGMA main.journal_mode=WAL", "BEGIN", insertItems("entry", 1, 1), insertItem)
+			c.expectError("COMMIT", sqlite3.ErrIoErr)
+			c.expectOutput("SELECT count(*) FROM item, entry", "1")
+		})
+	})
+}
+
+func TestWriteBesideUnjournaledFileIsRefused(t *testing.T) {
+	t.Parallel()
+	checkRefusedBesideLocalFile(t, startCluster(t), "off")
+}
+
+func checkRefusedBesideLocalFile(t *testing.T, cluster *harness.Cluster, localMode string) {
+	local := databaseSetup{"unix", localMode}
 	for _, journalMode := range []string{"delete", "memory", "wal"} {
 		remote := databaseSetup{"picket", journalMode}
 		for index, setups := range [][2]databaseSetup{{local, remote}, {remote, local}} {
@@ -112,9 +123,6 @@ func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				c := openTwoDatabases(t, cluster, name, setups)
 				for _, begin := range beginStatements {
-					if slices.Contains(unguardedBegins[setups], begin) {
-						continue
-					}
 					for _, tables := range writeOrders {
 						c.executeStatements(begin, insertItems(tables[0], 1, 1), insertItems(tables[1], 1, 1))
 						c.expectError("COMMIT", sqlite3.ErrIoErr)
@@ -128,44 +136,48 @@ func TestWriteBesideLocalWALIsRefused(t *testing.T) {
 			})
 		}
 	}
-	t.Run("unopened-wal", func(t *testing.T) {
-		c := openTwoDatabases(t, cluster, "unopened", [2]databaseSetup{{"unix", "delete"}, {"picket", "delete"}})
-		c.executeStatements("PRAGMA main.journal_mode=WAL", "BEGIN", insertItems("entry", 1, 1), countItems)
-		c.expectError(insertItem, sqlite3.ErrIoErr)
-		c.expectOutput("SELECT count(*) FROM item, entry", "1")
+}
+
+// The local file exceeds its page cache. If that precedes the Picket database's change, a refusal would corrupt it.
+func TestWriteBesideSpilledUnjournaledFile(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		runForEach(t, beginStatements[:2], func(t *testing.T, begin string) {
+			c := openTwoDatabases(t, cluster, fmt.Sprint(journalMode, len(begin)), [2]databaseSetup{{"unix", "off"}, {"picket", journalMode}})
+			c.executeStatements("PRAGMA main.cache_size=10", begin, insertItems("entry", 1, 1))
+			c.expectError(insertItems("item", 200, 3000), sqlite3.ErrIoErr)
+			c.expectOutput("SELECT count(*) FROM item, entry", "1")
+			c.expectOutput("PRAGMA integrity_check", "ok")
+
+			c.executeStatements(begin, insertItems("item", 200, 3000), insertItems("entry", 1, 1))
+			var violation error
+			if _, err := sqlclient.QueryRows(t.Context(), c.Conn, "COMMIT"); err == nil {
+				violation = errors.New("a transaction has changed two databases in separate commits")
+			}
+			knownbug.ExpectFailure(t, "a local file with journal_mode=OFF has spilled before the Picket database changes", violation)
+			c.expectOutput("SELECT count(*) FROM item, entry", "402")
+			c.expectOutput("PRAGMA integrity_check", "ok")
+		})
 	})
 }
 
-func TestWriteBesideUnguardedLocalFile(t *testing.T) {
+func TestSharedLocalCacheCommitsBesideOtherConnection(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	checkCommit := func(t *testing.T, c *connection, statements ...string) {
-		var violation error
-		if _, err := sqlclient.QueryRows(t.Context(), c.Conn, statements[0]); err == nil {
-			c.executeStatements(statements[1:]...)
-			violation = errors.New("a transaction has changed two databases in separate commits")
-		}
-		knownbug.ExpectFailure(t, "a local file commits before the VFS can know of a change", violation)
-	}
-	for setups, begins := range unguardedBegins {
-		name := setups[0].journalMode + "-" + setups[1].journalMode
-		t.Run(name, func(t *testing.T) {
-			c, rowCount := openTwoDatabases(t, cluster, name, setups), 1
-			for _, begin := range begins {
-				for _, tables := range writeOrders {
-					c.executeStatements(begin, insertItems(tables[0], 1, 1), insertItems(tables[1], 1, 1))
-					checkCommit(t, c, "COMMIT")
-					rowCount++
-					c.expectOutput(countItems, strconv.Itoa(rowCount))
-					c.expectOutput(countOtherItems, strconv.Itoa(rowCount))
-				}
-			}
-		})
-	}
-	t.Run("unopened-wal", func(t *testing.T) {
-		c := openTwoDatabases(t, cluster, "unopened", [2]databaseSetup{{"unix", "delete"}, {"picket", "wal"}})
-		c.executeStatements("PRAGMA main.journal_mode=WAL", "BEGIN", insertItems("entry", 1, 1), countItems)
-		checkCommit(t, c, insertItem, "COMMIT")
-		c.expectOutput("SELECT count(*) FROM item, entry", "4")
-	})
+	uri := "file:" + filepath.Join(t.TempDir(), "shared.db") + "?cache=shared"
+	first, second := openConnection(t, cluster, "orders"), takeConnection(t, openLocalPool(t, uri))
+	second.executeStatements("PRAGMA journal_mode=WAL", "CREATE TABLE entry(value)")
+	first.executeStatements(createItems, "ATTACH '"+uri+"&vfs=unix' AS other", "BEGIN", insertItem)
+	second.executeStatements("INSERT INTO entry VALUES (1)")
+	first.executeStatements("COMMIT")
+	first.expectOutput("SELECT count(*) FROM item, entry", "1")
+}
+
+func TestUnchangedLaterWALDoesNotRefuseCommit(t *testing.T) {
+	t.Parallel()
+	c := openTwoDatabases(t, startCluster(t), "orders", [2]databaseSetup{{"unix", "delete"}, {"picket", "delete"}})
+	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "last.db"), "last"), "PRAGMA last.journal_mode=WAL", "CREATE TABLE last.final(value)",
+		"BEGIN IMMEDIATE", insertItems("entry", 1, 1), "COMMIT")
+	c.expectOutput(countOtherItems, "2")
 }

@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -11,23 +10,27 @@ import (
 
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
-	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// setPragmaAuthorizer installs an authorizer that returns result for each PRAGMA, and allows everything else.
-func setPragmaAuthorizer(t *testing.T, c *connection, result int) {
+func setAuthorizer(t *testing.T, c *connection, authorize func(action int) int) {
 	t.Helper()
 	require.NoError(t, c.Raw(func(driverConnection any) error {
 		driverConnection.(interface {
 			RegisterAuthorizer(callback func(int, string, string, string) int)
-		}).RegisterAuthorizer(func(action int, _, _, _ string) int {
-			if action == sqlite3.SQLITE_PRAGMA {
-				return result
-			}
-			return sqlite3.SQLITE_OK
-		})
+		}).RegisterAuthorizer(func(action int, _, _, _ string) int { return authorize(action) })
 		return nil
 	}))
+}
+
+// setPragmaAuthorizer installs an authorizer that returns result for each PRAGMA, and allows everything else.
+func setPragmaAuthorizer(t *testing.T, c *connection, result int) {
+	t.Helper()
+	setAuthorizer(t, c, func(action int) int {
+		if action == sqlite3.SQLITE_PRAGMA {
+			return result
+		}
+		return sqlite3.SQLITE_OK
+	})
 }
 
 func isLocalFileLocked(t *testing.T, path string) bool {
@@ -52,14 +55,6 @@ func TestAuthorizerHidesNoTransaction(t *testing.T) {
 				owner := openConnection(t, cluster, name)
 				owner.executeStatements("PRAGMA journal_mode="+journalMode, createItems, attach, setExclusiveLockingMode)
 				setPragmaAuthorizer(t, owner, result)
-				if attachmentKind == "local" {
-					_, err := sqlclient.QueryRows(t.Context(), owner.Conn, countItems)
-					knownbug.ExpectFailure(t, "an authorizer refuses the conversion of locking_mode=EXCLUSIVE", err)
-					require.Equal(t, sqlite3.ErrAuth, getCode(err))
-					setPragmaAuthorizer(t, owner, sqlite3.SQLITE_OK)
-					owner.expectOutput(countItems, "0")
-					setPragmaAuthorizer(t, owner, result)
-				}
 				owner.executeStatements(insertItem)
 				owner.expectOutput(countItems, "1")
 				cluster.StartClient(harness.Driver, name+"?takeover=1").MustExecute(insertItem)
@@ -69,7 +64,6 @@ func TestAuthorizerHidesNoTransaction(t *testing.T) {
 	})
 }
 
-// The VFS cannot tell these two connections apart at the start of their transactions.
 func TestAuthorizerWithLocalMain(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -82,11 +76,7 @@ func TestAuthorizerWithLocalMain(t *testing.T) {
 	}
 	owner.executeStatements(insertItem)
 	normal.expectOutput(countItems, "1")
-	var violation error
-	if exclusive.executeStatements(countItems) != "1" {
-		violation = errors.New("a new transaction misses an acknowledged commit")
-	}
-	knownbug.ExpectFailure(t, "locking_mode=EXCLUSIVE and then an authorizer, with a main database that is not on Picket", violation)
+	exclusive.expectOutput(countItems, "1")
 }
 
 func TestSchemaLoadKeepsExclusiveModeOfLocalFile(t *testing.T) {
@@ -100,7 +90,6 @@ func TestSchemaLoadKeepsExclusiveModeOfLocalFile(t *testing.T) {
 	})
 }
 
-// During a schema load SQLite accepts only the unqualified PRAGMA.
 func TestSchemaLoadKeepsNormalModeOfLocalMain(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -108,11 +97,7 @@ func TestSchemaLoadKeepsNormalModeOfLocalMain(t *testing.T) {
 	path := c.executeStatements("SELECT file FROM pragma_database_list WHERE name = 'main'")
 	c.executeStatements(createItems, formatAttach(cluster, "orders"), createOtherItems,
 		setExclusiveLockingMode, "PRAGMA main.locking_mode=NORMAL", "VACUUM", countOtherItems, countItems)
-	var violation error
-	if isLocalFileLocked(t, path) {
-		violation = errors.New("a file with locking_mode=NORMAL stays locked")
-	}
-	knownbug.ExpectFailure(t, "a schema load applies the default locking mode to every database", violation)
+	require.False(t, isLocalFileLocked(t, path))
 }
 
 func TestUnqualifiedNormalModeReleasesNamedAttachment(t *testing.T) {
@@ -126,13 +111,56 @@ func TestUnqualifiedNormalModeReleasesNamedAttachment(t *testing.T) {
 				"PRAGMA other.locking_mode=EXCLUSIVE", "INSERT INTO entry VALUES (1)", "PRAGMA main.locking_mode=NORMAL", countOtherItems)
 			require.Equal(t, sqlite3.ErrBusy, getCode(openPool(t, cluster, name+"?_busy_timeout=0").Ping()))
 			c.executeStatements("PRAGMA locking_mode=NORMAL", countOtherItems)
+			require.NoError(t, openPool(t, cluster, name+"?_busy_timeout=0").Ping())
+		})
+	})
+}
+
+func TestUnqualifiedNormalModeInsideTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"picket", "memory"}, func(t *testing.T, mainKind string) {
+		runForEach(t, []string{"", "other."}, func(t *testing.T, prefix string) {
+			name := fmt.Sprint(mainKind, len(prefix))
+			c := openMain(t, cluster, mainKind, name)
+			c.executeStatements(formatAttach(cluster, name), createOtherItems, "PRAGMA "+prefix+"locking_mode=EXCLUSIVE",
+				"BEGIN", "INSERT INTO entry VALUES (1)", "PRAGMA locking_mode=NORMAL", "COMMIT", countOtherItems)
 			err := openPool(t, cluster, name+"?_busy_timeout=0").Ping()
-			if mainKind == "local" {
-				knownbug.ExpectFailure(t, "an unqualified locking_mode=NORMAL, with a main database that is not on Picket", err)
-				c.executeStatements("PRAGMA other.locking_mode=NORMAL", countOtherItems)
-				err = openPool(t, cluster, name+"?_busy_timeout=0").Ping()
+			if prefix != "" {
+				knownbug.ExpectFailure(t, "an unqualified locking_mode=NORMAL inside a transaction of a database that was set by name", err)
+				return
 			}
 			require.NoError(t, err)
 		})
 	})
+}
+
+func TestExclusiveModeAppliesToLaterAttachment(t *testing.T) {
+	t.Parallel()
+	c, path := openConnection(t, startCluster(t), "orders"), filepath.Join(t.TempDir(), "other.db")
+	c.executeStatements(setExclusiveLockingMode, formatLocalAttach(path, "other"), createOtherItems)
+	require.True(t, isLocalFileLocked(t, path))
+}
+
+// SQLite takes the read lock twice after a change. A statement that the VFS ran before the second one could fail, as after sqlite3_interrupt.
+func TestFailedNestedStatementLeavesNoStaleReader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner, reader := openConnection(t, cluster, "orders"), openLocalMain(t)
+	owner.executeStatements("PRAGMA journal_mode=WAL", createItems)
+	reader.executeStatements(fmt.Sprintf("ATTACH 'file:orders?vfs=picket&config=%s&mode=ro' AS other", cluster.ClientConfigPath), countItems)
+	owner.executeStatements(insertItem)
+	const invalidResult = 99 // It fails the statement with SQLITE_ERROR.
+	pragmaCount := 0
+	setAuthorizer(t, reader, func(action int) int {
+		if action == sqlite3.SQLITE_PRAGMA {
+			if pragmaCount++; pragmaCount == 2 {
+				return invalidResult
+			}
+		}
+		return sqlite3.SQLITE_OK
+	})
+	reader.expectOutput(countItems, "1")
+	owner.executeStatements(insertItem)
+	reader.expectOutput(countItems, "2")
 }

@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -126,7 +124,7 @@ func TestUnqualifiedLockingModeAppliesToAttachedDatabases(t *testing.T) {
 	})
 }
 
-// ATTACH loads a schema, which suspends the default mode inside the reader's transaction.
+// ATTACH starts and ends a transaction of the new database inside that of the reader.
 func TestExclusiveDefaultIsRestoredAfterLastTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -147,6 +145,16 @@ func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
 		harness.Patch{Path: "internal/client/sqlitevfs/handover.go", Function: "awaitHandover", Statement: "if true { return }"},
 		harness.Patch{Path: "internal/client/volume/handover.go", Function: "HandOver", Statement: `awaitTransaction()`,
 			Declarations: `var IsAccepting = make(chan struct{})
+			func AwaitAttempt() error {
+				ctx, cancel := context.WithTimeout(context.Background(), 30_000_000_000)
+				defer cancel()
+				select {
+				case <-IsAccepting:
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
 			func awaitTransaction() {
 				close(IsAccepting)
 				ctx, cancel := context.WithTimeout(context.Background(), 300_000_000)
@@ -154,7 +162,7 @@ func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
 				<-ctx.Done()
 			}`},
 		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
-			Statement: `if name == "picket_await_attempt" { <-volume.IsAccepting; return "", nil }`})
+			Statement: `if name == "picket_await_attempt" { return "", volume.AwaitAttempt() }`})
 	runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
 		owner := executor(cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath}).Execute)
 		owner.expectOutput(t, "0", "PRAGMA journal_mode="+journalMode, createItems, countItems)
@@ -194,18 +202,30 @@ func TestImmutableNeedsSnapshot(t *testing.T) {
 	openConnection(t, cluster, "orders?mode=ro&immutable=off").expectOutput(countItems, "0")
 }
 
-// SQLite makes no call to the attached database between the PRAGMA and the second transaction's result.
+// SQLite calls no method of the attached database between the PRAGMA and the second transaction's result.
 func TestExclusiveModeSetInsideTransactionOfLocalMain(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	owner, reader := openConnection(t, cluster, "orders"), openLocalMain(t)
-	owner.executeStatements(createItems)
-	reader.executeStatements(fmt.Sprintf("ATTACH 'file:orders?vfs=picket&config=%s&mode=ro' AS other", cluster.ClientConfigPath),
-		"BEGIN", countItems, setExclusiveLockingMode, "COMMIT")
-	owner.executeStatements(insertItem)
-	var violation error
-	if reader.executeStatements(countItems) != "1" {
-		violation = errors.New("a new transaction misses an acknowledged commit")
-	}
-	knownbug.ExpectFailure(t, "locking_mode=EXCLUSIVE inside a transaction, with a main database that is not on Picket", violation)
+	runForEach(t, []string{"local", "memory"}, func(t *testing.T, mainKind string) {
+		runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+			name := mainKind + "-" + journalMode
+			owner, reader := openMain(t, cluster, mainKind, name), openMain(t, cluster, mainKind, name)
+			owner.executeStatements(formatAttach(cluster, name), "PRAGMA other.journal_mode="+journalMode, "CREATE TABLE other.entry(value)")
+			reader.executeStatements(fmt.Sprintf("ATTACH 'file:%s?vfs=picket&config=%s&mode=ro' AS other", name, cluster.ClientConfigPath),
+				"BEGIN", countOtherItems, setExclusiveLockingMode, "COMMIT")
+			owner.executeStatements("BEGIN", countOtherItems, setExclusiveLockingMode, "INSERT INTO entry VALUES (1)", "COMMIT")
+			reader.expectOutput(countOtherItems, "1")
+			owner.expectOutput("PRAGMA other.locking_mode", "exclusive")
+			reader.executeStatements("BEGIN", countOtherItems, setExclusiveLockingMode, "COMMIT", "PRAGMA locking_mode=NORMAL")
+			owner.executeStatements("UPDATE entry SET value = 5")
+			reader.expectOutput("SELECT value FROM entry", "5")
+			for _, end := range []string{"COMMIT", "ROLLBACK"} {
+				owner.executeStatements("BEGIN IMMEDIATE", countOtherItems, setExclusiveLockingMode, end)
+				owner.expectOutput(countOtherItems, "1")
+			}
+			cluster.StartClient(harness.Driver, name+"?takeover=1").MustExecute("INSERT INTO entry VALUES (2)")
+			owner.expectError(countOtherItems, sqlite3.ErrIoErr)
+			reader.expectOutput(countOtherItems, "2")
+		})
+	})
 }

@@ -1,16 +1,7 @@
-// What the VFS can learn about the other databases of a connection, through SQLite's public API.
+// What the VFS can learn about the other databases of a connection.
 #include <string.h>
 
 #include "glue.h"
-
-enum {
-    // https://www.sqlite.org/fileformat2.html#the_rollback_journal
-    JOURNAL_PAGE_SIZE_OFFSET = 24,
-    FIRST_WAL_BYTE = 0x37,
-    // https://www.sqlite.org/fileformat2.html#the_database_header
-    WRITE_VERSION_OFFSET = 18,
-    WAL_WRITE_VERSION = 2,
-};
 
 const char *picket_get_schema(picket_file *file, int index) {
     return file->connection == NULL ? NULL : file->vfs->sqlite.db_name(*file->connection, index);
@@ -46,20 +37,6 @@ static bool is_persistent(picket_file *file, const char *schema) {
     return path != NULL && path[0] != '\0' && strcmp(vfs->zName, "memdb") != 0;
 }
 
-// SQLite writes the header of a rollback journal at the first change, and closes, truncates or
-// zeroes it at the end of the transaction.
-static bool has_rollback_header(abi_file *journal) {
-    if (journal->pMethods == NULL) {
-        return false;
-    }
-    unsigned char header[JOURNAL_HEADER_SIZE];
-    int code = journal->pMethods->xRead(journal, header, sizeof header, 0);
-    if (code != ABI_OK) {
-        return code != ABI_IOERR_SHORT_READ;
-    }
-    return header[0] != FIRST_WAL_BYTE && picket_is_nonzero(header + JOURNAL_PAGE_SIZE_OFFSET);
-}
-
 // Advances schema, initially zero, to the next database of file's connection.
 bool picket_find_next_schema(picket_file *file, picket_schema *schema) {
     const char *name = picket_get_schema(file, schema->next_index++);
@@ -70,6 +47,8 @@ bool picket_find_next_schema(picket_file *file, picket_schema *schema) {
     schema->database = get_schema_pointer(file, name, ABI_FCNTL_FILE_POINTER);
     schema->journal = get_schema_pointer(file, name, ABI_FCNTL_JOURNAL_POINTER);
     schema->is_persistent = schema->file != NULL || is_persistent(file, name);
+    schema->pager =
+        schema->is_persistent ? picket_find_pager(file->vfs, *file->connection, name) : NULL;
     return true;
 }
 
@@ -83,16 +62,6 @@ bool picket_find_next_writer(picket_file *file, picket_schema *writer) {
     return picket_find_next_schema(file, writer);
 }
 
-// writer is persistent.
-bool picket_is_in_wal_mode(const picket_schema *writer) {
-    if (writer->file != NULL) {
-        return writer->file->wal != NULL;
-    }
-    unsigned char version = 0;
-    writer->database->pMethods->xRead(writer->database, &version, 1, WRITE_VERSION_OFFSET);
-    return version == WAL_WRITE_VERSION;
-}
-
 unsigned picket_get_data_version(picket_file *file) {
     const char *schema = picket_find_schema(file);
     unsigned version = 0;
@@ -100,12 +69,6 @@ unsigned picket_get_data_version(picket_file *file) {
         file->vfs->sqlite.file_control(*file->connection, schema, ABI_FCNTL_DATA_VERSION, &version);
     }
     return version;
-}
-
-// Nothing reveals a change in WAL mode before the commit frame, or any with journal_mode=OFF.
-bool picket_has_known_changes(const picket_schema *writer) {
-    return writer->file != NULL && writer->file->wal != NULL ? writer->file->is_deferred
-                                                             : has_rollback_header(writer->journal);
 }
 
 // An unqualified PRAGMA journal_mode=OFF reaches only the main database's VFS but applies to

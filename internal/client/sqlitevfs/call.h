@@ -12,6 +12,7 @@ typedef enum {
     OP_COPY_LAST_ERROR,
     OP_CLOSE_DATABASES,
     OP_REFUSE_LOCAL_COMMIT,
+    OP_REFUSE_PAGER_LAYOUT,
 
     // The handle is that of a spill file.
     OP_OPEN_SPILL,
@@ -38,7 +39,6 @@ typedef enum {
     OP_CHECK_LEASE,
     OP_CHECK_HANDOVER,
     OP_INVALIDATE_CACHE,
-    OP_REFUSE_LOCKING_MODE,
     OP_END_TRANSACTION,
     OP_REPORT_READS,
     OP_REPORT_SCAN,

@@ -94,6 +94,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		return nil
 	}},
 	C.OP_REFUSE_LOCAL_COMMIT: {errorCode: C.ABI_IOERR_FSYNC, serve: func(*request) error { return errTwoDatabases }},
+	C.OP_REFUSE_PAGER_LAYOUT: {errorCode: C.ABI_IOERR_LOCK, serve: func(*request) error { return errPagerLayout }},
 
 	C.OP_OPEN_SPILL:     {errorCode: C.ABI_IOERR_WRITE, serve: openSpill},
 	C.OP_CLOSE_SPILL:    {errorCode: C.ABI_IOERR, serve: closeSpill},
@@ -151,8 +152,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.isCacheStale = true
 		return nil
 	}),
-	C.OP_REFUSE_LOCKING_MODE: handleFile(C.ABI_IOERR_LOCK, func(*file, *request) error { return errLockingMode }),
-	C.OP_END_TRANSACTION:     handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
+	C.OP_END_TRANSACTION: handleFile(C.ABI_IOERR_LOCK, func(f *file, r *request) error { return f.endTransaction(r.getFlag()) }),
 	C.OP_REPORT_READS: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
 		f.reportReads()
 		return nil

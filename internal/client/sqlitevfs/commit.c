@@ -8,7 +8,7 @@
 
 // The other databases of a transaction.
 typedef struct {
-    bool has_changes;  // A persistent one is known to have changes.
+    bool has_changes;  // A persistent one has changes that a rollback can undo.
     bool has_later;    // The first phase of one is still to come.
     bool has_later_io; // That phase may write to a file, or be refused.
     bool has_earlier_temporary;
@@ -27,11 +27,9 @@ static other_writers inspect_other_writers(picket_file *file) {
         if (!writer.is_persistent) {
             others.has_earlier_temporary |= !is_later;
             others.has_later_io |= is_later && writer.database->pMethods != NULL;
-        } else if (picket_has_known_changes(&writer)) {
-            others.has_changes = true;
-        } else if (picket_is_in_wal_mode(&writer)) {
-            others.has_later_io |= is_later;
-        } else {
+        } else if (picket_has_changes(writer.pager)) {
+            others.has_changes |= !picket_has_irreversible_changes(writer.pager);
+        } else if (writer.pager->journalMode != PAGER_JOURNALMODE_WAL) {
             others.journal_count++;
         }
     }
@@ -78,10 +76,7 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
     // An error of the second phase could not undo that of an earlier database.
     picket_commit_mode mode =
         choose_mode(file, &others, has_super_journal, !others.has_earlier_temporary);
-    int code = picket_guard_all_wals(file);
-    if (code != ABI_OK) {
-        return code;
-    }
+    int code = ABI_OK;
     if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
         file->state->has_unsynced_pages = false;
     } else {
@@ -110,6 +105,7 @@ int picket_store_commit(picket_file *file) {
 
 // Handles the last call before SQLite reports a commit.
 int picket_confirm_commit(picket_file *file) {
+    picket_reclaim_exclusive_mode(file);
     bool has_commit = file->is_deferred || file->has_writes;
     file->has_writes = file->is_deferred = file->is_stored = false;
     if (file->wal != NULL) {
@@ -139,6 +135,5 @@ void picket_end_writing(picket_file *file) {
         file->wal->has_rewrite = false;
     }
     file->is_deferred = file->is_stored = false;
-    picket_release_local_wals(file);
     __atomic_store_n(&file->super_journal_name, NULL, __ATOMIC_RELAXED);
 }

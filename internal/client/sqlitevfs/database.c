@@ -35,7 +35,10 @@ picket_file *picket_find_database(const char *journal_name) {
 bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
 
 // database is a main database file, that of a VFS that wraps this one, or NULL.
-static picket_file *unwrap_database(abi_file *database) {
+picket_file *picket_unwrap_database(abi_file *database) {
+    if (picket_is_database(database)) {
+        return (picket_file *)database;
+    }
     picket_file *file = NULL;
     if (database != NULL && database->pMethods != NULL) {
         database->pMethods->xFileControl(database, PICKET_FCNTL_FILE, &file);
@@ -44,7 +47,7 @@ static picket_file *unwrap_database(abi_file *database) {
 }
 
 int picket_discard_writes(abi_file *database) {
-    picket_file *file = unwrap_database(database);
+    picket_file *file = picket_unwrap_database(database);
     if (file == NULL || !file->has_writes) {
         return ABI_OK;
     }
@@ -53,7 +56,7 @@ int picket_discard_writes(abi_file *database) {
 
 // Is called wherever SQLite shows that it takes its writes for stored, and fails if they are not.
 int picket_check_synced(abi_file *database) {
-    picket_file *file = unwrap_database(database);
+    picket_file *file = picket_unwrap_database(database);
     if (file == NULL || !file->has_writes) {
         return ABI_OK;
     }
@@ -68,7 +71,7 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
-    file->is_exclusive = file->restores_default = false;
+    file->is_exclusive = file->is_mode_suspended = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
     picket_finish_scan_report(file);
@@ -76,6 +79,16 @@ static int close_database(abi_file *base) {
     int code = CALL_FILE(file, OP_CLOSE);
     free(queue);
     return code;
+}
+
+// Is for the calls by which SQLite starts a transaction in a rollback mode. The host can make them
+// too.
+static int suspend_without_lock(picket_file *file) {
+    sqlite_pager *pager = file->wal == NULL ? picket_get_pager(file) : NULL;
+    return pager != NULL && pager->eState == PAGER_OPEN &&
+                   (pager->noLock || file->state->level != ABI_LOCK_NONE)
+               ? picket_suspend_exclusive_mode(file)
+               : ABI_OK;
 }
 
 static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
@@ -86,9 +99,8 @@ static int read_database(abi_file *base, void *data, int size, abi_int64 offset)
     if (code != ABI_NOTFOUND) {
         return code;
     }
-    // The transaction that leaves WAL mode starts with an exclusive lock, and takes no other.
-    if (offset == CHANGE_COUNTER_OFFSET && file->state->level == ABI_LOCK_EXCLUSIVE &&
-        (code = picket_ensure_normal_locking(file)) != ABI_OK) {
+    // A transaction starts without xLock after the end of WAL mode, and with nolock=1.
+    if (offset == CHANGE_COUNTER_OFFSET && (code = suspend_without_lock(file)) != ABI_OK) {
         return code;
     }
     bool needs_go = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
@@ -135,6 +147,10 @@ static int sync_database(abi_file *base, int flags) { return picket_check_synced
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
+    int code = file->state->level == ABI_LOCK_NONE ? suspend_without_lock(file) : ABI_OK;
+    if (code != ABI_OK) {
+        return code;
+    }
     // The size after a stored commit must not fail.
     if (!file->is_stored && (file->state->has_transaction || !picket_may_bypass_go(file) ||
                              (file->state->is_reader && !picket_has_lease(file)))) {
@@ -227,8 +243,8 @@ static int control_database(abi_file *base, int opcode, void *argument) {
     case ABI_FCNTL_PDB:
         file->connection = argument;
         return ABI_OK;
-    case PICKET_FCNTL_UPDATE_LOCKING_MODE:
-        return picket_update_locking_mode(file);
+    case PICKET_FCNTL_FOLLOW_DEFAULT_MODE:
+        return picket_follow_default_mode(file);
     case ABI_FCNTL_VFSNAME:
         *(char **)argument = file->vfs->sqlite.mprintf("%s", file->vfs->base.zName);
         return ABI_OK;

@@ -14,7 +14,7 @@ import (
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
 	errRecentOutage = errors.New("the cluster was unavailable earlier in the transaction")
-	errLockingMode  = errors.New("an unqualified PRAGMA locking_mode=EXCLUSIVE inside a transaction is declined for an attached database: run it before BEGIN")
+	errPagerLayout  = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without local files and without SQLITE_DEFAULT_LOCKING_MODE=1")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
 	errStoredCommit = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")

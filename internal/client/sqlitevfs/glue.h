@@ -10,6 +10,7 @@
 #include "call.h"
 #include "default_methods.h"
 #include "open.h"
+#include "pager.h"
 #include "shared.h"
 
 #pragma GCC visibility push(hidden)
@@ -46,20 +47,18 @@ typedef struct picket_file {
     bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
     bool is_stored;        // The commit in progress is stored, in a rollback mode.
     unsigned data_version; // SQLite's, at the first phase of a deferred commit.
-    const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
-    bool is_exclusive;              // From PRAGMA locking_mode. SQLite itself stays in normal mode.
-    enum { MODE_INITIAL, MODE_CHANGED, MODE_CHECKED } mode_check; // See locking_mode.c.
-    bool follows_default;    // is_exclusive is from the connection's default mode.
-    bool needs_conversion;   // SQLite itself may be in exclusive mode, until the next transaction.
-    bool has_delegated_mode; // The VFS has set that mode, by this database's name.
-    bool follows_pager;      // is_exclusive ends unless SQLite is still in that mode.
-    bool restores_default;   // That default is suspended until the end of the transaction.
-    int held_level;          // At least state->level. is_exclusive keeps it from falling.
+    const char *super_journal_name;      // SQLite's own copy, during a commit. See superjournal.c.
+    sqlite_pager *pager;                 // NULL until picket_get_pager has found it.
+    sqlite_page_getter *original_getter; // See locking_mode.c for this and the next four.
+    bool is_mode_suspended; // The pager is in normal mode until the end of the transaction.
+    bool has_first_page;    // original_getter has been asked for page 1 in that transaction.
+    bool is_exclusive;      // The locking mode of the current or the last transaction.
+    bool follows_default;   // is_exclusive is from the connection's default mode.
+    int held_level;         // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     int queue_capacity;
     picket_write_filter written;
-    struct picket_guard_reference *guards;      // See local_wal.c.
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless Go may be serving one.
 } picket_file;
@@ -67,7 +66,7 @@ typedef struct picket_file {
 enum {
     // Returns a file's picket_file, also through a VFS that wraps this one.
     PICKET_FCNTL_FILE = 0x5049434b,
-    PICKET_FCNTL_UPDATE_LOCKING_MODE, // Calls picket_update_locking_mode.
+    PICKET_FCNTL_FOLLOW_DEFAULT_MODE, // Calls picket_follow_default_mode.
 };
 
 // What the first phase of a commit does. See commit.c.
@@ -81,10 +80,11 @@ enum { TEMP_INDEX = 1, FIRST_ATTACHED_INDEX }; // Of a connection's schemas.
 
 // One database of a connection.
 typedef struct {
-    picket_file *file;  // NULL unless it is on Picket.
-    abi_file *database; // It is closed while the whole database is in memory.
-    abi_file *journal;  // Its rollback journal, which may be closed, or its WAL.
-    bool is_persistent; // It is false for a temporary or in-memory database.
+    picket_file *file;   // NULL unless it is on Picket.
+    abi_file *database;  // It is closed while the whole database is in memory.
+    abi_file *journal;   // Its rollback journal, which may be closed, or its WAL.
+    sqlite_pager *pager; // NULL unless it is persistent and has the known layout.
+    bool is_persistent;  // It is false for a temporary or in-memory database.
     int next_index;
 } picket_schema;
 
@@ -159,10 +159,8 @@ int picket_store_commit(picket_file *file);
 int picket_confirm_commit(picket_file *file);
 void picket_end_writing(picket_file *file);
 
-// local_wal.c
-int picket_guard_earlier_wals(picket_file *file);
-int picket_guard_all_wals(picket_file *file);
-void picket_release_local_wals(picket_file *file);
+// local_guard.c
+int picket_guard_local_files(picket_file *file);
 
 // locks.c
 int picket_lock_database(abi_file *file, int level);
@@ -176,9 +174,16 @@ void picket_unlock_slot(int32_t *holder_count);
 
 // locking_mode.c
 int picket_handle_locking_mode(picket_file *file, char **arguments);
-int picket_update_locking_mode(picket_file *file);
-void picket_restore_default_locking(picket_file *file);
-int picket_ensure_normal_locking(picket_file *file);
+int picket_follow_default_mode(picket_file *file);
+int picket_suspend_exclusive_mode(picket_file *file);
+bool picket_reclaim_exclusive_mode(picket_file *file);
+void picket_resume_exclusive_mode(picket_file *file);
+
+// pager.c
+sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema);
+sqlite_pager *picket_get_pager(picket_file *file);
+bool picket_has_changes(const sqlite_pager *pager);
+bool picket_has_irreversible_changes(const sqlite_pager *pager);
 
 // queue.c
 bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
@@ -213,9 +218,7 @@ const char *picket_find_schema(picket_file *file);
 bool picket_has_foreign_main(picket_file *file);
 bool picket_find_next_schema(picket_file *file, picket_schema *schema);
 bool picket_find_next_writer(picket_file *file, picket_schema *writer);
-bool picket_has_known_changes(const picket_schema *writer);
 bool picket_is_unjournaled(picket_file *file);
-bool picket_is_in_wal_mode(const picket_schema *writer);
 unsigned picket_get_data_version(picket_file *file);
 int picket_check_connection(picket_file *file);
 int picket_open_super_journal(picket_vfs *vfs, const char *name, picket_super_journal *super);
@@ -230,6 +233,7 @@ static inline bool picket_is_nonzero(const unsigned char *field) {
 // database.c, wal.c, journal.c
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
 bool picket_is_database(const abi_file *file);
+picket_file *picket_unwrap_database(abi_file *database);
 picket_file *picket_find_database(const char *journal_name);
 void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);

@@ -214,9 +214,7 @@ static int write_journal(abi_file *base, const void *data, int size, abi_int64 o
     memcpy(journal->memory + start, data, size);
     journal->memory_size = get_max(journal->memory_size, start + size);
     journal->size = get_max(journal->size, offset + size);
-    return offset == 0 && picket_is_database(journal->database)
-               ? picket_guard_earlier_wals((picket_file *)journal->database)
-               : ABI_OK;
+    return ABI_OK;
 }
 
 static int get_journal_size(abi_file *base, abi_int64 *size) {

@@ -95,8 +95,8 @@ static int check_handover(picket_file *file) {
 // Follows the grant of a lock above previous_level, and may refuse it.
 static int check_new_level(picket_file *file, int previous_level) {
     picket_database_state *database = file->state->database;
-    if (file->wal != NULL) { // Inside a transaction, only SQLite's exclusive mode asks for this.
-        return file->wal->state->held_slots != 0 ? CALL_FILE(file, OP_REFUSE_LOCKING_MODE) : ABI_OK;
+    if (file->wal != NULL) {
+        return ABI_OK;
     }
     if (previous_level == ABI_LOCK_SHARED) {
         return LOAD(database->wal_open_count) == file->wal_close_count ? ABI_OK : ABI_BUSY;
@@ -121,12 +121,11 @@ static int raise_level(picket_file *file, int level) {
     if (code == ABI_OK) {
         code = check_new_level(file, previous_level);
     }
-    if (code == ABI_OK && level == ABI_LOCK_EXCLUSIVE && file->wal == NULL) {
-        code = picket_guard_earlier_wals(file);
+    if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
+        code = picket_guard_local_files(file);
     }
     if (code != ABI_OK) {
         set_level(file->state, previous_level);
-        picket_release_local_wals(file);
         change_held_level(file, previous_held_level);
     }
     return code;
@@ -136,7 +135,9 @@ int picket_lock_database(abi_file *base, int level) {
     picket_file *file = (picket_file *)base;
     int code = picket_is_forked(file->vfs) ? ABI_IOERR : ABI_OK;
     if (code == ABI_OK && level == ABI_LOCK_SHARED) {
-        code = picket_ensure_normal_locking(file);
+        code = picket_suspend_exclusive_mode(file);
+    } else if (code == ABI_OK && picket_reclaim_exclusive_mode(file) && file->wal != NULL) {
+        code = ABI_SCHEMA; // SQLite would stop locking the WAL index. It restarts the statement.
     }
     if (code == ABI_OK && level == ABI_LOCK_SHARED &&
         (file->state->is_reader || !picket_has_lease(file))) {
@@ -159,7 +160,7 @@ int picket_unlock_database(abi_file *base, int level) {
     set_level(state, MIN(level, state->level));
     release_unused_levels(file);
     if (level == ABI_LOCK_NONE) {
-        picket_restore_default_locking(file);
+        picket_resume_exclusive_mode(file);
     }
     return code;
 }
@@ -222,13 +223,14 @@ static bool try_unlock_index(picket_wal *wal, int slot) {
 static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
     int held_slots = file->wal->state->held_slots;
     if (held_slots == 0 && !is_exclusive) {
-        return picket_ensure_normal_locking(file);
+        return picket_suspend_exclusive_mode(file);
     }
     // A checkpoint and a recovery take the write lock without a read lock.
     if (slot != WRITE_SLOT || held_slots >> FIRST_READ_SLOT == 0) {
         return ABI_OK;
     }
-    return file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : ABI_OK;
+    int code = picket_guard_local_files(file);
+    return code == ABI_OK && file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : code;
 }
 
 static int change_index_lock(picket_file *file, int slot, int slot_count, int flags) {
@@ -256,7 +258,7 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
             release_unused_levels(file);
         }
         if (held_slots == 0 && !(flags & ABI_SHM_EXCLUSIVE)) {
-            picket_restore_default_locking(file);
+            picket_resume_exclusive_mode(file);
         }
         return code;
     }
@@ -269,7 +271,7 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
         change_index_lock(file, slot, slot_count, ABI_SHM_UNLOCK);
     }
     if (code != ABI_OK && starts_transaction) {
-        picket_restore_default_locking(file);
+        picket_resume_exclusive_mode(file);
     }
     return code;
 }

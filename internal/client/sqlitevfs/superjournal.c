@@ -53,6 +53,13 @@ static int write_super_journal(abi_file *base, const void *data, int size, abi_i
     return ABI_OK;
 }
 
+// Such a file is no part of a super-journal. See local_guard.c.
+static bool is_local_without_journal(const picket_schema *writer) {
+    return writer->file == NULL && writer->pager != NULL &&
+           (writer->pager->journalMode == PAGER_JOURNALMODE_WAL ||
+            writer->pager->journalMode == PAGER_JOURNALMODE_OFF);
+}
+
 // The sync precedes the first phase of every database.
 static int sync_super_journal(abi_file *base, int flags) {
     picket_super_journal *super = (picket_super_journal *)base;
@@ -64,14 +71,16 @@ static int sync_super_journal(abi_file *base, int flags) {
         if (writer.file != NULL) {
             __atomic_store_n(&writer.file->super_journal_name, super->name, __ATOMIC_RELAXED);
         }
-        if (!writer.is_persistent || !picket_has_known_changes(&writer)) {
+        if (!writer.is_persistent || !picket_has_changes(writer.pager) ||
+            is_local_without_journal(&writer)) {
             continue;
         }
         if (++changed_count > 1) {
             return CALL_FILE(super->member, OP_REFUSE_COMMIT);
         }
         // SQLite recognizes an in-memory journal by its methods, and writes no record to it.
-        if (writer.file == NULL && writer.journal->pMethods->xSectorSize != NULL) {
+        if (writer.file == NULL && writer.journal->pMethods != NULL &&
+            writer.journal->pMethods->xSectorSize != NULL) {
             install_filter(&super->filter, writer.journal);
         }
     }

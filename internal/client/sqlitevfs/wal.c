@@ -13,7 +13,6 @@ static int close_wal(abi_file *base) {
     free(file->wal->page);
     file->wal = NULL;
     file->is_deferred = false;
-    picket_release_local_wals(file);
     int code = CALL_FILE(file, OP_CLOSE_WAL);
     file->wal_close_count = picket_remove_wal_user(file);
     return code;
@@ -58,10 +57,6 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     abi_int64 offset = wal->held_offset;
     wal->held_offset = 0;
     wal->needs_second_half = false;
-    int code = is_commit_header(header) ? picket_guard_all_wals(file) : ABI_OK;
-    if (code != ABI_OK) {
-        return code;
-    }
     picket_drop_replaced_frames(file, offset);
     picket_commit_mode mode =
         is_commit_header(header)
@@ -69,10 +64,10 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
             : COMMIT_NOW;
     bool is_queued =
         !is_commit_header(header) && picket_try_queue_write(file, header, page, size, offset);
-    code = is_queued ? ABI_OK
-                     : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
-                                 .size = size, .offset = offset, .argument = mode,
-                                 .has_successor = !is_commit_header(header));
+    int code = is_queued ? ABI_OK
+                         : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
+                                     .size = size, .offset = offset, .argument = mode,
+                                     .has_successor = !is_commit_header(header));
     if (is_commit_header(header)) {
         picket_trim_queue(file);
     }

@@ -1,0 +1,185 @@
+// Keeps a local file without a rollback journal from committing beside a change of a Picket
+// database.
+//
+// In WAL mode and with journal_mode=OFF, the first phase of that file's commit is final, and may
+// precede every call of the commit to this VFS. So the write lock of a Picket database puts a guard
+// on the connection's local files. It refuses their writes while a Picket database has changes.
+#include <stddef.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "glue.h"
+
+// It replaces the methods of a database file or a WAL until the close.
+typedef struct file_guard {
+    struct file_guard *next;
+    abi_file *file; // NULL while the guard is unused.
+    abi_io_methods methods;
+    const abi_io_methods *original;
+    picket_vfs *vfs;
+    sqlite_pager *pager;
+    bool is_wal;
+    bool has_irreversible_changes; // A refusal would corrupt the file.
+} file_guard;
+
+// A host can replace pMethods with its own copy, so guards are found by the address of their file.
+// They are reused and never unlinked, so a lookup needs no lock.
+enum { BUCKET_COUNT = 1021 };
+static file_guard *buckets[BUCKET_COUNT];
+
+static file_guard **get_bucket(const abi_file *file) {
+    return &buckets[(uintptr_t)file % BUCKET_COUNT];
+}
+
+static file_guard *find_guard(const abi_file *file) {
+    file_guard *guard = LOAD(*get_bucket(file));
+    while (guard != NULL && LOAD(guard->file) != file) {
+        guard = guard->next;
+    }
+    return guard;
+}
+
+// Returns NULL without memory.
+static file_guard *allocate_guard(abi_file *file) {
+    file_guard **bucket = get_bucket(file), *guard;
+    for (guard = LOAD(*bucket); guard != NULL; guard = guard->next) {
+        if (COMPARE_AND_SWAP(guard->file, &(abi_file *){NULL}, file)) {
+            return guard;
+        }
+    }
+    if ((guard = calloc(1, sizeof *guard)) != NULL) {
+        guard->file = file;
+        while (!COMPARE_AND_SWAP(*bucket, &guard->next, guard)) {
+        }
+    }
+    return guard;
+}
+
+static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file *file);
+
+static sqlite3 *get_connection(const file_guard *guard) {
+    return guard->pager->pBusyHandlerArg->db;
+}
+
+// Avoids sqlite3_file_control, which could release the mutex of a shared cache during its write.
+static bool has_picket_changes(const file_guard *guard) {
+    const abi_routines *sqlite = &guard->vfs->sqlite;
+    sqlite3 *connection = get_connection(guard);
+    const char *schema;
+    for (int index = 0; (schema = sqlite->db_name(connection, index)) != NULL; index++) {
+        sqlite_pager *pager = sqlite->txn_state(connection, schema) == ABI_TXN_WRITE
+                                  ? picket_find_pager(guard->vfs, connection, schema)
+                                  : NULL;
+        if (pager != NULL && pager != guard->pager && picket_has_changes(pager) &&
+            picket_unwrap_database(pager->fd) != NULL) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static int close_guarded_file(abi_file *file) {
+    file_guard *guard = find_guard(file);
+    file->pMethods = guard->original;
+    __atomic_store_n(&guard->file, NULL, __ATOMIC_SEQ_CST);
+    return file->pMethods->xClose(file);
+}
+
+static int write_guarded_file(abi_file *file, const void *data, int size, abi_int64 offset) {
+    file_guard *guard = find_guard(file);
+    bool is_irreversible = picket_has_irreversible_changes(guard->pager);
+    if ((guard->is_wal || (is_irreversible && !guard->has_irreversible_changes)) &&
+        has_picket_changes(guard)) {
+        return CALL_GO(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
+    }
+    guard->has_irreversible_changes = is_irreversible;
+    return guard->original->xWrite(file, data, size, offset);
+}
+
+// guard is that of a database file, whose WAL may be closed.
+static int guard_wal(const file_guard *guard, sqlite3 *connection) {
+    if (guard->pager->journalMode != PAGER_JOURNALMODE_WAL) {
+        return ABI_OK;
+    }
+    const abi_routines *sqlite = &guard->vfs->sqlite;
+    abi_file *wal = NULL;
+    const char *schema;
+    for (int index = 0; (schema = sqlite->db_name(connection, index)) != NULL; index++) {
+        if (sqlite->db_filename(connection, schema) == guard->pager->zFilename) {
+            sqlite->file_control(connection, schema, ABI_FCNTL_JOURNAL_POINTER, &wal);
+        }
+    }
+    bool is_open = wal != NULL && wal->pMethods != NULL;
+    return !is_open || install_guard(guard->vfs, guard->pager, wal) ? ABI_OK : ABI_IOERR_NOMEM;
+}
+
+// After the change to WAL mode, SQLite opens the WAL only at the next read. This call or, in
+// exclusive mode, get_guarded_size comes between that open and the first write.
+static int lock_guarded_index(abi_file *file, int slot, int slot_count, int flags) {
+    file_guard *guard = find_guard(file);
+    bool starts_writing =
+        slot == WRITE_SLOT && !(flags & ABI_SHM_UNLOCK) && guard->pager->eState == PAGER_READER;
+    int code = starts_writing ? guard_wal(guard, get_connection(guard)) : ABI_OK;
+    return code == ABI_OK ? guard->original->xShmLock(file, slot, slot_count, flags) : code;
+}
+
+static int get_guarded_size(abi_file *file, abi_int64 *size) {
+    file_guard *guard = find_guard(file);
+    int code = guard->pager->exclusiveMode ? guard_wal(guard, get_connection(guard)) : ABI_OK;
+    return code == ABI_OK ? guard->original->xFileSize(file, size) : code;
+}
+
+// Returns NULL without memory.
+static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file *file) {
+    const abi_io_methods *original = file->pMethods;
+    file_guard *guard = find_guard(file);
+    if (guard != NULL && guard->original != original && guard->pager == pager) {
+        return guard;
+    }
+    if (guard == NULL && (guard = allocate_guard(file)) == NULL) {
+        return NULL;
+    }
+    guard->original = original;
+    guard->vfs = vfs;
+    guard->pager = pager;
+    guard->is_wal = file != pager->fd;
+    memcpy(&guard->methods, original,
+           original->iVersion == 1   ? offsetof(abi_io_methods, xShmMap)
+           : original->iVersion == 2 ? offsetof(abi_io_methods, xFetch)
+                                     : sizeof *original);
+    guard->methods.xClose = close_guarded_file;
+    guard->methods.xWrite = write_guarded_file;
+    if (!guard->is_wal) {
+        guard->methods.xShmLock = lock_guarded_index;
+        guard->methods.xFileSize = get_guarded_size;
+    }
+    file->pMethods = &guard->methods;
+    return guard;
+}
+
+static int guard_database(picket_file *file, sqlite_pager *pager) {
+    if (pager == NULL) {
+        return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+    }
+    file_guard *guard = install_guard(file->vfs, pager, pager->fd);
+    if (guard == NULL) {
+        return ABI_IOERR_NOMEM;
+    }
+    guard->has_irreversible_changes = picket_has_irreversible_changes(pager);
+    return guard_wal(guard, *file->connection);
+}
+
+// Accompanies the write lock of file. A file that is attached afterwards commits after file, whose
+// own first phase sees its changes.
+int picket_guard_local_files(picket_file *file) {
+    if (picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        return ABI_OK;
+    }
+    int code = ABI_OK;
+    for (picket_schema schema = {0}; code == ABI_OK && picket_find_next_schema(file, &schema);) {
+        if (schema.file == NULL && schema.is_persistent) {
+            code = guard_database(file, schema.pager);
+        }
+    }
+    return code;
+}

@@ -1,0 +1,43 @@
+// Finds the Pager of a database, and verifies its layout before anything else uses it.
+#include <string.h>
+
+#include "glue.h"
+
+enum { NAME_PREFIX_SIZE = 4, MAX_ALLOCATION_SIZE = 1 << 20 };
+
+// SQLite allocates a Pager, its files, a pointer to the Pager, a prefix and the name as one block.
+// Returns NULL for a temporary or in-memory database, and for an unknown layout.
+sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema) {
+    const char *name = vfs->sqlite.db_filename(connection, schema);
+    if (name == NULL || name[0] == '\0') {
+        return NULL;
+    }
+    sqlite_pager *pager;
+    memcpy(&pager, name - NAME_PREFIX_SIZE - sizeof pager, sizeof pager);
+    uintptr_t distance = (uintptr_t)name - (uintptr_t)pager;
+    bool is_known = distance > sizeof *pager && distance < MAX_ALLOCATION_SIZE &&
+                    pager->zFilename == name &&
+                    pager->fd == vfs->sqlite.database_file_object(name) &&
+                    pager->pBusyHandlerArg != NULL && pager->pBusyHandlerArg->pPager == pager;
+    return is_known ? pager : NULL;
+}
+
+// Returns NULL for an unknown layout, and if no connection has opened file.
+sqlite_pager *picket_get_pager(picket_file *file) {
+    const char *schema;
+    if (file->pager == NULL && (schema = picket_find_schema(file)) != NULL) {
+        file->pager = picket_find_pager(file->vfs, *file->connection, schema);
+    }
+    return file->pager;
+}
+
+// pager has a write transaction. NULL counts as changed.
+bool picket_has_changes(const sqlite_pager *pager) {
+    return pager == NULL || pager->eState != PAGER_WRITER_LOCKED;
+}
+
+// Reports whether a rollback would corrupt the file, which has changes and no journal to undo them.
+bool picket_has_irreversible_changes(const sqlite_pager *pager) {
+    return pager != NULL && pager->journalMode == PAGER_JOURNALMODE_OFF &&
+           pager->eState >= PAGER_WRITER_DBMOD;
+}
