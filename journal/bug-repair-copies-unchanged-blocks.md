@@ -28,5 +28,6 @@ None of the following fixes was built.
 - A source that has copied the whole shard since the receiver's version still sends every block (`TestCatchUpFromRebuiltReplicaCopiesOnlyChanges`).
   It is chosen if it is the newest or only source, or at random if it has a permanent role. Skipping blocks with equal checksums is not enough: a block that
   changed and changed back would keep its old stamp, and a third replica with the version in between would not get it. Pages must carry each block's stamp.
+  The comparison of checksums that follows a fork does not serve either: it takes the replica to version 0 until the transfer ends, and the older version may be the base of a hint.
 - A clone that is deleted and created again under its name is copied whole (`TestRepairSharesCloneWithReusedName`). A clone changes, so an earlier
   version may be the base of a hint, and its version does not prove that it is obsolete.

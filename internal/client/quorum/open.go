@@ -22,7 +22,7 @@ type OpenOptions struct {
 	DefersCreation bool
 	// DeletesBrokenLog, with Creates, makes Open delete a database whose log has a gap, instead of failing.
 	DeletesBrokenLog bool
-	// AnnouncesDeletion makes Client.HasDeleter report the owner.
+	// AnnouncesDeletion makes Client.FindDeleter report the owner.
 	AnnouncesDeletion bool
 	// PrepareDeletion is that of logwriter.Writer. Open calls it with the lease, and does not return its error.
 	PrepareDeletion func() error
