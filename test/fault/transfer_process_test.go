@@ -214,7 +214,8 @@ func (w *transferWorkload) runStatements(o *operation, configPath, database stri
 	var commitErr error
 	err = w.superviseProcess(o, command.Process, func() {
 		_, commitErr = client.Execute(statements...)
-		// Only a close frees the chunks of an earlier owner, and the audit of the space relies on that of its open.
+		// An owner's first checkpoint frees the chunks of an earlier one, so the audit's process must not be killed before that.
+		// TestNextOpenFreesChunksOfKilledOwner in the simulation covers an owner that stays open.
 		if o.Kind == kindOpen || rand.IntN(4) > 0 {
 			_ = client.Close() // A close that fails loses no commit.
 		}

@@ -74,11 +74,11 @@ func (s *scenario) acceptRestoredDisks(members string, restoreDisks func()) {
 func (s *scenario) waitForDamage() {
 	s.waitForHealth(status.Unavailable)
 	time.Sleep(2 * s.Lease)
-	s.requireSuccess("damaged databases in the status", s.waitUntil(func() error { return checkEqual(s.requireStatus().DamagedDatabaseCount, 1) }))
+	s.requireEqual("damaged databases in the status", s.requireStatus().DamagedDatabaseCount, 1)
 }
 
 // requireDamageUntilDelete requires that the log of the model's database is broken, and that no open hides that.
-func (s *scenario) requireDamageUntilDelete() {
+func (s *scenario) requireDamageUntilDelete(deletesSnapshots bool) {
 	s.waitForDamage()
 	databases := s.startOperator()
 	defer databases.Close()
@@ -96,7 +96,7 @@ func (s *scenario) requireDamageUntilDelete() {
 	damages, err := databases.FindDamage(s.ctx)
 	s.requireSuccess("check", err)
 	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
-	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, true))
+	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, deletesSnapshots))
 	summaries, _, err := databases.ListDatabases(s.ctx, "")
 	s.requireSuccess("list", err)
 	s.requireEqual("number of databases after the delete", len(summaries), 0)
@@ -163,7 +163,7 @@ func TestShardsAheadOfTheLogAreDamage(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				prepare(s)
 				s.loseLastCommits()
-				s.requireDamageUntilDelete()
+				s.requireDamageUntilDelete(false)
 
 				s.databases = nil
 				s.model = s.addDatabase(s.model.name)
@@ -247,7 +247,7 @@ func TestRefusedDeleteKeepsADatabaseWithABrokenLog(t *testing.T) {
 		s.requireError("delete", databases.DeleteDatabase(s.ctx, s.model.name, false), catalog.ErrHasSnapshots)
 		_, err = databases.client.DescribeDatabase(s.ctx, s.model.name)
 		s.requireSuccess("describe the database after the refusal", err)
-		s.requireDamageUntilDelete()
+		s.requireDamageUntilDelete(true)
 	})
 }
 

@@ -147,7 +147,7 @@ func TestLostCheckpointOfMovedLogIsListedAndCanBeDeleted(t *testing.T) {
 }
 
 func (s *moveScenario) requireDamageUntilDelete() {
-	s.scenario.requireDamageUntilDelete()
+	s.scenario.requireDamageUntilDelete(false)
 	s.requireSuccess("forget the moved log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset) || s.hasEpoch(secondOffset), false) }))
 }
 

@@ -207,6 +207,7 @@ func (s *scenario) restoreAtRandom(random generator) {
 		restoreDisk()
 	}
 	// After a restore of the monitors only a member with a current disk can tell, so one must start before any catch-up can end.
+	// TestKnownBugRestoreBesideStoppedWitnessHidesCommits has the other order.
 	startOrder := s.drawMembers(random, s.NodeCount)
 	if strings.Trim(startOrder[:1+placement.CountCatchUpSources(s.NodeCount)], oldMembers) != "" && random.drawBool(0.5) {
 		startMonitors := s.cutPower(nil)

@@ -24,6 +24,9 @@ func listOmissionMutations() []mutation {
 		{"full copy during a member change", harness.Patch{
 			Path: "internal/node/catchup/copies.go", Function: "CanOmitReplicated", Statement: "return true",
 		}, "TestRuleNewMemberOmitsNoRecord", "records on D"},
+		{"copy of a record that the two remaining members hold", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "copyDatabase", Statement: "return nil",
+		}, "TestRuleNewMemberOmitsNoRecord$/^A_and_B", "records on D"},
 	}
 }
 
@@ -77,27 +80,31 @@ func TestRuleSupersededRecordIsNoCopy(t *testing.T) {
 }
 
 func TestRuleNewMemberOmitsNoRecord(t *testing.T) {
-	runScenarioWith(t, useThreeNodes, func(s *scenario) {
-		s.allowOnlyCatchUps()
-		s.commitAndCrash("ABC")
-		// B answers only after the former member C, so that D has three sources.
-		var hasAnswerOfC atomic.Bool
-		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if _, isList := message.Request.(*wire.ListLocks); !isList || message.Client != s.getMember('D').name {
-				return simnet.Deliver
-			}
-			if message.Server == s.getMember('C').name && message.Reply != nil && message.Reply.Status == wire.StatusOK {
-				hasAnswerOfC.Store(true)
-			}
-			if message.Server == s.getMember('B').name && !hasAnswerOfC.Load() {
-				return simnet.Reset
-			}
-			return simnet.Deliver
+	// The delayed member answers D only after the awaited one, or never if there is none. With the former member C first, D has three sources.
+	for name, test := range map[string]struct{ awaited, delayed rune }{"C before B": {'C', 'B'}, "A and B": {delayed: 'C'}} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, useThreeNodes, func(s *scenario) {
+				s.allowOnlyCatchUps()
+				s.commitAndCrash("ABC")
+				var hasAwaitedAnswer atomic.Bool
+				s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+					if _, isList := message.Request.(*wire.ListLocks); !isList || message.Client != s.getMember('D').name {
+						return simnet.Deliver
+					}
+					if test.awaited != 0 && message.Server == s.getMember(test.awaited).name && message.Reply != nil && message.Reply.Status == wire.StatusOK {
+						hasAwaitedAnswer.Store(true)
+					}
+					if message.Server == s.getMember(test.delayed).name && !hasAwaitedAnswer.Load() {
+						return simnet.Reset
+					}
+					return simnet.Deliver
+				})
+				s.replaceCWithD()
+				s.waitForVote('D')
+				s.requireEqual("records on D", s.countStoredRecords('D'), s.countStoredRecords('A'))
+			})
 		})
-		s.replaceCWithD()
-		s.waitForVote('D')
-		s.requireEqual("records on D", s.countStoredRecords('D'), s.countStoredRecords('A'))
-	})
+	}
 }
 
 // E starts late, so the others choose their sources without it.

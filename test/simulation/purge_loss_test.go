@@ -54,6 +54,23 @@ func TestRuleNewDatabaseOutranksLostOne(t *testing.T) {
 	})
 }
 
+// A client of release 0.2.0 does not skip those epochs by itself.
+func TestRuleMembersRefuseEpochsFromBeforeALoss(t *testing.T) {
+	runPurgeScenario(t, func(s *scenario) {
+		s.acceptOldLocks()
+		s.model = s.addDatabase("unused")
+		rank := placement.GetLossRank(s.monitors.getMap().Groups[0].LossCount)
+		// Every majority includes one of these.
+		for _, letter := range "CDE" {
+			s.waitForVote(letter)
+			acquire := &wire.Acquire{Route: s.getRoute(letter), Epoch: rank, Owner: wire.Owner{Token: 1}}
+			s.requireError("grant at the rank of the loss", s.callMember(letter, acquire), wire.StatusStaleEpoch)
+			acquire.Epoch++
+			s.requireSuccess("grant above that rank", s.callMember(letter, acquire))
+		}
+	})
+}
+
 // Only the tombstone can tell A that its shards are obsolete.
 func TestRuleGroupThatLostCommitsKeepsTombstones(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {

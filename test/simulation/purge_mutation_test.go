@@ -17,6 +17,9 @@ func listPurgeMutations() []mutation {
 			Path: "internal/protocol/wire/floor.go", Function: "LimitDenials", Statement: "return f",
 		}, "TestRuleLostLockObjectDeletesNoShard", "replicas of the shards"},
 		{"floor after a loss", harness.Patch{
+			Path: "internal/node/catchup/purged.go", Function: "SkipLostRanks", Statement: "return floors",
+		}, "TestRuleMembersRefuseEpochsFromBeforeALoss", "grant at the rank of the loss"},
+		{"rank of a loss", harness.Patch{
 			Path: "internal/protocol/placement/loss.go", Function: "GetLossRank", Statement: "return 0",
 		}, "TestRuleNewDatabaseOutranksLostOne", "wrong bytes"},
 		{"floor of epochs", harness.Patch{

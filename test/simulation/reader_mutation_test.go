@@ -29,6 +29,9 @@ func listReaderMutations() []mutation {
 		{"pin of a chunk", harness.Patch{
 			Path: "internal/node/logstore/chunkpin.go", Function: "PinChunks", Statement: "return nil",
 		}, "TestRulePinsOutlastCheckpoints", "pinned version is no longer available"},
+		{"start of a read at a checkpoint", harness.Patch{
+			Path: "internal/client/quorum/read_start.go", Function: "tryStartAtCheckpoint", Statement: "return false",
+		}, "TestReaderProceedsBesideContinuousCheckpoints", "round trips before a read"},
 		{"renewal of pins", harness.Patch{
 			Path: "internal/client/quorum/pinned_log.go", Function: "renewPins", Statement: "return",
 		}, "TestRulePinsOutlastCheckpoints", "pinned version is no longer available"},

@@ -74,12 +74,13 @@ func TestReaderProceedsBesideOwnerWithoutLateBarrier(t *testing.T) {
 
 // Several checkpoints pass during each round trip of the reader.
 func TestReaderProceedsBesideContinuousCheckpoints(t *testing.T) {
+	const roundTripTime = 40 * time.Millisecond
 	for _, offset := range []uint32{homeOffset, firstOffset} {
 		runMoveScenario(t, func(s *moveScenario) {
 			s.createStripes()
 			owner, reader := s.openOn(memberLetters), s.openFollowerOn(memberLetters, "")
 			s.commitMove(owner, offset)
-			s.delayMessages(selector{client: reader.client.name, isReply: true}, 40*time.Millisecond)
+			s.delayMessages(selector{client: reader.client.name, isReply: true}, roundTripTime)
 			ctx, stopOwner := context.WithCancel(s.ctx)
 			defer stopOwner()
 			waitForOwner := startOperation(func() (err error) {
@@ -89,7 +90,10 @@ func TestReaderProceedsBesideContinuousCheckpoints(t *testing.T) {
 				return err
 			})
 			for range 3 {
+				start := time.Now()
 				s.requireSuccess("begin a read", reader.beginRead())
+				// A reader that only retries also begins at some time, by chance.
+				s.requireAtMost("round trips before a read", int64(time.Since(start)/roundTripTime), 14)
 				reader.requireState()
 			}
 			stopOwner()

@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/node"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
@@ -191,6 +192,31 @@ func TestPromiseDelayedHeartbeatChangesNothing(t *testing.T) {
 	}
 }
 
+// The restarted process has a cluster map and a complete disk. The test's calls accept the reply of any process.
+func TestRuleUnregisteredProcessRefusesByItself(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		member := s.getMember('A')
+		member.killProcess()
+		unblock := s.filterHeartbeats(simnet.Reset, false, func(heartbeat *wire.Heartbeat) bool {
+			return heartbeat.Report.Node == member.id && heartbeat.Report.IsInitialized
+		})
+		member.startProcess()
+		time.Sleep(registrationDelay)
+		s.requireEqual("the process is initialized", member.getReport().IsInitialized, true)
+		s.requireError("grant of an unregistered process", s.callMember('A', &wire.Acquire{Route: s.getRoute('A'), Epoch: 10, Owner: wire.Owner{Token: 1}}), wire.StatusNotReady)
+		peer := s.network.StartProcess("peer", transport.Peer{Role: transport.RoleNode, Node: s.getMember('B').id})
+		listLocks := func() error {
+			_, err := transport.Call(s.ctx, peer, member.getEndpoint(), transport.ClassControl, &wire.ListLocks{})
+			return err
+		}
+		s.requireError("listing of an unregistered process", listLocks(), wire.StatusNotReady)
+		unblock()
+		s.waitForVote('A')
+		s.requireSuccess("list the locks", listLocks())
+	})
+}
+
 func listRegistrationMutations() []mutation {
 	const monitorPath = "internal/monitor/processes.go"
 	ignoreProcess := harness.Patch{Path: "internal/transport/registration.go", Function: "EnforceRegistration", Statement: "return nil"}
@@ -203,6 +229,12 @@ func listRegistrationMutations() []mutation {
 		{"refusal of a second process", harness.Patch{
 			Path: monitorPath, Function: "isFromSecondProcess", Statement: "return false",
 		}, "TestPromiseSecondProcessAtTheSameAddressIsRefused", "beside a second process"},
+		{"node's check of its vote", harness.Patch{
+			Path: "internal/node/acceptor/member.go", Function: "CheckVoter", Statement: "return nil",
+		}, "TestRuleUnregisteredProcessRefusesByItself", "grant of an unregistered process"},
+		{"node's check of its registration", harness.Patch{
+			Path: "internal/node/clustermap.go", Function: "getRegisteredMap", Statement: "return n.clusterMap.Load()",
+		}, "TestRuleUnregisteredProcessRefusesByItself", "listing of an unregistered process"},
 		{"successors of a watermark", harness.Patch{
 			Path: "internal/node/watermark.go", Function: "extendWatermark", Statement: "return",
 		}, "TestPromiseCrashLoopKeepsWatermark", "cluster is unavailable"},

@@ -106,6 +106,27 @@ func TestKnownBugRestoreOfAllMachinesHidesCommits(t *testing.T) {
 	})
 }
 
+// TestRandomRestores omits this start order: no running process has a current disk when the catch-ups end.
+func TestKnownBugRestoreBesideStoppedWitnessHidesCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		owner := s.openOn("CDE")
+		time.Sleep(witnessDelay)
+		restoreDisks, restoreMonitors := s.copyDisks("ABCD"), s.monitors.store.TakeSnapshot()
+		owner.requireCommit(0, "after the snapshot")
+		owner.client.killProcess()
+		time.Sleep(witnessDelay)
+		s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+		startMonitors := s.cutPower(nil)
+		restoreDisks()
+		restoreMonitors()
+		startMonitors()
+		s.applyToMembers("ABCD", (*nodeHost).startProcess)
+		knownbug.ExpectFailure(t, "a restore of all running machines hides later commits", s.checkUnmodeledOpen(owner))
+	})
+}
+
 func listRestoreMutations() []mutation {
 	return []mutation{
 		{"heartbeats to the witnesses", harness.Patch{

@@ -72,6 +72,10 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
 		c.HasReaders = seed%7 >= 5
+		// A node has one process at a time here, so its own checks must suffice.
+		if seed%11 >= 6 {
+			c.network.IgnoreRegistrations()
+		}
 		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2)
 		c.requireSuccess("commit before the faults", c.waitUntil(func() error {
 			if count := c.commitCount.Load(); count < warmUpCommitCount {

@@ -23,6 +23,9 @@ func listSnapshotMutations() []mutation {
 		{"saved blocks of a fork", harness.Patch{
 			Path: "internal/node/shardstore/fork.go", Function: "restoreSavedBlocks", Statement: "return nil",
 		}, "TestRuleForkStartsFromPinnedVersion", "wrong bytes"},
+		{"third copy of a fork", harness.Patch{
+			Path: "internal/client/shardclient/hint.go", Function: "ensureThirdCopy", Statement: `if a.part.Source.Name != "" { return nil }`,
+		}, "TestPromiseSnapshotSurvivesLossOfCurrentReplicas", "expected three copies"},
 	}
 }
 

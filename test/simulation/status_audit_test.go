@@ -176,7 +176,7 @@ func (a *statusAuditor) checkShardCopies(current topology, claim, name string, c
 			if err != nil {
 				return err
 			}
-			if state.AppliedLSN >= version && (!hasLostBlock || expectedCount == 1) {
+			if state.AppliedLSN >= version && !hasLostBlock {
 				copyCount++
 			}
 		}

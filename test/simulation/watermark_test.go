@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/monitor"
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -112,6 +115,24 @@ func TestRuleUnprovenDiskDoesNotResume(t *testing.T) {
 				s.requireWaitForD(owner, test.isFoundOld)
 			})
 		})
+	}
+}
+
+// A node also calls such a disk old, which hides this rule from every scenario.
+func TestRuleWatermarkBeyondTheDiskProvesNothing(t *testing.T) {
+	const provenVersion, bootVersion uint64 = 3, 9
+	reached := wire.LogPosition{Incarnation: 2, End: 100}
+	watermark := catchup.Watermark{
+		Registration: placement.Registration{BootID: 1, BootVersion: 5}, FirstVersion: provenVersion, Position: wire.DiskPosition{reached, reached},
+	}
+	self := &placement.Node{BootID: 2, BootVersion: bootVersion, Predecessor: watermark.Registration}
+	for position, expected := range map[wire.DiskPosition]uint64{
+		{reached, reached}:                    provenVersion,
+		{{Incarnation: 2, End: 99}, reached}:  bootVersion,
+		{reached, {Incarnation: 2, End: 99}}:  bootVersion,
+		{{Incarnation: 1, End: 200}, reached}: bootVersion,
+	} {
+		require.Equal(t, expected, catchup.FindFirstVersion(self, position, 0, watermark), "first version at position %+v", position)
 	}
 }
 
@@ -283,6 +304,13 @@ func listWatermarkMutations() []mutation {
 	const path, lostCommits = "internal/node/catchup/watermark.go", "open on ABC"
 	return []mutation{
 		{"position check of a watermark", harness.Patch{
+			Path: path, Function: "isReachedBy", Statement: "return true",
+		}, "TestRuleWatermarkBeyondTheDiskProvesNothing", "first version"},
+		// The failure follows that of the open on ABC, so the position check alone keeps C from voting.
+		{"recognition of a disk behind its watermark", harness.Patch{
+			Path: "internal/node/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
+		}, "TestRuleUnprovenDiskDoesNotResume", "have found the disk of C old"},
+		{"position of a watermark, which both of those rules read", harness.Patch{
 			Path: "internal/node/watermark.go", Function: "listWatermarks",
 			Statement: "w := n.options.WatermarkMemory.getWatermark(); w.Position = wire.DiskPosition{}; return []catchup.Watermark{w}",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -82,6 +83,8 @@ type Network struct {
 	listeners  map[string]*Process
 	trace      xxh3.Hasher
 	callCount  int
+	// ignoresRegistrations is set by IgnoreRegistrations.
+	ignoresRegistrations atomic.Bool
 }
 
 // New returns a network without faults.
@@ -95,6 +98,9 @@ func (n *Network) SetConditions(conditions Conditions) {
 	defer n.mutex.Unlock()
 	n.conditions = conditions
 }
+
+// IgnoreRegistrations makes every later call accept the reply of any process, as release 0.2.0 does. Only the nodes' own checks then remain.
+func (n *Network) IgnoreRegistrations() { n.ignoresRegistrations.Store(true) }
 
 // AddFilter installs filter after the existing ones. removeFilter also sends the messages that filter held.
 func (n *Network) AddFilter(filter Filter) (removeFilter func()) {

@@ -148,7 +148,7 @@ func (c *call) completeCall(reply *wire.Reply, err error) {
 	if !c.client.WaitUntilResumed() {
 		reply, err = nil, ErrReset
 	}
-	if reply != nil && transport.EnforceRegistration(c.registration, reply) != nil {
+	if reply != nil && !c.client.network.ignoresRegistrations.Load() && transport.EnforceRegistration(c.registration, reply) != nil {
 		c.client.KeepConnection(nil)
 	}
 	if !c.isCompleted.Swap(true) {
