@@ -26,6 +26,7 @@ type MessageProxy struct {
 	held           []heldRequest
 	rewriteRequest func(wire.Message)
 	getRefusal     func(wire.Message) error
+	getObserver    func(wire.Message) func(*wire.Reply)
 }
 
 type heldRequest struct {
@@ -76,6 +77,22 @@ func (p *MessageProxy) RefuseRequests(getRefusal func(wire.Message) error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.getRefusal = getRefusal
+}
+
+// ObserveReplies calls getObserver for each later request that is forwarded at once. A result that is not nil receives the node's reply before the client does.
+func (p *MessageProxy) ObserveReplies(getObserver func(wire.Message) func(*wire.Reply)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.getObserver = getObserver
+}
+
+func (p *MessageProxy) findObserver(request wire.Message) func(*wire.Reply) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.getObserver == nil {
+		return nil
+	}
+	return p.getObserver(request)
 }
 
 func (p *MessageProxy) checkRefusal(request wire.Message) error {
@@ -136,9 +153,13 @@ func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, re
 	if p.tryHold(request, responder) {
 		return
 	}
+	observeReply := p.findObserver(request)
 	p.network.Send(p.endpoint, selectClass(request), request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		if err != nil {
 			reply = new(wire.NewReply(nil, err))
+		}
+		if observeReply != nil {
+			observeReply(reply)
 		}
 		transport.SendReply(responder, reply)
 	}))

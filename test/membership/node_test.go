@@ -168,10 +168,13 @@ func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 	for name, test := range map[string]struct {
 		// firstMissedIndex selects the two members of the shard's group that get no record.
 		firstMissedIndex int
+		restartsCluster  bool
 		expectedOutput   string
 	}{
-		"commit survives": {0, `"orders" has lost the shards [0`},
-		"commit is lost":  {placement.ReplicaCount, `"orders" has a gap`},
+		"commit survives": {0, true, `"orders" has lost the shards [0`},
+		"commit is lost":  {placement.ReplicaCount, false, `"orders" has a gap`},
+		// Whether a catch-up copies the commit decides between the two reports.
+		"commit on the replicas at a restart": {placement.ReplicaCount, true, `"orders" has `},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -183,7 +186,7 @@ func TestLostShardOfAKilledImportIsListed(t *testing.T) {
 			members := placement.ListNodes(clusterMap.Groups[clusterMap.Layout.GetShardGroup("orders", 0)].Members)
 			missedMembers := members[test.firstMissedIndex:][:2]
 			cluster.KillImport(path, "orders", harness.IsCheckpointOfContent, missedMembers...)
-			if test.firstMissedIndex == 0 {
+			if test.restartsCluster {
 				abandonFirstShard(t, cluster, "orders")
 			} else {
 				// Once the lease has ended, anti-entropy or a catch-up could give them the commit.

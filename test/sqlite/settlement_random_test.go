@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
@@ -42,9 +44,27 @@ const (
 	storedCommit
 )
 
-// refuseCommits applies the commitFault that faults has for a database's name. Only the first three nodes grant epochs, so every settlement finds a storedCommit.
-func refuseCommits(proxies []*harness.MessageProxy, faults *sync.Map) {
+// sentRecord is a commit's record, with the fault that applied when it first reached a proxy. Late copies get the same fault.
+type sentRecord struct {
+	fault          commitFault
+	isAcknowledged atomic.Bool
+}
+
+type recordKey struct {
+	name       string
+	epoch, lsn uint64
+}
+
+// commitFaults applies a commitFault to the commits of each database.
+type commitFaults struct {
+	// faults maps a name to a commitFault, records a recordKey to a *sentRecord, and faultedRecords a name to its latest one with a fault.
+	faults, records, faultedRecords sync.Map
+}
+
+// refuseCommits lets only the first three nodes grant epochs, so every settlement finds an acknowledged storedCommit.
+func (f *commitFaults) refuseCommits(proxies []*harness.MessageProxy) {
 	for index, proxy := range proxies {
+		proxy.ObserveReplies(f.observeAcknowledgements)
 		proxy.RefuseRequests(func(message wire.Message) error {
 			switch request := message.(type) {
 			case *wire.Acquire, *wire.Seal:
@@ -52,17 +72,29 @@ func refuseCommits(proxies []*harness.MessageProxy, faults *sync.Map) {
 					return wire.StatusNotReady
 				}
 			case *wire.Append:
-				return refuseRecords(request, faults, index)
+				return f.refuseRecords(request, index)
 			}
 			return nil
 		})
 	}
 }
 
-func refuseRecords(request *wire.Append, faults *sync.Map, nodeIndex int) error {
+func (f *commitFaults) findRecord(record *wire.GuardedRecord) *sentRecord {
+	sent := &sentRecord{}
+	if fault, isSet := f.faults.Load(record.Name); isSet && len(record.Record.Payload) > 0 {
+		sent.fault = fault.(commitFault)
+	}
+	known, isKnown := f.records.LoadOrStore(recordKey{record.Name, record.Epoch, record.Record.LSN}, sent)
+	if !isKnown && sent.fault != noFault {
+		f.faultedRecords.Store(record.Name, sent)
+	}
+	return known.(*sentRecord)
+}
+
+func (f *commitFaults) refuseRecords(request *wire.Append, nodeIndex int) error {
 	for index := range request.Records {
 		record := &request.Records[index]
-		if fault, _ := faults.Load(record.Name); len(record.Record.Payload) == 0 || fault != absentCommit && (fault != storedCommit || nodeIndex < acceptingNodeCount) {
+		if fault := f.findRecord(record).fault; fault == noFault || fault == storedCommit && nodeIndex < acceptingNodeCount {
 			continue
 		}
 		if len(request.Records) == 1 {
@@ -73,13 +105,37 @@ func refuseRecords(request *wire.Append, faults *sync.Map, nodeIndex int) error 
 	return nil
 }
 
+func (f *commitFaults) observeAcknowledgements(message wire.Message) func(*wire.Reply) {
+	request, isAppend := message.(*wire.Append)
+	if !isAppend {
+		return nil
+	}
+	records := map[uint32]*sentRecord{}
+	for index := range request.Records {
+		records[uint32(index)] = f.findRecord(&request.Records[index])
+	}
+	return func(reply *wire.Reply) {
+		if reply.Status != wire.StatusOK {
+			return
+		}
+		if result, hasResult := reply.Body.(*wire.AppendResult); hasResult {
+			for _, refusal := range result.Refusals {
+				delete(records, refusal.Index)
+			}
+		}
+		for _, record := range records {
+			record.isAcknowledged.Store(true)
+		}
+	}
+}
+
 type counters [counterCount]int
 
 // statementSequence compares the connections to one database with a model.
 type statementSequence struct {
 	t           *testing.T
 	database    string
-	faults      *sync.Map
+	faults      *commitFaults
 	connections []executor
 	// states has every content that agrees with the results so far, and snapshots that of each open transaction.
 	states    []counters
@@ -143,16 +199,26 @@ func (s *statementSequence) incrementCounter(connection, index int, fault commit
 	if _, code := s.executeStatements(connection, append([]string{"SAVEPOINT increment", update}, statements...)...); code != 0 {
 		return
 	}
-	s.faults.Store(s.database, fault)
-	defer s.faults.Delete(s.database)
+	s.faults.faults.Store(s.database, fault)
+	defer s.faults.faults.Delete(s.database)
 	incremented := slices.Clone(s.states)
 	for stateIndex := range incremented {
 		incremented[stateIndex][index]++
 	}
-	switch _, code := s.executeStatements(connection, fmt.Sprintf("COMMIT /* fault %d */", fault)); {
+	start := time.Now()
+	_, code := s.executeStatements(connection, fmt.Sprintf("COMMIT /* fault %d */", fault))
+	sent, isSent := s.faults.faultedRecords.LoadAndDelete(s.database)
+	switch {
+	case code == 0 && fault != noFault:
+		s.reportFailure("an error for a commit without three copies")
 	case code == 0:
 		s.states = incremented
-	case code == sqlclient.CodeIOError && fault != noFault: // A slow machine can reverse the outcome of either fault.
+	case code != sqlclient.CodeIOError || fault == noFault: // The commit is absent.
+	case isSent && sent.(*sentRecord).isAcknowledged.Load():
+		s.states = incremented
+	case isSent && fault == storedCommit, !isSent && time.Since(start) >= timing.OperationTimeout:
+		// The record is still in flight, so it may reach a node before or after the settlement does.
+		s.t.Logf("either outcome is valid for statement %d", len(s.trace))
 		s.states = append(incremented, s.states...)
 	}
 }
@@ -226,8 +292,8 @@ func TestStatementsAroundUnknownOutcomes(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5")
 	proxies, configPath := cluster.StartMessageProxies()
-	faults := &sync.Map{}
-	refuseCommits(proxies, faults)
+	faults := &commitFaults{}
+	faults.refuseCommits(proxies)
 	runConcurrently(t, interfaces, func(t *testing.T, clientInterface harness.Interface) {
 		sequences, prefix := listSequences(), fmt.Sprint(clientInterface, "-")
 		var names, databases []string

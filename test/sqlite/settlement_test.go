@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
@@ -50,6 +52,11 @@ var failedTransactions = []failedTransaction{
 	{"update", []string{createItems, insertItems("item", 50, 500)}, []string{"UPDATE item SET value = 'changed' WHERE id = 7"}, describeItems, "50|0|1", "50|1|1"},
 	{"growth", []string{createItems, insertItems("item", 50, 500)}, []string{insertItems("item", 20, 500), "CREATE INDEX item_id ON item(id)"}, describeItems, "50|0|1", "70|0|2"},
 	{"shrink", []string{createItems, insertItems("item", 50, 500)}, []string{"DELETE FROM item WHERE id > 5"}, describeItems, "50|0|1", "5|0|1"},
+	// SQLite truncates the file only after the point at which a rollback mode commits.
+	{
+		"truncation", []string{createItems, insertItems("item", 50, 500), "CREATE TABLE dropped(value)", "DROP TABLE dropped"},
+		[]string{"UPDATE item SET value = 'changed' WHERE id = 7", "PRAGMA incremental_vacuum"}, describeItems, "50|0|1", "50|1|1",
+	},
 	// In a rollback mode the journal has no page, so the rollback writes nothing.
 	{"first", nil, []string{createItems}, "SELECT count(*) FROM sqlite_schema", "0", "1"},
 }
@@ -87,10 +94,7 @@ func listSettlementCases(prefix string) (cases []*settlementCase) {
 }
 
 func (c *settlementCase) prepareCommit(t *testing.T) {
-	var vacuumSettings []string
-	if c.name == "shrink" {
-		vacuumSettings = []string{"PRAGMA auto_vacuum=FULL"}
-	}
+	vacuumSettings := map[string][]string{"shrink": {"PRAGMA auto_vacuum=FULL"}, "truncation": {"PRAGMA auto_vacuum=INCREMENTAL"}}[c.name]
 	c.writer.expectOutput(t, c.absent, slices.Concat(vacuumSettings, c.settings, c.setup, []string{c.query})...)
 	if !c.isExclusive {
 		c.idle.expectOutput(t, c.absent, c.settings[0], c.query)
@@ -99,6 +103,14 @@ func (c *settlementCase) prepareCommit(t *testing.T) {
 		}
 	}
 	c.writer.expectOutput(t, c.stored, slices.Concat([]string{"BEGIN"}, c.statements, []string{c.query})...)
+}
+
+func (e executor) readStatus(t *testing.T) (status volume.Status) {
+	t.Helper()
+	output, err := e("PRAGMA picket_status")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(output), &status))
+	return status
 }
 
 func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
@@ -116,6 +128,8 @@ func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
 		connection.expectOutput(t, expected, c.query)
 		connection.expectOutput(t, "ok", "PRAGMA picket_check_connection")
 	}
+	// A truncation has the outcome of its transaction.
+	c.writer.expectOutput(t, fmt.Sprint(c.writer.readStatus(t).Size), "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size")
 	if c.journalMode == "wal" && !c.isExclusive {
 		c.reader.expectCode(t, sqlclient.CodeIOError, "PRAGMA shrink_memory", c.query, "CREATE TABLE stale(value)")
 		c.reader.expectOutput(t, expected, "SAVEPOINT cleanup", "ROLLBACK", c.query)
