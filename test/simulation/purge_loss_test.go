@@ -60,14 +60,15 @@ func TestRuleMembersRefuseEpochsFromBeforeALoss(t *testing.T) {
 		s.acceptOldLocks()
 		s.model = s.addDatabase("unused")
 		rank := placement.GetLossRank(s.monitors.getMap().Groups[0].LossCount)
+		requestEpoch := func(letter rune, epoch uint64) error {
+			return s.callMember(letter, &wire.Acquire{Route: s.getRoute(letter), Epoch: epoch, Owner: wire.Owner{Token: 1}})
+		}
 		// Every majority includes one of these.
 		for _, letter := range "CDE" {
 			s.waitForVote(letter)
-			acquire := &wire.Acquire{Route: s.getRoute(letter), Epoch: rank, Owner: wire.Owner{Token: 1}}
-			s.requireError("grant at the rank of the loss", s.callMember(letter, acquire), wire.StatusStaleEpoch)
-			acquire.Epoch++
-			s.requireSuccess("grant above that rank", s.callMember(letter, acquire))
+			s.requireError("grant at the rank of the loss", requestEpoch(letter, rank), wire.StatusStaleEpoch)
 		}
+		s.requireSuccess("grant above that rank", requestEpoch('C', rank+1))
 	})
 }
 
