@@ -1,28 +1,62 @@
 # Tests that checked less than they once did
 
-Found by a model that read the history.
+Found by models that read the history. No restored check has shown a bug in the product.
 
 ## The rule for P5
 
 The checker timed only the last kill before an open. A contender's kill therefore restarted the limit, and was a violation beside a live owner. Pauses were never timed.
-Events now name their process. The time runs from the owner's own kill, pause or close, and nothing restarts it. It omits the intervals in which another fault prevents an open.
-The first version did so at every time scale, and for any contender's pause. A model that reviewed it showed that it was then weaker than the old rule, which allows nothing up to 4 s. So does this one now.
- `TestTakeoverIsTimedFromTheOwnersFault` has a valid and an invalid history for each of them.
+Events now name their process. The time runs from the owner's own kill, pause or close, and nothing restarts it.
+
+Two versions were weaker than the old rule in some histories:
+
+| Version | What it missed |
+|---|---|
+| First | It omitted other faults at every time scale, and any contender's pause |
+| Second | A pause's time ended with the pause, which never lasts as long as the limit. A lease after each disruption and after a contender's kill was exempt. Any close, even a failed one, hid the owner's kill |
+
+A paused owner's time now ends only at the next open, or at its own next successful read or commit. Above a time scale of 4 s, it omits disruptions and pauses of the only contender, and nothing else.
+`TestTakeoverIsTimedFromTheOwnersFault` checks each history at both time scales, and requires exactly one violation or none. The second version fails 15 of its cases.
 
 ## Restored
 
-| Test | Restored | Result |
-|---|---|---|
-| `TestReaderProceedsBesideContinuousCheckpoints` | Three transactions, read while the owner commits | Passes |
-| `TestRegressionShardsOfFormerOriginAreDropped` | The drain and the health check | Passes |
-| `TestOverloadAddsNoCopies` | Twice the capacity | Passes |
-| `TestConcurrentOperationsSurviveCrashes` | Two seeds | Passes |
-| `TestScriptedFaults` | Part of `make test`, with snapshots | Passes |
-| `TestTrafficPerNodeIsIndependentOfTheClusterSize` | 48 nodes | Failed, also on 0.2.0 |
+A mutation in *italics* was applied once, and is not part of `TestMutations`.
 
-The last one lost a fixed node, which no process of the smaller cluster happened to use: 0 probes per node against 6.6. It now loses a node that a process uses at each size, and gets 33.7 against 7.5.
+| Test | Restored or added | Fails without |
+|---|---|---|
+| `TestReaderProceedsBesideContinuousCheckpoints` | Three transactions, read while the owner commits. It still passed without the start at a checkpoint, after 0.64 to 6.8 s of retries, so a start may now take 14 round trips. It takes 7 or 8 | The start at a checkpoint |
+| Broken logs (`requireDamageUntilDelete`) | The damage count is read once, and the delete is a plain one unless the database has a snapshot | *A plain delete of a broken log* |
+| The watermark's position | One mutation had removed two rules. A node that is behind its watermark also calls its disk old, so `TestRuleWatermarkBeyondTheDiskProvesNothing` calls the function directly | Each of the two rules |
+| The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. `TestRuleMembersRefuseEpochsFromBeforeALoss` is new | That floor |
+| The nodes' checks before a registration | The simulated transport refuses an unregistered process's replies, as the real one does. Five of eleven seeds now run without that, and `TestRuleUnregisteredProcessRefusesByItself` is new | Each of two checks |
+| `TestRuleNewMemberOmitsNoRecord` | The order in which only A and B are sources | The copy |
+| Forks | `checkBatchCopies` requires three copies | The third copy of a fork |
+| The status check | A corrupted node's copy needs its version, and commits are checked beside a corrupt disk. `drained` needs a copy without lost blocks | No mutation was tried |
+| `TestStatementsAroundUnknownOutcomes` | The proxies see whether a node has acknowledged the record, and the model requires that outcome. Both are valid only while the record is still in flight | *The read of the log's end*, without which the old model passed |
+| `TestNextTransactionSettlesUnknownOutcome` | A `truncation` case, and the stored size after every settlement. No sleep precedes the next statement | *One commit for a transaction and its truncation* |
+| `TestLateRecordOfFailedCommit` | New, because the previous test's proxies refuse a late record. It arrives unchanged, before or after the settlement | *The settlement's barrier* |
+| `TestLostShardOfAKilledImportIsListed` | The order that had [failed](bug-lost-import-under-healthy.md): only the replicas get the commit, and the cluster restarts. A catch-up may copy the commit, so either report of damage is valid | No mutation was tried |
+| `TestRegressionShardsOfFormerOriginAreDropped` | The drain and the health check | |
+| `TestOverloadAddsNoCopies` | Twice the capacity | |
+| `TestConcurrentOperationsSurviveCrashes`, `TestRandomRestarts` | Two seeds, and 30 runs | |
+| `TestScriptedFaults` | Part of `make test` and of CI, with snapshots | |
+| Tests that lack a tool or a permission | They fail with `CI=true` | |
+| `TestTrafficPerNodeIsIndependentOfTheClusterSize` | 48 nodes | |
+
+The last one failed at first, also on 0.2.0. It lost a fixed node, which no process of the smaller cluster happened to use: 0 probes per node against 6.6. It now loses a node that a process uses at each size, and gets 33.7 against 7.5.
 
 ## Left as they are
 
-The status check lowers a checkpoint's size to that of a later one that one member has seen. A checkpoint is sent only after its batches, so the shards are truncated by then.
-The traffic test sums the probes of anti-entropy over its stages, because their period is longer than a stage.
+| Check | Reason |
+|---|---|
+| `TestRandomRestores` starts a current member early if it has restored the monitors | The other order is a [known issue](bug-restored-disks-hide-commits.md#no-fix-exists). `TestKnownBugRestoreBesideStoppedWitnessHidesCommits` runs it as an expected failure |
+| The audit of `TestTransfersUnderFaults` closes each database | Its exports closed them before. A killed owner's chunks stay until the next owner's checkpoint, which `TestNextOpenFreesChunksOfKilledOwner` requires within two minutes without a close |
+| The status check ignores lost blocks of a disk that was corrupted under its running process | A [known issue](bug-healthy-with-unverified-blocks.md#what-remains) |
+| It lowers a checkpoint's size to that of a later one that one member has seen | A checkpoint is sent only after its batches, so the shards are truncated by then |
+| The traffic test sums the probes of anti-entropy over its stages | Their period is longer than a stage |
+| The scripts for settlements delay the writers' kills | A killed writer settles nothing |
+| The recorder accepts an `integrity_check` whose first finding is a failed read | SQLite returns that error as a row. The digest is still checked, and the final audit needs a whole check |
+| The simulated operator starts an empty node beside two destroyed members | It is a documented step, and the simulation first requires that every group is available |
+| `TestFailureAtEveryCall` takes every 23rd call, `TestLargeTransactions` needs a flag, and the histories omit the Go driver | None has ever been stricter |
+| `TestPlanVerifiesEveryDatabaseAcrossFaults` has 12 s for its set-up | The set-up is not what it checks |
+
+`TestGapIsListedBesideAnAssumedLease` passes with its own seed. With `-first-seed` 15 or 21 its set-up finds no database to describe.
