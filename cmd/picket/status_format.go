@@ -137,6 +137,9 @@ func formatMonitors(monitors []status.Monitor) string {
 			problems += fmt.Sprintf("; %s is damaged, so restart it on an empty directory while the others run", monitor.Address)
 		case !monitor.HasMap:
 			problems += fmt.Sprintf("; %s has not joined", monitor.Address)
+		case monitor.LacksQuorum:
+			problems += fmt.Sprintf("; %s is cut off from the other monitors", monitor.Address)
+			upCount++
 		default:
 			upCount++
 		}

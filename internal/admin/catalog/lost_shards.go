@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -29,7 +31,26 @@ func (f *shardFinder) findLostShards(ctx context.Context, state *wire.LockState,
 			shards = append(shards, int(shard))
 		}
 	}
-	return shards, nil
+	if len(shards) == 0 {
+		return nil, nil
+	}
+	return f.removeReplacedShards(ctx, state.Name, checkpoint, shards)
+}
+
+// removeReplacedShards returns those of shards whose version in checkpoint the database still needs. A version falls
+// only after a later checkpoint, when a deleted name is purged or becomes a clone.
+func (f *shardFinder) removeReplacedShards(ctx context.Context, name string, checkpoint *wire.Checkpoint, shards []int) ([]int, error) {
+	current, err := f.client.DescribeDatabase(ctx, name)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return nil, err
+	}
+	if current.Last.LSN > 0 && current.Checkpoint.LSN <= checkpoint.LSN {
+		return shards, nil
+	}
+	return slices.DeleteFunc(shards, func(shard int) bool {
+		index := placement.ShardIndex(shard)
+		return current.Checkpoint.GetShardVersion(index) != checkpoint.GetShardVersion(index)
+	}), nil
 }
 
 func (f *shardFinder) searchGroup(ctx context.Context, group placement.GroupIndex) error {

@@ -104,6 +104,8 @@ type Monitor struct {
 	HasMap bool `json:"has_map"`
 	// IsDamaged says that the monitor's own copy of the map fails its checks.
 	IsDamaged bool `json:"is_damaged,omitempty"`
+	// LacksQuorum says that the monitor answers, but is not in contact with a majority of the monitors.
+	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// MapVersion is known for the leader only.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// IsMapObsolete says that the nodes hold a newer map than the leader.
@@ -161,10 +163,10 @@ type ClientView struct {
 	ClientLatency time.Duration `json:"client_latency_nanoseconds"`
 }
 
-// AreMonitorsHealthy reports whether every monitor has joined and one of them leads.
+// AreMonitorsHealthy reports whether every monitor is in the quorum, and one of them leads.
 func (c *Cluster) AreMonitorsHealthy() bool {
 	return slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return monitor.IsLeader && !monitor.IsMapObsolete }) &&
-		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap || monitor.IsDamaged })
+		!slices.ContainsFunc(c.Monitors, func(monitor Monitor) bool { return !monitor.HasMap || monitor.IsDamaged || monitor.LacksQuorum })
 }
 
 // GetNode returns the status of node id, or nil if the cluster has no such node.

@@ -170,7 +170,8 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	c.recordMapVersion(endpoint, report.MapVersion)
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
-		IsLeader: report.IsLeader, HasMap: report.HasMap, IsDamaged: report.IsDamaged, MapVersion: report.MapVersion, Version: report.Version,
+		IsLeader: report.IsLeader, HasMap: report.HasMap, IsDamaged: report.IsDamaged, LacksQuorum: report.LacksQuorum,
+		MapVersion: report.MapVersion, Version: report.Version,
 	}
 }
 

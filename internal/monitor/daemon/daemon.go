@@ -176,13 +176,13 @@ func (*daemon) FinishBatch(transport.TrafficClass) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
-		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), Version: release.GetVersion(), FormationToken: d.formationToken.Load()}, nil
+		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), LacksQuorum: true, Version: release.GetVersion(), FormationToken: d.formationToken.Load()}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	report := running.monitor.GetReport()
 	report.Version, report.FormationToken = release.GetVersion(), d.formationToken.Load()
-	report.StoreID, report.IsDamaged = running.store.GetID(), running.store.IsDamaged()
+	report.StoreID, report.IsDamaged, report.LacksQuorum = running.store.GetID(), running.store.IsDamaged(), !running.store.HasLeader()
 	report.HeardNodes = d.heartbeats.listHeardNodes(time.Now())
 	var err error
 	report.HasMap, err = running.store.HasMap(ctx)

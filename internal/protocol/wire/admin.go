@@ -25,6 +25,8 @@ type MonitorReport struct {
 	Version string
 	// IsDamaged says that the monitor's own copy fails its checks, so that it does not lead.
 	IsDamaged bool
+	// LacksQuorum says that the monitor knows of no leader, or that its etcd does not run yet.
+	LacksQuorum bool
 	// StoreID is etcd's cluster ID, or 0 while etcd does not run.
 	StoreID uint64
 	// FormationToken is the number from which StoreID was derived, or that a monitor with an empty directory proposes.
@@ -45,6 +47,7 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 		codec.CodeFixed64(c, &m.StoreID)
 		codec.CodeFixed64(c, &m.FormationToken)
 		codec.CodeSlice(c, &m.HeardNodes, codec.CodeInteger)
+		codec.CodeBool(c, &m.LacksQuorum)
 	}
 }
 
