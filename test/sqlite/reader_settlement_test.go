@@ -2,11 +2,13 @@ package sqlite_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -15,9 +17,10 @@ func TestReaderSettlesTheUnknownOutcomeOfItsProcess(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
 	proxies, configPath := cluster.StartMessageProxies()
+	const ownerAddress = "app1:8000"
 	writers, readers := map[string]*connection{}, map[string]*connection{}
 	for _, name := range []string{"open", "closed"} {
-		writers[name] = takeConnection(t, openPoolWithConfig(t, configPath, name))
+		writers[name] = takeConnection(t, openPoolWithConfig(t, configPath, name+"?owner_address="+ownerAddress))
 		writers[name].executeStatements(createItems)
 		readers[name] = takeConnection(t, openPoolWithConfig(t, configPath, name+"?mode=ro"))
 	}
@@ -34,8 +37,18 @@ func TestReaderSettlesTheUnknownOutcomeOfItsProcess(t *testing.T) {
 	refuseRequests(proxies[2:3], false, false)
 	refuseRequests(proxies[3:], false, true)
 
+	// A writer that joined the reader's open would keep the address of its lease.
+	var acquireCount atomic.Int32
+	proxies[0].RewriteRequests(func(message wire.Message) {
+		if request, isAcquire := message.(*wire.Acquire); isAcquire {
+			acquireCount.Add(1)
+			assert.Equal(t, ownerAddress, request.Owner.Address)
+		}
+	})
+
 	for name, reader := range readers {
 		reader.expectOutput(countItems, "1")
-		takeConnection(t, openPoolWithConfig(t, configPath, name)).expectOutput(countItems, "1")
+		takeConnection(t, openPoolWithConfig(t, configPath, name+"?owner_address="+ownerAddress)).expectOutput(countItems, "1")
 	}
+	assert.Positive(t, acquireCount.Load())
 }

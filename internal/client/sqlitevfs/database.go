@@ -26,6 +26,8 @@ type Database struct {
 	hasLockTimeout bool
 	// requestsHandover is set if that open asks the owner for a handover.
 	requestsHandover bool
+	// ownerAddress is the owner_address of that open.
+	ownerAddress string
 	// isReader marks the private Database of a read-only connection, which is not in the registry.
 	isReader bool
 	// isSnapshot marks a reader of a snapshot of key.
@@ -180,7 +182,7 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	}
 	err := transaction.Commit()
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
-		d.unsettledCommit = &unknownCommit{}
+		d.unsettledCommit = &unknownCommit{ownerAddress: d.ownerAddress}
 		unsettledCommits.Store(d.key, d.unsettledCommit)
 		d.getStatus().Or(statusUnsettled)
 	}

@@ -22,7 +22,11 @@ func (d *Database) settleOwnCommit() error {
 	if !isUnsettled || d.isSnapshot {
 		return nil
 	}
-	request := OpenRequest{Name: d.key.name, Parameters: url.Values{configParameter: {processRegistry.findConfigPath(d.key.manager)}}}
+	// A writer that reconnects meanwhile joins this open, and keeps its lease.
+	request := OpenRequest{Name: d.key.name, Parameters: url.Values{
+		configParameter:       {processRegistry.findConfigPath(d.key.manager)},
+		ownerAddressParameter: {commit.(*unknownCommit).ownerAddress},
+	}}
 	switch owner, err := processRegistry.acquireDatabase(context.Background(), request); {
 	case err == nil:
 		_ = owner.Release() // The next open waits for a lease that was not released.

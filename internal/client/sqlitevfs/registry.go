@@ -210,6 +210,7 @@ func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions) (d
 	if isNew = database == nil; isNew {
 		database = newDatabase(key)
 		database.hasLockTimeout, database.requestsHandover = options.LockTimeout != nil, options.RequestsHandover
+		database.ownerAddress = options.OwnerAddress
 		r.databases[key] = database
 	}
 	database.referenceCount++

@@ -21,6 +21,8 @@ var errInterrupted = errors.New("a commit with an unknown outcome has ended the 
 type unknownCommit struct {
 	// walSize is the database size in bytes that the commit frame names, or 0 without one.
 	walSize int64
+	// ownerAddress is that of the lease under which the commit was made.
+	ownerAddress string
 }
 
 // interruptTransactionsLocked follows an error of commitLocked that SQLite will receive. It returns the commit if its outcome is unknown.
