@@ -2,7 +2,6 @@
 #define _GNU_SOURCE
 #include "connection.h"
 
-#include <errno.h>
 #include <stdatomic.h>
 #include <stdlib.h>
 #include <string.h>
@@ -10,6 +9,7 @@
 #include "caller.h"
 #include "connector.h"
 #include "register.h"
+#include "shell.h"
 
 typedef void sql_function(void *context, int argument_count, void **arguments);
 typedef int create_function_routine(sqlite3 *, const char *name, int argument_count, int encoding,
@@ -44,11 +44,10 @@ void picket_add_functions(sqlite3 *connection, const abi_function *slots) {
                                                                 NULL, NULL, remove_connection);
 }
 
-static bool is_shell(void) { return strcmp(program_invocation_short_name, "sqlite3") == 0; }
-
 __attribute__((constructor)) static void watch_shell_opens(void) {
-    if (is_shell()) {
+    if (picket_is_shell()) {
         picket_notify_open = record_shell_open;
+        picket_watch_shell_errors();
     }
 }
 
@@ -107,9 +106,15 @@ int picket_prepare_connection(sqlite3 *connection, char **message, const abi_fun
     sqlite.file_control(connection, "main", ABI_FCNTL_VFS_POINTER, &vfs);
     const char *name = sqlite.db_filename(connection, "main");
     bool has_name = name != NULL && name[0] != '\0';
-    if (is_shell()) {
+    if (picket_is_shell()) {
+        bool has_failed_open = picket_take_failed_open();
         if (atomic_exchange(&has_attempted_open, false) && !has_name) {
             return refuse_shell_fallback(&sqlite, message);
+        }
+        if (has_failed_open && !has_name) {
+            *message = sqlite.mprintf(
+                "picket: a temporary database cannot replace one whose URI is invalid");
+            return ABI_CANTOPEN;
         }
         picket_add_functions(connection, slots);
     }

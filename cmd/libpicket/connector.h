@@ -2,16 +2,20 @@
 #ifndef PICKET_CONNECTOR_H
 #define PICKET_CONNECTOR_H
 
+#include <stdbool.h>
+
 #include "abi.h"
 
 #pragma GCC visibility push(hidden)
 
-// Sets the rollback hook of a new connection, if the host is Python or Node.js. In Python it
-// may take the GIL, so only the automatic extension may call it.
+// Reports whether a database of connection is on Picket.
+bool picket_has_database(sqlite3 *connection, const abi_function *slots);
+
+// Prepares a new connection, if the host is Python, Node.js or the shell. In Python it may take the
+// GIL, so only the automatic extension may call it.
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots);
 
-// Sets the rollback hook of the connection that is loading the extension. It keeps a hook that
-// another connector may have set.
+// Prepares the host, and the connection that is loading the extension.
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop

@@ -6,6 +6,13 @@
 #include <stddef.h>
 
 #define COUNT(array) (sizeof(array) / sizeof *(array))
-#define CALL_HOST(result, name, parameters) ((result(*) parameters)dlsym(RTLD_DEFAULT, name))
+
+// name must be a constant, because each use caches the address.
+#define FIND_HOST_SYMBOL(name)                                                                     \
+    ({                                                                                             \
+        static void *_Atomic cached_address;                                                       \
+        cached_address != NULL ? cached_address : (cached_address = dlsym(RTLD_DEFAULT, name));    \
+    })
+#define CALL_HOST(result, name, parameters) ((result(*) parameters)FIND_HOST_SYMBOL(name))
 
 #endif

@@ -2,7 +2,6 @@ package sqlite_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,20 +39,8 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 		}
 		for _, loadMethod := range []string{"method", "statement"} {
 			t.Run("Python loads by "+loadMethod, func(t *testing.T) {
-				codes := strings.Fields(runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode, loadMethod)))
-				require.Len(t, codes, 4)
-				version := runCommand(t, harness.NewCommand(t, harness.RequirePython(t), "--version"))
-				if violation := findHiddenFailure(t, codes[3]); version == "Python 3.11.2\n" { // Later versions check the reset.
-					knownbug.ExpectFailure(t, "executemany under PRAGMA count_changes hides a failed commit", violation)
-				}
-				for _, code := range codes[:2] {
-					knownbug.ExpectFailure(t, "a dropped cursor hides a failed commit", findHiddenFailure(t, code))
-				}
-				if violation := findHiddenFailure(t, codes[2]); loadMethod == "statement" {
-					knownbug.ExpectFailure(t, "a connection that is older than the load hides a failed commit", violation)
-				} else {
-					require.NoError(t, violation)
-				}
+				code := runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode, loadMethod))
+				knownbug.ExpectFailure(t, "a dropped blob hides a failed commit", findHiddenFailure(t, strings.TrimSpace(code)))
 			})
 		}
 		t.Run("Node.js", func(t *testing.T) {
@@ -62,20 +49,32 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 				harness.SkipUnlessCI(t, "the test needs `npm ci` in examples/node: %v", err)
 			}
 			nodePath := harness.RequireTool(t, "node")
-			isNewNode := runCommand(t, harness.NewCommand(t, nodePath, "--print", "parseInt(process.versions.node) >= 22")) == "true\n"
 			for _, method := range []string{"get", "all", "run", "iterate"} {
 				command := cluster.NewCommand(nodePath, getSourcePath("test/sqlite/testdata/commits.js"), modulePath, extensionPath, mode, method)
 				command.Env = append(command.Env, "SQLITE_USE_URI=1")
-				var violation error
-				if code := runCommand(t, command); code != "EIO\n" && !strings.HasPrefix(code, "SQLITE_IOERR") {
-					violation = fmt.Errorf("%s gave %q, expected an I/O error", method, code)
-				}
-				if method == "iterate" && isNewNode {
-					knownbug.ExpectFailure(t, "an iterator that ends early hides a failed commit", violation)
-				} else {
-					require.NoError(t, violation)
-				}
+				require.Regexp(t, `^(EIO\n|SQLITE_IOERR)`, runCommand(t, command), method)
 			}
+		})
+		t.Run("shell", func(t *testing.T) {
+			csvPath := filepath.Join(t.TempDir(), "items.csv")
+			require.NoError(t, os.WriteFile(csvPath, []byte("1000000,imported\n"), 0o600))
+			runShell := func(name, commands string) (string, error) {
+				shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+				shell.Stdin = strings.NewReader(".load " + extensionPath + "\n.open file:" + name + mode + "?vfs=picket\n" + commands + "\n.print continued\n")
+				output, err := shell.Output()
+				return string(output), err
+			}
+			output, err := runShell("accepted", ".import --csv "+csvPath+" item")
+			require.NoError(t, err)
+			require.Equal(t, "continued\n", output)
+
+			output, err = runShell("refused", ".import --csv "+csvPath+" item")
+			require.Error(t, err)
+			require.Empty(t, output)
+
+			output, err = runShell("refused", "BEGIN; DELETE FROM item;\nCOMMIT;") // The shell reports this failure itself.
+			require.Error(t, err)
+			require.Equal(t, "continued\n", output)
 		})
 		expectStored(cluster, "refused"+mode, "SELECT * FROM item", "1|old")
 	})
@@ -115,11 +114,20 @@ func TestShellStoresNothingAfterAFailedOpen(t *testing.T) {
 		require.Equal(t, "created\n", output, statement)
 	}
 
-	var violation error
-	if _, err = runShell(".bail on", ".open file:orders?vfs=picket&mode=readwrite"); err == nil {
-		violation = errors.New("the shell has exited with 0, and the table is in memory")
+	for _, lines := range [][]string{
+		{".open file:orders?vfs=picket&mode=readwrite"},
+		{".connection 1", ".open file:orders?cache=none&vfs=picket"},
+	} {
+		output, err = runShell(lines...)
+		require.Error(t, err, lines)
+		require.Empty(t, output, lines)
 	}
-	knownbug.ExpectFailure(t, "the shell continues after a URI that SQLite rejects", violation)
+
+	for _, line := range []string{".open :memory:", ".open file:local?mode=readwrite"} {
+		output, err = runShell(".open file:orders?vfs=picket", line)
+		require.NoError(t, err, line)
+		require.Equal(t, "created\n", output, line)
+	}
 }
 
 func TestLastErrorWithTwoCopiesOfSQLite(t *testing.T) {

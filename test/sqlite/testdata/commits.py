@@ -5,9 +5,7 @@ Usage: commits.py EXTENSION_PATH SUFFIX LOAD_METHOD
 SUFFIX is the journal mode of the databases.
 Commits to the database "refused" + SUFFIX fail, and those to "accepted" + SUFFIX succeed.
 LOAD_METHOD is "method" for Connection.load_extension, or "statement" for SQL in a worker thread.
-It prints the result codes of refused commits: one whose cursor is dropped in the current thread, one whose
-cursor is dropped in another thread, one on the connection that has loaded the extension, and one of
-executemany under PRAGMA count_changes.
+It prints the result code of a refused commit whose blob and connection are both dropped.
 """
 
 import faulthandler
@@ -15,12 +13,23 @@ import sqlite3
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from typing import Any
 
 EXTENSION_PATH, SUFFIX, LOAD_METHOD = sys.argv[1:]
 INSERT = "INSERT INTO item(value) VALUES ('new'), ('new') RETURNING id"
+
+
+class OldCursor(sqlite3.Cursor):
+    """Inherits its iteration before the load."""
+
+
+class ReversingCursor(sqlite3.Cursor):
+    def __next__(self) -> Any:
+        return super().__next__()[::-1]
 
 
 def close_blob(connection: sqlite3.Connection) -> None:
@@ -29,9 +38,39 @@ def close_blob(connection: sqlite3.Connection) -> None:
     blob.close()
 
 
+def close_blob_of_attachment(connection: sqlite3.Connection) -> None:
+    with connection.blobopen("item", "value", 1, name="refused") as blob:
+        blob.write(b"new")
+
+
 def leave_blob(connection: sqlite3.Connection) -> None:
     with connection.blobopen("item", "value", 1) as blob:
         blob.write(b"NEW")
+
+
+def drop_blob(connection: sqlite3.Connection) -> None:
+    connection.blobopen("item", "value", 1).write(b"one")
+
+
+def drop_blob_and_commit(connection: sqlite3.Connection) -> None:
+    drop_blob(connection)
+    connection.commit()
+
+
+def drop_blob_in_block(connection: sqlite3.Connection) -> None:
+    with connection:
+        drop_blob(connection)
+
+
+def drop_blob_and_close(connection: sqlite3.Connection) -> None:
+    drop_blob(connection)
+    connection.close()
+
+
+def close_with_open_blob(connection: sqlite3.Connection) -> None:
+    blob = connection.blobopen("item", "value", 1)
+    blob.write(b"two")
+    connection.close()
 
 
 def close_cursor(connection: sqlite3.Connection) -> None:
@@ -40,7 +79,15 @@ def close_cursor(connection: sqlite3.Connection) -> None:
 
 def drop_cursor(connection: sqlite3.Connection) -> None:
     connection.execute(INSERT).fetchone()
-    connection.commit()
+
+
+def reuse_cursor(connection: sqlite3.Connection) -> None:
+    connection.cursor().execute(INSERT).execute("SELECT 1")
+
+
+def execute_with_counts(connection: sqlite3.Connection) -> None:
+    connection.execute("PRAGMA count_changes=ON")
+    connection.execute("INSERT INTO item(value) VALUES ('new')")
 
 
 def execute_many(connection: sqlite3.Connection) -> None:
@@ -54,6 +101,10 @@ def execute_many_with_counts(connection: sqlite3.Connection) -> None:
 
 def fetch_all(connection: sqlite3.Connection) -> None:
     connection.execute(INSERT).fetchall()
+
+
+def vacuum_in_loop(connection: sqlite3.Connection) -> None:
+    list(connection.execute("PRAGMA incremental_vacuum"))
 
 
 def vacuum_with_fetchone(connection: sqlite3.Connection) -> None:
@@ -85,7 +136,10 @@ def get_result_code(write: Callable[[sqlite3.Connection], None], connection: sql
 
 
 def run_writes(name: str, expected_code: int) -> None:
-    for write in [close_blob, leave_blob, close_cursor, fetch_all, execute_many]:
+    for write in [
+        close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
+        close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
+    ]:
         with closing(open_database(name)) as connection:
             code = get_result_code(write, connection)
             assert code == expected_code, f"{write.__name__} on {name} gave result code {code}"
@@ -96,7 +150,8 @@ def check_lock_conflict() -> None:
         writer.executescript("PRAGMA auto_vacuum=INCREMENTAL; VACUUM")
         writer.executescript("CREATE TABLE large AS SELECT zeroblob(100000); DROP TABLE large")
         reader.executescript("BEGIN; SELECT * FROM item")
-        for write in [close_blob, close_cursor, vacuum_with_fetchone, vacuum_with_fetchmany, vacuum_with_fetchall]:
+        vacuums = [vacuum_in_loop, vacuum_with_fetchone, vacuum_with_fetchmany, vacuum_with_fetchall]
+        for write in [close_blob, close_cursor, drop_cursor, *vacuums]:
             code = get_result_code(write, writer)
             assert code == sqlite3.SQLITE_BUSY, f"{write.__name__} beside a reader gave result code {code}"
 
@@ -105,8 +160,8 @@ def check_deferred_constraint() -> None:
     with closing(open_database("accepted")) as connection:
         connection.execute("PRAGMA foreign_keys=ON")
         connection.execute("CREATE TABLE IF NOT EXISTS child(id REFERENCES item DEFERRABLE INITIALLY DEFERRED)")
-        cursor = connection.execute("INSERT INTO child VALUES (-1) RETURNING id")
-        code = get_result_code(lambda _: cursor.close(), connection)
+        insert = "INSERT INTO child VALUES (-1) RETURNING id"
+        code = get_result_code(lambda _: connection.execute(insert).close(), connection)
         assert code == sqlite3.SQLITE_CONSTRAINT, f"a missing parent row gave result code {code}"
 
 
@@ -122,6 +177,17 @@ def check_shared_connection() -> None:
         query.join()
         # The query may have replaced the connection's result code.
         assert code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR), f"a shared connection gave result code {code}"
+
+
+def executemany_resets_statement() -> bool:
+    """Recent versions leave a statement with rows unfinished, and fail at the next parameters on any database."""
+    with closing(sqlite3.connect(":memory:")) as memory:
+        memory.execute("CREATE TABLE child(id)")
+        try:
+            memory.executemany("INSERT INTO child VALUES (?) RETURNING id", [(1,), (2,)])
+        except sqlite3.InterfaceError:
+            return False
+        return True
 
 
 def check_executemany_stops() -> None:
@@ -148,7 +214,7 @@ def check_unrelated_fetch() -> None:
     """Fails a commit of one connection within the fetchone of another."""
     with closing(open_database("refused")) as writer, closing(sqlite3.connect(":memory:")) as memory:
         def drop_writer_cursor(cursor: sqlite3.Cursor, row: tuple[int]) -> None:
-            drop_cursor(writer)
+            assert get_result_code(drop_cursor, writer) == sqlite3.SQLITE_IOERR
 
         memory.row_factory = drop_writer_cursor
         assert memory.execute("SELECT 1").fetchone() is None
@@ -158,25 +224,70 @@ def check_concurrent_close() -> None:
     """Closes the connection in another thread, between a failed commit and the end of the wrapped method."""
     shared = open_database("refused")
 
-    def close_after_failure(cursor: sqlite3.Cursor, row: tuple[int]) -> None:
-        drop_cursor(shared)
-        with ThreadPoolExecutor(1) as executor:
-            executor.submit(shared.close).result()
+    class Parameters(tuple[str]):
+        def __del__(self) -> None:  # executemany releases a row after its commit.
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(shared.close).result()
 
-    def fetch_row(connection: sqlite3.Connection) -> None:
-        query.fetchone()
+    def insert_row(connection: sqlite3.Connection) -> None:
+        connection.executemany("INSERT INTO item(value) VALUES (?) RETURNING id", map(Parameters, [["new"]]))
 
-    query = shared.execute("SELECT 1")
-    query.row_factory = close_after_failure  # type: ignore[assignment]
-    code = get_result_code(fetch_row, shared)
+    code = get_result_code(insert_row, shared)
     assert code == sqlite3.SQLITE_IOERR, f"a closed connection gave result code {code}"
 
 
-def get_dropped_cursor_code(name: str) -> int:
-    with closing(open_database(name)) as connection:
-        code = get_result_code(drop_cursor, connection)
+def check_blob_failure_is_reported_once() -> None:
+    with closing(open_database("refused")) as connection:
+        drop_blob(connection)
         connection.execute("SELECT 1").close()  # An unrelated statement gets no exception.
-        return code
+        codes = [get_result_code(sqlite3.Connection.commit, connection) for _ in range(2)]
+        assert codes == [sqlite3.SQLITE_IOERR, sqlite3.SQLITE_OK], f"two commits gave result codes {codes}"
+
+
+def read_returned_rows(connection: sqlite3.Connection) -> list[Any]:
+    """Returns the results of every way to read RETURNING rows."""
+    connection.executescript("DROP TABLE IF EXISTS pair; CREATE TABLE pair(number, text)")
+    insert = "INSERT INTO pair VALUES (1, 'a'), (2, 'b'), (3, NULL), (4, x'00'), (5, 0.5) RETURNING *"
+    results: list[Any] = []
+    for cursor_class in [sqlite3.Cursor, OldCursor, ReversingCursor]:
+        cursor = cursor_class(connection).execute(insert)
+        results += [cursor.fetchone(), next(cursor), cursor.__next__(), list(cursor), cursor.fetchone()]
+        results += [cursor.description, cursor.rowcount, cursor.lastrowid]
+        cursor.execute(insert).arraysize = 2
+        results += [cursor.fetchmany(), cursor.fetchmany(1), cursor.fetchmany(size=1), cursor.fetchmany(9)]
+        results += [cursor.execute(insert).fetchmany(0), cursor.fetchall(), cursor.fetchall()]
+        results += [cursor.execute(insert).execute("SELECT 1 WHERE 0").fetchall()]
+        results += [cursor.execute(insert).executemany("DELETE FROM pair WHERE number = ?", [(1,)]).fetchall()]
+        cursor.execute(insert).row_factory = sqlite3.Row  # type: ignore[assignment]
+        results += [cursor.fetchone()["text"], [row["number"] for row in cursor.fetchall()]]
+        cursor.execute(insert).close()
+        try:
+            cursor.fetchone()
+        except sqlite3.ProgrammingError as error:
+            results.append(str(error))
+    return results
+
+
+def check_buffered_rows() -> None:
+    with closing(open_database("accepted")) as connection:
+        with closing(sqlite3.connect(":memory:", isolation_level=None)) as memory:
+            results, expected_results = read_returned_rows(connection), read_returned_rows(memory)
+        assert results == expected_results, f"read {results}, expected {expected_results}"
+
+        class Text:
+            def __init__(self, value: bytes) -> None:
+                texts.add(self)
+
+        texts: weakref.WeakSet[Text] = weakref.WeakSet()
+        connection.text_factory = Text
+        cursor = connection.execute("UPDATE pair SET text = 'c' RETURNING text")
+        assert len(texts) > 1, "execute has not buffered the rows"
+        del cursor
+        assert len(texts) == 0, f"{len(texts)} rows have outlived their cursor"
+        with connection.blobopen("item", "value", 1):  # A query beside an unfinished write is not buffered.
+            cursor = connection.execute("SELECT text FROM pair")
+            assert len(texts) == 0, "execute has buffered the rows of a query"
+            cursor.close()
 
 
 def roll_back() -> None:
@@ -187,34 +298,40 @@ def roll_back() -> None:
     del cursor  # SQLite has deferred the close and its rollback until this sqlite3_finalize.
 
 
+def check_old_connection(connection: sqlite3.Connection) -> None:
+    connection.execute(f"ATTACH 'file:refused{SUFFIX}?vfs=picket' AS refused")
+    for write in [close_blob_of_attachment, execute_many, close_cursor]:
+        code = get_result_code(write, connection)
+        assert code == sqlite3.SQLITE_IOERR, f"{write.__name__} on an old connection gave result code {code}"
+    connection.close()
+
+
 def run_checks() -> None:
-    loader = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
+    loader, bystander = [sqlite3.connect("file::memory:", uri=True, isolation_level=None) for _ in range(2)]
     loader.enable_load_extension(True)
     for _ in range(2):  # A second load must not wrap the wrappers.
         if LOAD_METHOD == "method":
             loader.load_extension(EXTENSION_PATH)
         else:
             loader.execute("SELECT load_extension(?)", (EXTENSION_PATH,))
+    check_old_connection(loader)  # No connection has been opened since the load.
+    check_old_connection(bystander)
     roll_back()
     run_writes("accepted", sqlite3.SQLITE_OK)
-    assert get_dropped_cursor_code("accepted") == sqlite3.SQLITE_OK
     run_writes("refused", sqlite3.SQLITE_IOERR)
     with ThreadPoolExecutor(1) as executor:
         executor.submit(run_writes, "refused", sqlite3.SQLITE_IOERR).result()
-        thread_code = executor.submit(get_dropped_cursor_code, "refused").result()
     if SUFFIX != "wal":  # In WAL mode, a reader blocks no commit.
         check_shared_connection()
         check_lock_conflict()
     check_deferred_constraint()
-    check_executemany_stops()
+    if executemany_resets_statement():
+        check_executemany_stops()
+        check_concurrent_close()
     check_unrelated_fetch()
-    check_concurrent_close()
-    dropped_code = get_dropped_cursor_code("refused")
-    loader.execute(f"ATTACH 'file:refused{SUFFIX}?vfs=picket' AS refused")
-    loader_code = get_result_code(close_cursor, loader)
-    loader.close()
-    with closing(open_database("refused")) as connection:
-        print(dropped_code, thread_code, loader_code, get_result_code(execute_many_with_counts, connection))
+    check_blob_failure_is_reported_once()
+    check_buffered_rows()
+    print(get_result_code(drop_blob, open_database("refused")))
 
 
 def run_checks_in_worker() -> None:

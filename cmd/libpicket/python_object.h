@@ -1,0 +1,67 @@
+// Objects, classes and exceptions of Python's sqlite3. Every function needs the GIL.
+#ifndef PICKET_PYTHON_OBJECT_H
+#define PICKET_PYTHON_OBJECT_H
+
+#include <stdbool.h>
+#include <stddef.h>
+
+#include "abi.h"
+#include "host.h"
+
+enum { METH_VARARGS = 0x1, METH_KEYWORDS = 0x2, METH_NOARGS = 0x4, METH_O = 0x8 };
+enum { METH_FASTCALL = 0x80 };
+// The indexes of tp_iternext, tp_methods and tp_members after a type's object header.
+enum { ITERNEXT_FIELD_INDEX = 26, METHODS_FIELD_INDEX = 27, MEMBERS_FIELD_INDEX = 28 };
+
+typedef struct { // PyMethodDef
+    const char *name;
+    abi_function function;
+    int flags;
+    const char *documentation;
+} method_definition;
+
+typedef struct { // PyMemberDef
+    const char *name;
+    int type;
+    ptrdiff_t offset;
+    int flags;
+    const char *documentation;
+} member_definition;
+
+// object may be NULL.
+static inline void release_object(void *object) { CALL_HOST(void, "Py_DecRef", (void *))(object); }
+
+static inline void clear_exception(void) { CALL_HOST(void, "PyErr_Clear", (void))(); }
+
+static inline bool has_exception(void) {
+    return CALL_HOST(void *, "PyErr_Occurred", (void))() != NULL;
+}
+
+// Returns a new reference, or NULL with an exception. It passes on an object that is NULL.
+static inline void *get_attribute(void *object, const char *name) {
+    return object == NULL
+               ? NULL
+               : CALL_HOST(void *, "PyObject_GetAttrString", (void *, const char *))(object, name);
+}
+
+#pragma GCC visibility push(hidden)
+
+// Returns a new reference to a class of the module, or NULL with an exception.
+void *picket_get_sqlite_class(const char *name);
+
+// Return a table of a class of the module, or NULL. The tables outlive their classes.
+method_definition *picket_get_methods(const char *class_name);
+member_definition *picket_find_cursor_member(const char *name);
+
+// Returns the address of a field of the type object class.
+void **picket_get_type_field(void *class, int field_index);
+
+// Returns the offset of the first field of object that equals pointer, or 0.
+ptrdiff_t picket_find_field(void *object, const void *pointer);
+
+// Raises the module's exception for a primary result code. message may be NULL.
+void picket_raise_sqlite_error(int code, const char *message);
+
+#pragma GCC visibility pop
+
+#endif

@@ -1,0 +1,24 @@
+// Failures after which the sqlite3 shell would continue, and exit with 0.
+#ifndef PICKET_SHELL_H
+#define PICKET_SHELL_H
+
+#include <stdbool.h>
+
+#include "abi.h"
+
+#pragma GCC visibility push(hidden)
+
+bool picket_is_shell(void);
+
+// Begins to retain the last line that the shell prints to stderr, for picket_take_failed_open.
+void picket_watch_shell_errors(void);
+
+// Reports, once, whether that line is the failure to open a URI with vfs=picket.
+bool picket_take_failed_open(void);
+
+// Makes the shell exit with 1 if a COMMIT fails that a dot-command runs on connection.
+void picket_watch_shell_commits(sqlite3 *connection, const abi_function *slots);
+
+#pragma GCC visibility pop
+
+#endif
