@@ -26,16 +26,10 @@ The cost is a few walks of the stack at a rollback in autocommit mode.
 The extension refuses the shell's temporary database after a failed open, but it did so only if the shell had no other connection. It now records each open outside a statement until that
 reaches the automatic extension. A failed `ATTACH` runs within `sqlite3_step`, and so does not count.
 
-## What remains
+## What this left
 
-With Node.js 22 and 24, an iterator over `RETURNING` rows that ends early still hides a failed commit. The hook throws as it does for `get()`, but the exception never reaches the script.
-Unlike `get()`, the iterator builds its result through V8's interface after the reset, which evidently clears a pending exception in those versions. No code of SQLite or Picket runs after that.
-A refusal at the first row would also refuse every loop that runs to its end. The connector must check `sqlite3_reset`.
-
-For a URI that SQLite rejects, the shell still continues in memory. `sqlite3ParseUri` fails before SQLite looks for the VFS, logs anything or runs an automatic extension, so no code of Picket runs.
-The shell then opens `:memory:` with the name, flags and VFS of an intended `.open :memory:`, after the same close of the previous connection. The extension gets the same calls in both cases.
-It could refuse only both, which would break every in-memory database in a shell that has loaded it.
+An iterator that ends early in Node.js 22 and 24, and a URI that SQLite rejects in the shell, were [fixed later](bug-connectors-still-hide-failed-commits.md).
 
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit`, whose iterator is expected to fail from Node.js 22 on, and `TestShellStoresNothingAfterAFailedOpen`, whose last case is expected to fail.
+`TestConnectorsReportEveryFailedCommit` and `TestShellStoresNothingAfterAFailedOpen`.

@@ -18,13 +18,11 @@ My first version wrapped only `Cursor.executemany`, which `Connection.executeman
 The wrappers now go beyond the stable ABI: they read a connection's handle from the first field of its object, and only compare it. They were run with Python 3.8, 3.10, 3.11, 3.12, 3.13 and 3.14, the last also free-threaded and in subinterpreters.
 I did not measure the cost, which is a search of the SQL in each `executemany`, and a few calls for each row with `RETURNING`.
 
-## What remains
+## What this left
 
-- A connection that was open before the load has no rollback hook, unless it loaded the extension with `Connection.load_extension`. SQLite has no list of connections. A load from SQL does not show whose connection it is, and the hook would replace that of a C program.
-- If Python's module or the interpreter contains SQLite, or the module is built in, the stack does not identify `sqlite3.connect`. A load from SQL then still waits for the main thread. This is by reading, and has no test, because Debian has no such build.
-- `PRAGMA count_changes`, which is deprecated, makes every write return a row, so `executemany` in Python 3.11.2 hides its failed commit. Covering it would put the iterator into every `executemany` of the process, which I judged the greater risk.
+Connections that were open before the load, `PRAGMA count_changes`, and the assumed position of the handle were [fixed later](bug-connectors-still-hide-failed-commits.md).
 
 ## Tests
 
-`TestLoadInAProgramThatLinksPythonStatically`, and `TestConnectorsReportEveryFailedCommit`, which runs `commits.py` after both kinds of load. The first and third remaining cases are expected to fail there.
+`TestLoadInAProgramThatLinksPythonStatically`, and `TestConnectorsReportEveryFailedCommit`, which runs `commits.py` after both kinds of load.
 Its concurrent close checks the result code, but cannot detect the read of freed memory. No test runs Python before 3.11.

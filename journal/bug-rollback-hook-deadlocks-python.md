@@ -17,16 +17,11 @@ I rejected three other designs without building them. Releasing the mutex in the
 The reported `SQLITE_BUSY` was checked with Python 3.11.2, 3.12.1 and 3.13.0. The cost is one more C call for each wrapped method, which I did not measure.
 Node.js has one thread for each connection and no such lock. Its error is created inside the hook, so it keeps the code `EIO` for every cause.
 
-## What remains
+## What this left
 
-A commit that fails outside the wrapped methods raises nothing, as in 0.2.0. That is a cursor with unread `RETURNING` rows that is dropped or executed again, a blob that is dropped or left to `Connection.close()`,
-and a `for` loop over `PRAGMA incremental_vacuum` in Python 3.11.2.
-
-A dropped cursor commits in its destructor, which cannot raise an exception. The asynchronous exception was the attempt, and it failed: the application had already answered "stored", and an unrelated statement then failed although it was correct.
-Raising it in the next call on the connection has both faults too. So it is removed, although it did reach a caller that called `commit()` within the same `try`.
-
-A fix would have to run the statement to its end within `execute` and serve the rows from a buffer. That replaces the cursor's iteration and state, which the stable ABI does not expose. It has not been tried.
+A commit that failed outside the wrapped methods raised nothing, as for a dropped cursor or blob. The asynchronous exception had been the attempt for those, and it failed:
+the application had already answered "stored", and an unrelated statement then failed although it was correct. They were [fixed later](bug-connectors-still-hide-failed-commits.md), except for one use of a blob.
 
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit` runs `commits.py`, which has the shared connection, the lock conflict and a deferred constraint. Its dropped cursor is expected to fail, and must not disturb the next statement.
+`TestConnectorsReportEveryFailedCommit` runs `commits.py`, which has the shared connection, the lock conflict and a deferred constraint.

@@ -1,0 +1,52 @@
+# Python, Node.js 22 and the shell still hid failed commits
+
+Found by models that tested the connectors. All but `.import` were what remained after the [rollback hook](bug-connectors-drop-failed-commit.md), [Python's wrappers](bug-rollback-hook-deadlocks-python.md) and [their repair](bug-python-wrappers-crash-and-gaps.md).
+Each reported success for data that was not stored. 0.2.0 has them all.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | Outside a transaction, `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
+| Python: a written blob is dropped, or left to `Connection.close()` | The same | The connection's next `commit()`, `close()` or end of a `with` block raises `SQLITE_IOERR`, once |
+| Python: a connection is older than the load | It had no rollback hook | The wrappers set the hook on each Picket connection that they see |
+| Python: a load from SQL in a worker thread | Nothing was wrapped until the main thread ran | A new thread takes the GIL and wraps the methods. The load waits for it, for at most 2 s, because the GIL's holder may want the loading connection's mutex |
+| Python 3.11.2: `executemany` under `PRAGMA count_changes` | Only SQL with `returning` was watched | Every `executemany` on a Picket connection is |
+| Node.js 22 and 24: an iterator ends early | V8 clears the pending exception | A script wraps the iterator's `return()`, and throws after it (`node.c`) |
+| Node.js: a connection is older than the load | It had no rollback hook | `ATTACH` of a Picket database sets it |
+| Shell: SQLite rejects the URI of `.open` | No code of Picket runs for that open | The extension gives `stderr` a line buffer, and refuses the substitute database if the last line is the shell's failure to open a Picket URI (`shell.c`) |
+| Shell: `.import` and `.clone` | They ignore the result of their `COMMIT` | The rollback hook prints the cause and exits with 1 |
+
+## Why not one rule
+
+A failed commit that nobody has seen could fail the connection's next operation. That comes after the application has answered "stored", and never comes if there is no next operation.
+It also fails a correct statement. It is used only for blobs, and only in the three calls whose success confirms earlier writes.
+
+## Python's private layout
+
+The wrappers no longer assume where a `Connection` keeps its handle. At their first call they open a connection in memory, and search it for the handle that the automatic extension has received.
+A buffered cursor needs its own `tp_iternext`, for which the stable ABI has no setter. The extension overwrites that field and the one in `Cursor.__next__` only if both hold the same function, in a class whose neighbouring field is the known method table. Otherwise it buffers nothing.
+I rejected serving the rows through a second SQL statement, which tracing and authorizers would see, and which would replace `rowcount` and `description`.
+
+## Wrong guesses
+
+- `Cursor.row_factory` is a struct member in Python 3.12.15, but not in 3.13.16 and 3.14.8, where my first version therefore buffered nothing.
+- I took it that Python 3.12.15 and later check the reset in `executemany`. They leave the statement unfinished, so one set of parameters with `RETURNING` hid a failed commit there too.
+- Two stress scripts failed on a shared connection: Python 3.12 deadlocked beside a slow SQL function, and free-threaded 3.14 aborted in `PyMutex_Unlock`. Both do the same with 0.2.0, which wraps nothing.
+
+## Cost
+
+With Python 3.11.2 on a loaded machine, `execute("select 1").fetchall()` took 895 ns instead of 739 ns, and 832 ns instead of 748 ns on a database in memory. A row of `executemany` took 448 ns instead of 415 ns. Each is the best of seven runs.
+The rows of a write are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
+A load from SQL on a connection that another thread uses at that moment can take 2 s, and the methods are wrapped just after it.
+An interactive shell also exits when the commit of `.import` fails.
+
+## What remains
+
+A program that writes a blob outside a transaction, drops it, and calls neither `commit()` nor `close()` on the blob or its connection gets no exception. The cause is on stderr.
+
+No fix exists that keeps correct programs working. The last call that can raise is `Blob.write()`, and up to its return this program is identical to one that goes on to write more and close the blob.
+A refusal there would refuse that program too. A commit there would split its writes into several transactions, so that a failure leaves half a value. The [asynchronous exception](bug-rollback-hook-deadlocks-python.md) was the attempt to raise later, and it failed.
+
+## Tests
+
+`TestConnectorsReportEveryFailedCommit`, which expects the remaining case to fail, and `TestShellStoresNothingAfterAFailedOpen`. They compare buffered rows with those of a database in memory, for every way to read them.
+I also ran their scripts with Python 3.12, 3.13, 3.14 and free-threaded 3.14, and with Node.js 22 and 24, the comparison with Python 3.8 and 3.10, and the shell's cases with 3.40.1 and 3.53.4.
