@@ -155,6 +155,8 @@ type Acquire struct {
 	Owner Owner
 	// HandoverToken is the Token of the sender's Handover, or 0.
 	HandoverToken uint64
+	// IsRepeated says that Epoch directly follows a released one, and that the sender has asked these members for it before.
+	IsRepeated bool
 }
 
 // CodeFields implements codec.Value.
@@ -163,6 +165,9 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &a.Epoch)
 	a.Owner.CodeFields(c)
 	codec.CodeInteger(c, &a.HandoverToken)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &a.IsRepeated)
+	}
 }
 
 // GetType implements Message.
