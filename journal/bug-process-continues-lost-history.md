@@ -53,13 +53,25 @@ A model then showed both in the simulation.
   A takeover and a settlement rewrite such a record without the check: they have read it under a grant that the snapshot must have.
 - With an old map, the check of a checkpoint's batches asked members that had been drained, and failed the lease although nothing was lost. A reply with a later map version now proves no loss (`TestStaleMapProvesNoLossOfBatches`).
 
+## Reads before the verification
+
+An owner reads without a request while its lease runs. The restored nodes may have a released lock, or none, so they do not wait for that lease, and the owner could read lost commits beside a new owner.
+
+It now stops reading as soon as a majority of the home group has answered a renewal with unverified processes. They answer before they vote, and an owner whose renewal has failed repeats it every 250 ms.
+After any restart of a majority, reads therefore wait until the members vote again, and fail after 3 s. They used to continue until the end of the lease.
+
+Watching the connections was rejected. A machine that loses power closes none, and the renewals already repeat 3 to 4.4 s after an outage begins.
+
 ## What remains
 
-An owner reads without a request while its lease runs. If the restore takes less than one lease, it can so read lost commits until its next renewal reaches the nodes. It can store nothing.
-The restored nodes may have a released lock, or none, so they do not wait for that lease. Making every open wait one lease after each start of a cluster would close the gap, and was not tried.
+An owner whose renewals do not reach the restored nodes in time reads the lost commits until one does, for at most one lease. That takes a paused or partitioned owner, or a restore within those 4.4 s. It can store nothing.
+
+No fix keeps both the reads without a request and the promise that an open waits for no lease after a restart of all nodes. Take a closed database, and two histories. In the first, all servers lose power and boot.
+In the second, a process opens the database, commits and is cut off, and all servers boot from a snapshot taken before that open. The servers are in the same state in both, so they grant the next open at once in both.
+The owner cannot tell the second from a partition, in which it reads until its lease ends.
 
 ## Tests
 
 `TestSurvivingOwnerNeedsItsLastCommit`, `TestSurvivingOwnerNeedsItsGrant` and `TestSurvivingReaderFollowsTheRestoredLog` fail without the fix, and each has a mutation.
 `TestSurvivingOwnerNeedsTheBatchesOfItsCheckpoint` and `TestSurvivingOwnerSendsLostChunksAgain` cover batches and chunks.
-`TestSurvivingOwnerContinuesIfNothingIsLost` covers a power loss. `TestKnownBugSurvivingOwnerReadsUntilItsNextRenewal` shows what remains.
+`TestSurvivingOwnerContinuesIfNothingIsLost` covers a power loss. `TestSurvivingOwnerStopsReadingBeforeRestoredNodesVote` covers reads. `TestKnownBugSurvivingOwnerReadsUntilItsNextRenewal` shows what remains.

@@ -12,11 +12,19 @@ Voting in the first means losing the commit in the second, with one restored dis
 
 A restarted process needs a registration, and only the monitors can make one. Three such restarts stop a group.
 
-Since [replies are tied to the registered process](bug-replaced-process-keeps-voting.md), a process could continue under its predecessor's boot ID, as if that had paused. This was not built or tried.
+Since [replies are tied to the registered process](bug-replaced-process-keeps-voting.md), a process could continue under its predecessor's boot ID, as if that had paused.
+With the watermark in the data directory, and so after a reboot, that is unsafe. Two processes can start from one snapshot under the same boot ID, and the second lacks what the first has acknowledged.
 
-- It is unsafe with the watermark in the data directory, and so after a reboot. Two processes can start from one snapshot under the same boot ID, and the second lacks what the first has acknowledged.
-- With the watermark in memory it may be safe. The process would need a map at least as new as its predecessor's, which the backup does not guarantee. No new generation would then separate
-  the replies of the two processes, so every reply that rests on memory needs a new proof: pins, unflushed grants, and the fences of dropped shards.
+A model built it for the watermark in memory: a process whose disk has reached that watermark took its boot ID, and started from the backup of the map.
+`TestKnownBugRestartsWithoutMonitorsWait` then opened the database, and 200 seeds passed. But `TestRuleRestoredMonitorsProveNothing` lost a database without an error, and two tests of registrations failed. The attempt was discarded.
+
+That test is a counterexample for any rule that lets three such members vote alone. In one history, A, B and C are killed and restart. In the other, C has meanwhile been registered on another machine,
+has acknowledged a commit with D and E, and returns to its first machine on a snapshot of its disk. A, B and C have the same disks and memory in both. Only the monitors, D or E know the difference.
+
+So a restarted member needs a fourth member even with such a rule, and it would help only where processes restart without a reboot. That narrower rule was not built. Without a new generation, nothing separates the replies of the two processes:
+
+- The predecessor may have refused a generation for another member's catch-up, and the backup of the map can be older than that. The successor could then complete a quorum that the catch-up has missed.
+- Clients take an unchanged boot ID as proof that a node has lost nothing, such as the chunks of a running transaction.
 
 ## Four members on three hosts
 

@@ -79,6 +79,8 @@ func TestRepeatedGrantNeedsUncontestedEpoch(t *testing.T) {
 					return err
 				})
 				s.requireSuccess("wait for the winner", s.waitUntil(func() error { return checkEqual(barrierCount.Load() > 0, true) }))
+				// Of two locks with one epoch, a merge keeps the first.
+				s.delayMessages(selector{members: members[1], isReply: true, types: []wire.Message{&wire.ListLocks{}}}, 10*time.Millisecond)
 				s.restartOnDisk('C', nil)
 				s.requireSuccess("wait for C", s.waitUntil(func() error { return checkEqual(s.isVoter('C'), true) }))
 				unblock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -98,5 +99,29 @@ func TestStaleMapProvesNoLossOfBatches(t *testing.T) {
 		owner.requireCommit(1, "after")
 		s.requireSuccess("close", owner.closeSession())
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// The restored processes answer renewals before they vote, and so before any other owner can open the database.
+func TestSurvivingOwnerStopsReadingBeforeRestoredNodesVote(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Lease = time.Minute }, func(s *scenario) {
+		survivor, other := s.startOperator(), s.startOperator()
+		defer survivor.Close()
+		defer other.Close()
+		s.commitAsNewOwner(other, "a")
+		restoreServers := s.copyAllServers()
+		owner := s.requireOpen(survivor, survivorDatabaseName)
+		s.commitValues(owner, "b")
+		unblockCatchUps := s.blockMessages(selectTypes("", &wire.ListLocks{}))
+		waitForServers := startOperation(func() error {
+			restoreServers()
+			return nil
+		})
+		time.Sleep(s.Lease / 3)
+		readErr := owner.CheckLease()
+		unblockCatchUps()
+		s.requireSuccess("restore", waitForServers())
+		s.requireError("read before the nodes vote", readErr, quorum.ErrUnavailable)
+		s.requireLostOwnership(owner, lease.ErrHistoryLost)
 	})
 }

@@ -97,6 +97,8 @@ type renewal struct {
 	missingCount atomic.Int32
 	// unverifiedAllowance is the number of further answers of unverified processes that start no verification.
 	unverifiedAllowance atomic.Int32
+	// restartAllowance is the number of further replies of unverified processes, voters or not, that leave the term valid.
+	restartAllowance atomic.Int32
 }
 
 // renewalBatch is the renewals that go to one node.
@@ -146,6 +148,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 		group := view.Groups[lease.HomeGroup]
 		attempt := &renewal{lease: lease, epoch: lease.GetEpoch()}
 		attempt.missingCount.Store(int32(group.CountMajority()))
+		attempt.restartAllowance.Store(int32(group.CountMajority() - 1))
 		if !isRetry {
 			attempt.unverifiedAllowance.Store(int32(len(group.Members) - group.CountMajority()))
 		}
@@ -167,9 +170,20 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 		batch := batches[node]
 		m.client.SendRequest(view, node, class, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
+				batch.countRestarts(reply.Clock.BootID, term)
 				batch.countGrants(reply, term, processes)
 			}
 		}))
+	}
+}
+
+// countRestarts ends the term of each lease for which a majority has answered with unverified processes. After a
+// restore of all servers they do not know of that term, and grant the lease to another owner as soon as they vote.
+func (b *renewalBatch) countRestarts(bootID uint64, term Term) {
+	for _, attempt := range b.renewals {
+		if bootID != 0 && !attempt.lease.isProcessVerified(b.node, bootID) && attempt.restartAllowance.Add(-1) < 0 {
+			attempt.lease.updateState(func(s *state) { s.suspendTerm(term) })
+		}
 	}
 }
 

@@ -74,8 +74,8 @@ func (s *state) extendTerm(term Term) {
 	}
 }
 
-// suspendTerm ends the term, because a member has refused the epoch in the request of refused. If this
-// machine's clock has stood still, another owner may have opened the database. A majority's grant restores the lease.
+// suspendTerm ends the term, because of an answer to the request of refused. If this machine's clock has
+// stood still or all servers have been restored, another owner may have opened the database. A majority's grant restores the lease.
 func (s *state) suspendTerm(refused Term) {
 	if s.term.sendTime <= refused.sendTime {
 		s.term.deadline = min(s.term.deadline, refused.sendTime)
