@@ -14,6 +14,7 @@
 #include "node.h"
 #include "python.h"
 #include "python_connection.h"
+#include "register.h"
 #include "shell.h"
 
 bool picket_has_database(sqlite3 *connection, const abi_function *slots) {
@@ -36,10 +37,6 @@ static bool is_in_object(const void *address, const char *name) {
 
 static bool is_node_host;
 
-__attribute__((constructor)) static void detect_host(void) {
-    is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
-}
-
 // better-sqlite3 contains its copy of SQLite, unless it was built to link one.
 static bool is_node_connector(const abi_function *slots) {
     return is_node_host && (is_in_object(slots, "better_sqlite3") ||
@@ -52,6 +49,21 @@ static void set_rollback_hook(sqlite3 *connection, const abi_function *slots) {
         picket_watch_node_connection(connection, slots);
     } else if (picket_is_shell()) {
         picket_watch_shell_commits(connection, slots);
+    }
+}
+
+// A connection that is older than the load gets a Picket database only through ATTACH.
+static void watch_attachment(sqlite3 *connection, const abi_routines *routines) {
+    const abi_function *slots = picket_find_copy(routines->exec);
+    if (picket_find_caller(slots[SLOT_step]) != NULL) {
+        set_rollback_hook(connection, slots);
+    }
+}
+
+__attribute__((constructor)) static void detect_host(void) {
+    is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
+    if (is_node_host || picket_is_shell()) {
+        picket_notify_connection = watch_attachment;
     }
 }
 

@@ -5,7 +5,10 @@
 #include <strings.h>
 
 #include "glue.h"
+#include "register.h"
 #include "serialize.h"
+
+void (*picket_notify_connection)(sqlite3 *, const abi_routines *);
 
 static const abi_io_methods methods;
 
@@ -242,6 +245,9 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
         file->connection = argument;
+        if (picket_notify_connection != NULL) {
+            picket_notify_connection(*(sqlite3 **)argument, &file->vfs->sqlite);
+        }
         return ABI_OK;
     case PICKET_FCNTL_FOLLOW_DEFAULT_MODE:
         return picket_follow_default_mode(file);

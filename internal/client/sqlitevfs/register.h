@@ -28,6 +28,10 @@ void picket_refuse_literal_uris(const abi_routines *routines);
 // Is called at each attempt to open a Picket database.
 extern void (*picket_notify_open)(void) __attribute__((visibility("hidden")));
 
+// Is called, unless it is NULL, when SQLite names the connection of a Picket database.
+extern void (*picket_notify_connection)(sqlite3 *, const abi_routines *)
+    __attribute__((visibility("hidden")));
+
 // Reports whether this thread has called xFullPathname since its last xOpen or call of this.
 bool picket_take_pending_name(void) __attribute__((visibility("hidden")));
 

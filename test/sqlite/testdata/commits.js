@@ -7,6 +7,7 @@ const assert = require("node:assert");
 
 const [modulePath, extensionPath, suffix, method] = process.argv.slice(2);
 const Database = require(modulePath);
+const oldDatabase = new Database(":memory:");
 new Database(":memory:").loadExtension(extensionPath).close();
 
 function insertRow(name) {
@@ -24,6 +25,11 @@ function insertRow(name) {
 }
 
 assert.ok(insertRow("accepted"));
+
+oldDatabase.exec(`ATTACH 'file:refused${suffix}?vfs=picket' AS refused`);
+assert.throws(() => oldDatabase.prepare("INSERT INTO item(value) VALUES ('new') RETURNING id").get(), { code: "EIO" });
+oldDatabase.close();
+
 try {
   insertRow("refused");
   console.log("success");
