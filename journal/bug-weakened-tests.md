@@ -30,11 +30,11 @@ A mutation in *italics* was applied once, and is not part of `TestMutations`.
 | The nodes' checks before a registration | The simulated transport refuses an unregistered process's replies, as the real one does. Five of eleven seeds now run without that, and `TestRuleUnregisteredProcessRefusesByItself` is new | Each of two checks |
 | `TestRuleNewMemberOmitsNoRecord` | The order in which only A and B are sources | The copy |
 | Forks | `checkBatchCopies` requires three copies | The third copy of a fork |
-| The status check | A corrupted node's copy needs its version, and commits are checked beside a corrupt disk. `drained` needs a copy without lost blocks | No mutation was tried |
+| The status check | A corrupted node's copy needs its version, and commits are checked beside a corrupt disk. `drained` needs a copy without lost blocks | *That last condition*, in `TestRegressionFormerHolderKeepsLastIntactCopy` |
 | `TestStatementsAroundUnknownOutcomes` | The proxies see whether a node has acknowledged the record, and the model requires that outcome. Both are valid only while the record is still in flight | *The read of the log's end*, without which the old model passed |
 | `TestNextTransactionSettlesUnknownOutcome` | A `truncation` case, and the stored size after every settlement. No sleep precedes the next statement | *One commit for a transaction and its truncation* |
 | `TestLateRecordOfFailedCommit` | New, because the previous test's proxies refuse a late record. It arrives unchanged, before or after the settlement | *The settlement's barrier* |
-| `TestLostShardOfAKilledImportIsListed` | The order that had [failed](bug-lost-import-under-healthy.md): only the replicas get the commit, and the cluster restarts. A catch-up may copy the commit, so either report of damage is valid | No mutation was tried |
+| `TestLostShardOfAKilledImportIsListed` | The order that had [failed](bug-lost-import-under-healthy.md): only the replicas get the commit, and the cluster restarts. A catch-up may copy the commit, so either report of damage is valid | *The audit of shards that are ahead of their log* |
 | `TestRegressionShardsOfFormerOriginAreDropped` | The drain and the health check | |
 | `TestOverloadAddsNoCopies` | Twice the capacity | |
 | `TestConcurrentOperationsSurviveCrashes`, `TestRandomRestarts` | Two seeds, and 30 runs | |

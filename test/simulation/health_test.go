@@ -85,6 +85,11 @@ func TestRegressionFormerHolderKeepsLastIntactCopy(t *testing.T) {
 		unblockDrop()
 		time.Sleep(observationTime)
 		s.requireEqual("state of C", s.requireStatus().GetNode(former.id).State, status.NodeDraining)
+		// The status check of the random runs must reject "drained" in this state.
+		lock, err := callNode[*wire.LockState](s.cluster, s.getMember('A').id, &wire.Probe{Route: s.getRoute('A')})
+		s.requireSuccess("probe A", err)
+		auditor := &statusAuditor{cluster: s.cluster, verifiedDiskVersions: make([]uint64, len(s.nodes))}
+		s.requireError("check of a false status", auditor.checkShardCopies(s.captureTopology(), "drained", s.model.name, lock.Checkpoint, 1), errFalseStatus)
 		former.killProcess()
 		s.requireEqual("state of the stopped C", s.requireStatus().GetNode(former.id).State, status.NodeDraining)
 		former.startProcess()
