@@ -75,7 +75,8 @@ func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progr
 	clusterMap, last := s.lease.GetAcquisitionMap(), recovery.GetLast()
 	if !placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
 		// Every new name of the home group gets here, for good. Its creation must not depend on every node.
-		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists)
+		// Nor must a database that release 0.2.0 has kept in use since the loss.
+		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists && clusterMap.HasRankedLoss(s.lease.Name, last.Next))
 		if err != nil {
 			return nil, err
 		}
@@ -137,7 +138,7 @@ func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
 	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
 		// No owner's open ever verifies a snapshot. It never changes, so its lost commits can only have deleted it.
 		_, _, isSnapshot := placement.SplitSnapshotName(r.name)
-		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot)
+		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot && r.client.GetView().HasRankedLoss(r.name, log.GetLast().Next))
 	}
 	if err == nil {
 		r.verifiedLossCount = lossCount

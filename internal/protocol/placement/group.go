@@ -53,6 +53,8 @@ type Group struct {
 	LossCount uint32
 	// Demotions has an element for each standby that will regain its replica role.
 	Demotions []Demotion
+	// IsLossRanked is false if release 0.2.0 has accepted the last loss. Its owners have then continued without a rank for it.
+	IsLossRanked bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -61,6 +63,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		g.codeFormat1Fields(c)
 		codec.CodeInteger(c, &g.LossCount)
 		codec.CodeValues(c, &g.Demotions)
+		codec.CodeBool(c, &g.IsLossRanked)
 	})
 }
 

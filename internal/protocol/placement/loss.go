@@ -47,6 +47,11 @@ func (m *Map) GetLogLossCount(name string, logGroups ...LogGroup) uint32 {
 	return count
 }
 
+// HasRankedLoss reports whether the home group of name, or logGroup, has Group.IsLossRanked.
+func (m *Map) HasRankedLoss(name string, logGroup LogGroup) bool {
+	return m.Groups[m.Layout.GetLockGroup(name)].IsLossRanked || m.Groups[m.Layout.ResolveLogGroup(name, logGroup)].IsLossRanked
+}
+
 // HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.
 func (m *Map) HasLossSince(earlier *Map, name string, logGroups ...LogGroup) bool {
 	if m.RestoreCount > earlier.RestoreCount {
