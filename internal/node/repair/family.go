@@ -106,6 +106,32 @@ func (r *Repairer) awaitStaleRelatives(ctx context.Context, t *task, isInShortQu
 	return staleNames, nil
 }
 
+// isOfOrigin reports whether shardName belongs to the database that its family began with, or to a snapshot of that.
+func isOfOrigin(shardName string) bool {
+	return placement.GetDatabaseName(shardName) == placement.GetFamilyName(shardName)
+}
+
+// removeOtherClones omits the relatives of key that belong to another clone, if the origin is key's or among them.
+// A copy keeps all bytes of the relative that it starts from, and the deletion of a clone must erase that clone's own rows.
+func removeOtherClones(key shardstore.Key, relatives []string) []string {
+	if !isOfOrigin(key.Name) && !slices.ContainsFunc(relatives, isOfOrigin) {
+		return relatives
+	}
+	return slices.DeleteFunc(relatives, func(name string) bool {
+		return !isOfOrigin(name) && placement.GetDatabaseName(name) != placement.GetDatabaseName(key.Name)
+	})
+}
+
+// awaitOrigin makes a clone wait for a running copy of its origin, which precedes it in the queue and waits for no clone's copy.
+func (r *Repairer) awaitOrigin(ctx context.Context, key shardstore.Key) (err error) {
+	for err == nil && !isOfOrigin(key.Name) && r.copyQueue.isRunning(key) && r.copyQueue.isRunningAny(func(running shardstore.Key) bool {
+		return isOfOrigin(running.Name) && getFamilyKey(running) == getFamilyKey(key)
+	}) {
+		err = clock.Sleep(ctx, servertiming.RelativePollInterval)
+	}
+	return err
+}
+
 // startTransfer begins an empty or superseded replica as a fork of a local shard with which it shares files on source. The caller calls finish.
 func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement.Node) (transfer shardstore.Receiver, finish func(), err error) {
 	key, isSuperseded := t.key, r.isSupersededSnapshot(t)
@@ -113,6 +139,9 @@ func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement
 		return r.store.StartTransfer(key), func() {}, nil
 	}
 	staleNames, err := r.awaitStaleRelatives(ctx, t, r.shortQueue.isRunning(key))
+	if err == nil {
+		err = r.awaitOrigin(ctx, key)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -128,7 +157,7 @@ func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement
 	request := &wire.ListRelatives{Name: key.Name, Shard: key.Shard}
 	relatives, err := transport.Fetch[*wire.RelativeList](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
 	if err == nil {
-		relatives.Names = slices.DeleteFunc(relatives.Names, func(name string) bool { return slices.Contains(staleNames, name) })
+		relatives.Names = slices.DeleteFunc(removeOtherClones(key, relatives.Names), func(name string) bool { return slices.Contains(staleNames, name) })
 		err = transfer.AdoptRelative(relatives)
 	}
 	if err != nil {

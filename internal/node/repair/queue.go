@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -75,6 +76,12 @@ func (q *taskQueue) isRunning(key shardstore.Key) bool {
 	return q.running[key] != nil
 }
 
+func (q *taskQueue) isRunningAny(isSelected func(shardstore.Key) bool) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(q.running)), isSelected)
+}
+
 func (q *taskQueue) isWaiting(key shardstore.Key) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -117,15 +124,18 @@ func (r *Repairer) queueTasks(tasks []task) {
 	r.shortQueue.replaceTasks(nil)
 	r.copyQueue.replaceTasks(nil)
 	r.markStaleRelatives(tasks)
-	var urgentTasks, otherTasks, shortTasks, copyTasks []task
+	var urgentTasks, originTasks, cloneTasks, shortTasks, copyTasks []task
 	for _, t := range tasks {
-		if t.hasExcessiveHints {
+		switch {
+		case t.hasExcessiveHints:
 			urgentTasks = append(urgentTasks, t)
-		} else {
-			otherTasks = append(otherTasks, t)
+		case isOfOrigin(t.key.Name):
+			originTasks = append(originTasks, t)
+		default:
+			cloneTasks = append(cloneTasks, t)
 		}
 	}
-	for _, t := range append(urgentTasks, otherTasks...) {
+	for _, t := range slices.Concat(urgentTasks, originTasks, cloneTasks) {
 		switch state, _ := r.store.GetState(t.key); {
 		case r.shortQueue.isRunning(t.key) || r.copyQueue.isRunning(t.key):
 		case state.AppliedLSN == 0:

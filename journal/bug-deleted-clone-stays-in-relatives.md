@@ -1,0 +1,26 @@
+# A deleted clone's own rows stayed in the files of its source
+
+Found by a model that tested the operator's tools. A customer's database was a clone of a template. After a disk replacement or a drain, and the customer's deletion, up to 147 of its rows stayed on that node under `healthy`.
+
+## Cause
+
+A node copies the first shard of a family whole, and starts each further one as a fork of a relative, with the differences beside it. If the clone came first, its file became the frozen base of the template.
+
+## Fix
+
+The database that a family began with, and its snapshots, are copied first and never start from a clone. A clone starts from that database or from its own snapshots, if the sender shares files between them.
+
+Writing back each window that differs was rejected. Clones with scattered changes differ in every window, so a repaired node would need a whole copy for each.
+
+## Cost
+
+After a repair, a clone of a clone no longer shares the blocks that its parent has changed. A clone whose source cannot be copied at that moment is stored whole. Files that were shared in this way before stay so.
+
+## What remains
+
+If the source is deleted or shares nothing, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
+which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
+
+## Tests
+
+`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`.
