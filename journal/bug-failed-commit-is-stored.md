@@ -20,7 +20,7 @@ The VFS stored a commit in SQLite's first phase, at `SQLITE_FCNTL_SYNC` or at th
 | Rollback mode | `SQLITE_FCNTL_COMMIT_PHASETWO`, with its truncation. A rollback is never stored |
 | WAL mode, if a later database has a write transaction or SQLite may allocate | The release of the write lock |
 | With a super-journal beside a Picket database | The deletion of that journal |
-| Any other in WAL mode; with a local super-journal; after a temporary database, whose second phase could not be undone | The first phase |
+| Any other in WAL mode; with a local super-journal; after a changed temporary database, [whose second phase could not be undone](bug-failed-commit-keeps-temporary-changes.md) | The first phase |
 
 After an early commit no call of the VFS can fail: the zeroing of a header is a truncation, and the commit takes the new size from the database header.
 

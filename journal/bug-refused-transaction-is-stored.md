@@ -16,6 +16,7 @@ A local file in WAL mode shows no change before its commit frame, which can prec
 - The write lock of a Picket database puts a guard on each local file (`local_guard.c`). It refuses a WAL frame, or the first write with `journal_mode=OFF`, while a Picket database of the writing connection has changes.
 
 The first version took changes from journal headers, and so missed `journal_mode=OFF` and a local WAL before a Picket WAL. Counting the write lock as a change refused `BEGIN IMMEDIATE` transactions that only read the Picket database.
+It also refused the writes of other connections that shared the local file's cache, as a model that tested the clients showed. `TestSharedLocalCacheCommitsBesideOtherConnection` covers an open transaction.
 A guard that was found through its file's `pMethods` crashed a test program that copies those methods, so guards are found by the file's address.
 
 Refusing in Picket's own first phase was rejected, because an earlier local file has committed by then, so each such transaction would keep one half.

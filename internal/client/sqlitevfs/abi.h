@@ -13,7 +13,7 @@ enum {
     ABI_NOTFOUND = 12,
     ABI_FULL = 13,
     ABI_CANTOPEN = 14,
-    ABI_AUTH = 23,
+    ABI_SCHEMA = 17,
     ABI_WARNING = 28,
     ABI_OK_LOAD_PERMANENTLY = 256,
     ABI_IOERR_READ = ABI_IOERR | 1 << 8,

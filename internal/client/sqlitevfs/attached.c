@@ -47,8 +47,8 @@ bool picket_find_next_schema(picket_file *file, picket_schema *schema) {
     schema->database = get_schema_pointer(file, name, ABI_FCNTL_FILE_POINTER);
     schema->journal = get_schema_pointer(file, name, ABI_FCNTL_JOURNAL_POINTER);
     schema->is_persistent = schema->file != NULL || is_persistent(file, name);
-    schema->pager =
-        schema->is_persistent ? picket_find_pager(file->vfs, *file->connection, name) : NULL;
+    schema->pager = schema->is_persistent ? picket_find_pager(file->vfs, *file->connection, name)
+                                          : picket_find_temporary_pager(file, schema->database);
     return true;
 }
 

@@ -8,11 +8,11 @@
 
 // The other databases of a transaction.
 typedef struct {
-    bool has_changes;  // A persistent one has changes that a rollback can undo.
-    bool has_later;    // The first phase of one is still to come.
-    bool has_later_io; // That phase may write to a file, or be refused.
-    bool has_earlier_temporary;
-    int journal_count; // Of the persistent ones in a rollback mode.
+    bool has_changes;           // A persistent one has changes that a rollback can undo.
+    bool has_later;             // The first phase of one is still to come.
+    bool has_later_io;          // That phase may write to a file, or be refused.
+    bool has_earlier_temporary; // With changes.
+    int journal_count;          // Of the persistent ones in a rollback mode.
 } other_writers;
 
 static other_writers inspect_other_writers(picket_file *file) {
@@ -25,8 +25,9 @@ static other_writers inspect_other_writers(picket_file *file) {
         }
         others.has_later |= is_later;
         if (!writer.is_persistent) {
-            others.has_earlier_temporary |= !is_later;
-            others.has_later_io |= is_later && writer.database->pMethods != NULL;
+            bool has_changes = picket_has_changes(writer.pager);
+            others.has_earlier_temporary |= has_changes && !is_later;
+            others.has_later_io |= has_changes && is_later && writer.database->pMethods != NULL;
         } else if (picket_has_changes(writer.pager)) {
             others.has_changes |= !picket_has_irreversible_changes(writer.pager);
         } else if (writer.pager->journalMode != PAGER_JOURNALMODE_WAL) {
@@ -41,6 +42,7 @@ static other_writers inspect_other_writers(picket_file *file) {
 static picket_commit_mode choose_mode(picket_file *file, const other_writers *others,
                                       bool has_super_journal, bool prefers_deferral) {
     if (others->has_changes) {
+        picket_void_temporary_records(file);
         return COMMIT_REFUSED;
     }
     if (LOAD(file->super_journal_name) != NULL) {
@@ -48,6 +50,10 @@ static picket_commit_mode choose_mode(picket_file *file, const other_writers *ot
     }
     if (has_super_journal) {
         return others->has_later_io ? COMMIT_REFUSED : COMMIT_NOW;
+    }
+    // An error of the second phase could not undo that of an earlier database.
+    if (others->has_earlier_temporary && !others->has_later_io) {
+        return COMMIT_NOW;
     }
     return others->has_later || prefers_deferral ? COMMIT_DEFERRED : COMMIT_NOW;
 }
@@ -73,9 +79,7 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
         return CALL_FILE(file, OP_REFUSE_ROLLBACK); // SQLite then discards its page cache.
     }
     other_writers others = inspect_other_writers(file);
-    // An error of the second phase could not undo that of an earlier database.
-    picket_commit_mode mode =
-        choose_mode(file, &others, has_super_journal, !others.has_earlier_temporary);
+    picket_commit_mode mode = choose_mode(file, &others, has_super_journal, true);
     int code = ABI_OK;
     if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
         file->state->has_unsynced_pages = false;

@@ -34,6 +34,16 @@ picket_file *picket_find_database(const char *journal_name) {
     return file;
 }
 
+bool picket_is_super_journal_id(uint64_t id) {
+    pthread_mutex_lock(&open_files_mutex);
+    picket_file *file = LIST_FIRST(&open_files);
+    while (file != NULL && LOAD(file->super_journal_id) != id) {
+        file = LIST_NEXT(file, link);
+    }
+    pthread_mutex_unlock(&open_files_mutex);
+    return file != NULL;
+}
+
 // file may be NULL, or the file of a VFS that wraps this one.
 bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
 

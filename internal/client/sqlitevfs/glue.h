@@ -47,8 +47,9 @@ typedef struct picket_file {
     bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
     bool is_stored;        // The commit in progress is stored, in a rollback mode.
     unsigned data_version; // SQLite's, at the first phase of a deferred commit.
-    const char *super_journal_name;      // SQLite's own copy, during a commit. See superjournal.c.
-    sqlite_pager *pager;                 // NULL until picket_get_pager has found it.
+    const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
+    uint64_t super_journal_id;      // Of the last super-journal that file was the member of, or 0.
+    sqlite_pager *pager;            // NULL until picket_get_pager has found it.
     sqlite_page_getter *original_getter; // See locking_mode.c for this and the next four.
     bool is_mode_suspended; // The pager is in normal mode until the end of the transaction.
     bool has_first_page;    // original_getter has been asked for page 1 in that transaction.
@@ -83,7 +84,7 @@ typedef struct {
     picket_file *file;   // NULL unless it is on Picket.
     abi_file *database;  // It is closed while the whole database is in memory.
     abi_file *journal;   // Its rollback journal, which may be closed, or its WAL.
-    sqlite_pager *pager; // NULL unless it is persistent and has the known layout.
+    sqlite_pager *pager; // NULL for an unknown layout, and for a TEMP schema that is not open.
     bool is_persistent;  // It is false for a temporary or in-memory database.
     int next_index;
 } picket_schema;
@@ -182,6 +183,7 @@ void picket_resume_exclusive_mode(picket_file *file);
 // pager.c
 sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema);
 sqlite_pager *picket_get_pager(picket_file *file);
+sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database);
 bool picket_has_changes(const sqlite_pager *pager);
 bool picket_has_irreversible_changes(const sqlite_pager *pager);
 
@@ -222,7 +224,9 @@ bool picket_is_unjournaled(picket_file *file);
 unsigned picket_get_data_version(picket_file *file);
 int picket_check_connection(picket_file *file);
 int picket_open_super_journal(picket_vfs *vfs, const char *name, picket_super_journal *super);
+bool picket_has_super_journal(const char *name);
 int picket_delete_super_journal(const char *name);
+void picket_void_temporary_records(picket_file *file);
 const void *picket_void_super_record(const void *data, int size);
 
 // Reports whether the 32-bit integer at field is nonzero.
@@ -235,6 +239,7 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
 bool picket_is_database(const abi_file *file);
 picket_file *picket_unwrap_database(abi_file *database);
 picket_file *picket_find_database(const char *journal_name);
+bool picket_is_super_journal_id(uint64_t id);
 void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);

@@ -31,6 +31,17 @@ sqlite_pager *picket_get_pager(picket_file *file) {
     return file->pager;
 }
 
+// Is for a database without a name. database is its file, which is at the same distance from every
+// Pager, or NULL if SQLite has not opened that schema. The result may be NULL.
+sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database) {
+    const sqlite_pager *own = picket_get_pager(file);
+    if (own == NULL || database == NULL) {
+        return NULL;
+    }
+    sqlite_pager *pager = (sqlite_pager *)((char *)database - ((char *)own->fd - (char *)own));
+    return pager->fd == database ? pager : NULL;
+}
+
 // pager has a write transaction. NULL counts as changed.
 bool picket_has_changes(const sqlite_pager *pager) {
     return pager == NULL || pager->eState != PAGER_WRITER_LOCKED;

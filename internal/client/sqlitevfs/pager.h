@@ -9,7 +9,6 @@
 
 enum { PAGER_OPEN, PAGER_READER, PAGER_WRITER_LOCKED, PAGER_WRITER_CACHEMOD, PAGER_WRITER_DBMOD };
 enum { PAGER_JOURNALMODE_OFF = 2, PAGER_JOURNALMODE_WAL = 5 };
-enum { ABI_SCHEMA = 17 };
 
 typedef struct sqlite_pager sqlite_pager;
 typedef int sqlite_page_getter(sqlite_pager *pager, uint32_t page_number, void **page, int flags);

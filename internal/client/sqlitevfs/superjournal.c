@@ -5,16 +5,32 @@
 // keep a partial write. A commit may therefore change only one database, and that one's journal
 // gets no valid super-journal record. Its deletion is SQLite's commit point, and stores the commit.
 #include <stddef.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "glue.h"
 
+enum { MAGIC_SIZE = 8 };
+
 // Filters a write to a rollback journal. Only the record that names a super-journal ends in a write
 // of the magic alone. Without the magic, SQLite ignores the record and always rolls back.
 const void *picket_void_super_record(const void *data, int size) {
-    static const unsigned char magic[] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
+    static const unsigned char magic[MAGIC_SIZE] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
     static const unsigned char zeros[sizeof magic];
     return size == sizeof magic && memcmp(data, magic, size) == 0 ? zeros : data;
+}
+
+// Precedes a refusal. The rollback of a local main database deletes its super-journal, and a
+// temporary database whose journal names that file would then count as committed.
+void picket_void_temporary_records(picket_file *file) {
+    static const unsigned char zeros[MAGIC_SIZE];
+    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (!writer.is_persistent && writer.pager != NULL && writer.pager->setSuper &&
+            writer.journal->pMethods != NULL) {
+            (void)writer.journal->pMethods->xWrite(writer.journal, zeros, MAGIC_SIZE,
+                                                   writer.pager->journalOff - MAGIC_SIZE);
+        }
+    }
 }
 
 static int write_local_journal(abi_file *journal, const void *data, int size, abi_int64 offset) {
@@ -40,8 +56,22 @@ static int close_super_journal(abi_file *base) {
     return ABI_OK;
 }
 
+// After a rollback SQLite reads the whole super-journal, whose size is 0.
 static int read_super_journal(abi_file *base, void *data, int size, abi_int64 offset) {
-    return ABI_IOERR_READ;
+    return size == 0 ? ABI_OK : ABI_IOERR_READ;
+}
+
+// Returns the random number that ends the name of a super-journal, or 0 for another name.
+static uint64_t parse_id(const char *name) {
+    const char *suffix = strrchr(name, '-');
+    return suffix != NULL && strncmp(suffix, "-mj", 3) == 0 ? strtoull(suffix + 3, NULL, 16) : 0;
+}
+
+// The journal of a temporary database can name the super-journal, in memory that the VFS cannot
+// filter. SQLite rolls that database back only if the super-journal exists.
+bool picket_has_super_journal(const char *name) {
+    uint64_t id = parse_id(name);
+    return id != 0 && picket_is_super_journal_id(id);
 }
 
 // Each write is the journal name of one database of the transaction.
@@ -66,6 +96,7 @@ static int sync_super_journal(abi_file *base, int flags) {
     if (super->member == NULL) {
         return CALL_GO(super->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
+    __atomic_store_n(&super->member->super_journal_id, parse_id(super->name), __ATOMIC_RELAXED);
     int changed_count = 0;
     for (picket_schema writer = {0}; picket_find_next_writer(super->member, &writer);) {
         if (writer.file != NULL) {

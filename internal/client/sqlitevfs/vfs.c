@@ -74,10 +74,10 @@ static int delete_file(abi_vfs *base, const char *name, int syncs_directory) {
 }
 
 // No journal is ever hot, since the volume holds only whole transactions, and SQLite learns of WAL
-// mode from the database header. It asks about a super-journal only to find an unused name; see
-// superjournal.c. The other flags concern the local path of PRAGMA temp_store_directory.
+// mode from the database header. For super-journals, see superjournal.c. The other flags concern
+// the local path of PRAGMA temp_store_directory.
 static int check_access(abi_vfs *base, const char *name, int flags, int *result) {
-    *result = false;
+    *result = flags == ABI_ACCESS_EXISTS && picket_has_super_journal(name);
     return flags == ABI_ACCESS_EXISTS
                ? ABI_OK
                : get_local(base)->xAccess(get_local(base), name, flags, result);

@@ -1,0 +1,32 @@
+# A failed commit kept its changes to in-memory and temporary tables
+
+A model that tested the clients moved rows from a staging table to Picket during an outage. `COMMIT` failed, and the rows were in neither table.
+48 of 168 combinations of databases kept the change. 0.2.0 kept none, except after a refused commit.
+
+## Cause
+
+- [A deferred commit](bug-failed-commit-is-stored.md) fails in SQLite's second phase, which an earlier in-memory or temporary database has finished. Only a rollback mode without later writers avoided that.
+- In SQLite 3.40, unlike 3.55, the journal of a spilled temporary database names the super-journal, and counts as committed once that file is missing.
+  Picket's super-journal never existed for `xAccess`, and the rollback of a local main database deletes its own.
+
+## Fix
+
+- After an in-memory or temporary database that has changes, the commit is stored in the first phase, in every journal mode. The pager's state shows those changes.
+- `xAccess` reports Picket's last super-journal of each connection. Filtering the record was rejected, because SQLite keeps a small temporary journal in its own memory.
+- Before a refusal, the VFS voids that record in each temporary journal.
+
+All 168 combinations now roll back.
+
+## What remains
+
+If a changed temporary database that has spilled also follows the Picket database, the commit is still deferred, and an outage keeps the earlier one's changes.
+SQLite calls the VFS nowhere between the later first phase and the earlier second phase. Storing before both would let a full local disk report `SQLITE_FULL` for a stored commit,
+and a refusal would fail such transactions without any fault.
+
+## Cost
+
+In WAL mode, `SQLITE_NOMEM` after such an early commit has an unknown outcome.
+
+## Tests
+
+`TestFailedCommitRollsBackTemporaryTables`, which also shows what remains, and `TestRefusedCommitRollsBackTemporaryTable`. Their cases with a super-journal need an older SQLite, which `versions.sh` runs.
