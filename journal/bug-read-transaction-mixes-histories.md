@@ -13,12 +13,13 @@ After such a replacement the reader probes the home group. The history is the sa
 Otherwise the log must still contain the reader's last record.
 
 The first version also checked the pins at the start of a transaction, for a restore between the read of the log and the pins. Its test passed without it, because that attempt times out first and reads the log again, so it was removed.
+A model that tested the fix showed that it failed a transaction across a rolling restart, once any open had moved the checkpoint. Each renewal of the pins under a new map now probes for a known process, and then accepts that map's processes.
 Requiring the last record always would have failed every reader beside a busy owner whose checkpoint has passed it.
 
 ## Cost
 
-One more round trip when a pin is replaced. After a restart of most of the home group, a transaction whose pins are lost fails if a checkpoint has passed its last record, also on a shard that has not changed.
+One more round trip when a pin is replaced, and one probe for each new map during a transaction. After a restart of the whole home group between two renewals, a transaction whose pins are lost fails if a checkpoint has passed its last record, also on a shard that has not changed.
 
 ## Tests
 
-`TestReadTransactionMixesNoTwoHistories`, and `TestReadTransactionContinuesAfterARestartOfAllNodes` for the case without a loss.
+`TestReadTransactionMixesNoTwoHistories`, and `TestReadTransactionContinuesAfterARestartOfAllNodes` and `TestReadTransactionContinuesAfterARollingRestart` for the cases without a loss.

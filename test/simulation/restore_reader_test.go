@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
@@ -85,6 +86,30 @@ func TestReadTransactionContinuesAfterARestartOfAllNodes(t *testing.T) {
 		s.requireSuccess("begin a read", err)
 		s.cutPower(s.nodes[:s.NodeCount])()
 		s.requireHealth()
+		value, err := readSecondBlock(reader)
+		s.requireSuccess("read", err)
+		s.requireEqual("second block", value, "a")
+	})
+}
+
+// Another open's barrier and checkpoint have passed the reader's last record.
+func TestReadTransactionContinuesAfterARollingRestart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		s.commitSecondBlock(process, 'a')
+		reader, err := process.volumes.OpenReader(s.ctx, survivorDatabaseName)
+		s.requireSuccess("open a reader", err)
+		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		s.commitAsNewOwner(process, "")
+		s.applyToMembers(memberLetters, func(host *nodeHost) {
+			host.killProcess()
+			host.startProcess()
+			time.Sleep(registrationDelay)
+			s.requireHealth()
+		})
 		value, err := readSecondBlock(reader)
 		s.requireSuccess("read", err)
 		s.requireEqual("second block", value, "a")

@@ -9,25 +9,62 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 var errUnverifiedHistory = errors.New("the nodes have restarted or had a loss, and their log no longer has the reader's last record")
 
-// verifyHistory makes one attempt to prove that earlier pins are of the history of log, which was read under logMap or a later map.
+// historyProof tells whether the nodes continue the history of a reader's log. It is immutable.
+type historyProof struct {
+	// processMap registers processes of that history. A restore of all servers replaces every process.
+	processMap *placement.Map
+	// lossCount is that of a map from before the read of the log. An owner after a later loss has an epoch in its range.
+	lossCount uint32
+	// isExtended says that processMap is later than that map.
+	isExtended bool
+}
+
+func (h *historyProof) hasKnownProcess(responses []fanout.Response) bool {
+	return slices.ContainsFunc(responses, func(response fanout.Response) bool {
+		node := h.processMap.GetNode(response.Node)
+		return node != nil && node.BootID == response.Reply.Clock.BootID
+	})
+}
+
+// startProof follows a read of the log that has started under logMap.
+func (p *pinnedLog) startProof(logMap *placement.Map) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.proof == nil || p.proof.processMap != logMap || p.proof.isExtended {
+		p.proof = &historyProof{processMap: logMap, lossCount: logMap.CountLosses()}
+	}
+}
+
+// extendProof accepts the processes of view if a known one still runs, so that a transaction outlasts a rolling restart.
+func (p *pinnedLog) extendProof(view *cluster.View, proof *historyProof) {
+	defer panics.Recover(func(err error) { p.client.Logger.Error("cannot probe for a reader", "database", p.name, "error", err) })
+	ctx, cancel := context.WithTimeout(p.client.GetContext(), timing.FirstAttemptTimeout)
+	defer cancel()
+	probes := p.client.ProbeMembers(view, cluster.GetHomeAddress(p.name))
+	isKnown := probes.AwaitCondition(ctx, func() bool { return proof.hasKnownProcess(probes.Successes) })
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isKnown && p.proof == proof {
+		p.proof = &historyProof{processMap: view.Map, lossCount: proof.lossCount, isExtended: true}
+	}
+}
+
+// verifyHistory makes one attempt to prove that earlier pins are of the history of log.
 // A pin has only LSNs, and a restore or an accepted loss reuses those.
-func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log Recovery, logMap *placement.Map) error {
+func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log Recovery, proof *historyProof) error {
 	probes := p.client.ProbeMembers(view, cluster.GetHomeAddress(p.name))
 	if err := probes.AwaitSuccesses(ctx, view.GetLockGroup(p.name).CountMajority()); err != nil {
 		return err
 	}
-	// A restore of all servers replaces every process, and an owner after a loss has an epoch in its range.
-	hasEarlierProcess := slices.ContainsFunc(probes.Successes, func(response fanout.Response) bool {
-		node := logMap.GetNode(response.Node)
-		return node != nil && node.BootID == response.Reply.Clock.BootID
-	})
-	if hasEarlierProcess && lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch < placement.GetLossRank(logMap.CountLosses()+1) {
+	if proof.hasKnownProcess(probes.Successes) && lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch < placement.GetLossRank(proof.lossCount+1) {
 		return nil
 	}
 	last := log.GetLast()
@@ -40,13 +77,13 @@ func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log R
 }
 
 // pinShardAgain is pinShard during a transaction.
-func (p *pinnedLog) pinShardAgain(ctx context.Context, log Recovery, logMap *placement.Map, shard placement.ShardIndex) (*shardclient.Pin, error) {
+func (p *pinnedLog) pinShardAgain(ctx context.Context, log Recovery, proof *historyProof, shard placement.ShardIndex) (*shardclient.Pin, error) {
 	pin, err := p.pinShard(ctx, &log, shard, 1)
 	if err != nil {
 		return nil, err
 	}
 	err = p.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
-		err := p.verifyHistory(ctx, view, log, logMap)
+		err := p.verifyHistory(ctx, view, log, proof)
 		if errors.Is(err, errUnverifiedHistory) || errors.Is(err, logreader.ErrAbandonedTakeover) {
 			return cluster.MarkPermanent(err)
 		}
@@ -57,10 +94,4 @@ func (p *pinnedLog) pinShardAgain(ctx context.Context, log Recovery, logMap *pla
 		return nil, err
 	}
 	return pin, nil
-}
-
-func (p *pinnedLog) setLogMap(logMap *placement.Map) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.logMap = logMap
 }

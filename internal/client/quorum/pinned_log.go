@@ -40,8 +40,8 @@ type pinnedLog struct {
 
 	mutex sync.Mutex
 	log   Recovery
-	// logMap is a map from before the read of log. It is nil until a BeginRead has succeeded.
-	logMap *placement.Map
+	// proof is nil until a BeginRead has succeeded.
+	proof *historyProof
 	// shardPins is indexed by shard. It may have nil for one without blocks, and is nil while nothing is pinned.
 	shardPins []*shardclient.Pin
 	// isInUse lasts from pinLog to endUse, and wasUsed until the next renewal.
@@ -197,6 +197,9 @@ func (p *pinnedLog) renewPins() {
 		}
 	}
 	p.sendChunkPins(&p.log, 0)
+	if view := p.client.GetView(); p.isInUse && p.proof != nil && p.proof.processMap != view.Map {
+		go p.extendProof(view, p.proof)
+	}
 	p.scheduleRenewalLocked()
 }
 
@@ -225,7 +228,7 @@ func (p *pinnedLog) BorrowPin(ctx context.Context, shard placement.ShardIndex) (
 // borrowOtherPin is BorrowPin that also tries to replace failedPin, whose remaining replicas do not answer.
 func (p *pinnedLog) borrowOtherPin(ctx context.Context, shard placement.ShardIndex, failedPin *shardclient.Pin) (pin *shardclient.Pin, release func(), err error) {
 	p.mutex.Lock()
-	log, logMap, pins := p.log, p.logMap, p.shardPins
+	log, proof, pins := p.log, p.proof, p.shardPins
 	if int(shard) < len(pins) {
 		pin = pins[shard]
 	}
@@ -237,7 +240,7 @@ func (p *pinnedLog) borrowOtherPin(ctx context.Context, shard placement.ShardInd
 	if hasReplica && pin != failedPin {
 		return pin, func() {}, nil
 	}
-	replacement, err := p.pinShardAgain(ctx, log, logMap, shard)
+	replacement, err := p.pinShardAgain(ctx, log, proof, shard)
 	if err != nil && hasReplica {
 		return pin, func() {}, nil // Its replica may answer again.
 	} else if err != nil {

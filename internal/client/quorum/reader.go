@@ -67,7 +67,7 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		start.discardLostLog(view)
 		err := start.runAttempt(ctx, view)
 		if err == nil {
-			r.setLogMap(view.Map)
+			r.startProof(view.Map)
 		}
 		// The attempt may use a later view.
 		if start.discardLostLog(r.client.GetView()) {
