@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
 
 const (
@@ -72,6 +73,12 @@ func (p *filePool) openFile(number uint64) (segmentFile, error) {
 		return segmentFile{}, err
 	}
 	size, err := file.GetSize()
+	if err == nil && uint64(size) >= p.fileSize {
+		// A sparse copy of the directory has lost the file's space. Without any, the log can still be read.
+		if err = file.Allocate(int64(p.fileSize)); durable.IsDiskFullError(err) {
+			err = nil
+		}
+	}
 	if err != nil {
 		return segmentFile{}, errors.Join(err, file.Close())
 	}

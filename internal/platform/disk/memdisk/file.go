@@ -99,7 +99,12 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Allocate(size int64) error {
-	return f.runOperation(OperationAllocate, func(node *inode) error { return f.resizeLocked(max(node.current.size, size)) })
+	return f.runOperation(OperationAllocate, func(node *inode) error {
+		if err := f.resizeLocked(max(node.current.size, size)); err != nil {
+			return err
+		}
+		return f.allocateRangeLocked(0, size)
+	})
 }
 
 func (f *file) Sync() error {
