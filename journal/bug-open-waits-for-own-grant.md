@@ -25,6 +25,7 @@ If its epoch directly follows a released lock, or none, the open repeats that ep
 ## What remains
 
 The open still waits if the previous owner has not released the lock, because that owner may have revived its lease after the probes. So does an open that follows one which has failed during the outage.
+A model that tested the fix showed that a new name waits too, once its group has purged any name, because its first epoch then follows the floor. That was left, so as not to widen a rule of the fence for a wait of one lease.
 
 - Trusting the stored lock's token would let a contender end the lease of a live owner, whose reads could then be stale.
 - A stored flag for a member's own grant proves a win only if a majority has it, and the request may have reached only a minority. Trusting a single flag is unsafe on a restored disk, whose node may have renewed another owner's lease since.

@@ -31,6 +31,9 @@ Opening the database whenever its last owner may be dead was rejected, because i
 
 This has two costs. If the log has records, a snapshot reads it twice. And it ends the ownership of a paused process whose last record is empty and above the checkpoint, if a contender has taken its lease and died.
 
+A model that tested the fix showed that it also evicted live owners, 3 and 7 of 24, whose handover's requester had died: the creator's open raced with their reacquisition.
+The creator now waits 4 s beyond the contender's lease, unless a barrier ends the doubt earlier (`TestSnapshotLetsOwnerRegainItsLease`).
+
 ## Tests
 
 `test/simulation/snapshot_delete_test.go` stops each command before its commit, and runs the other. `TestSnapshotSettlesFailedDeleteAfterAbandonedTakeover` and `TestSnapshotFencesHiddenDeleter` cover the failed open.

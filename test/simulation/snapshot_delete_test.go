@@ -174,3 +174,24 @@ func TestSnapshotLeavesPausedOwner(t *testing.T) {
 		})
 	}
 }
+
+// The owner's log ends with an empty record, as after a handover to a requester that has died. The owner returns just after the snapshot has begun.
+func TestSnapshotLetsOwnerRegainItsLease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		creator, owner := s.startOperator(), s.openOn(memberLetters)
+		defer creator.Close()
+		unblock := s.blockMessages(selector{client: owner.client.name})
+		time.Sleep(2 * s.Lease)
+		s.abandonTakeover(memberLetters, 0)
+		time.Sleep(2 * s.Lease)
+		waitForSnapshot := startOperation(func() error {
+			_, err := creator.CreateSnapshot(s.ctx, s.model.name, "nightly")
+			return err
+		})
+		time.Sleep(500 * time.Millisecond)
+		unblock()
+		owner.requireCommit(1, "after")
+		s.requireSuccess("create the snapshot", waitForSnapshot())
+	})
+}

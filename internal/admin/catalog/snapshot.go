@@ -115,6 +115,7 @@ func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bo
 func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
 	deadline := time.Now().Add(c.client.GetDefaultLockTimeout())
 	var openErr error
+	var ownerDeadline time.Time
 	for {
 		deleter, err := c.client.FindDeleter(ctx, name)
 		if err != nil || deleter == quorum.DeleterAbsent {
@@ -123,6 +124,18 @@ func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
 		// A live deleter may be waiting for the snapshot's lease. A contender writes its barrier, or its lease expires.
 		if openErr != nil && (deleter == quorum.DeleterPresent || time.Now().After(deadline)) {
 			return openErr
+		}
+		if deleter == quorum.DeleterPossible && ownerDeadline.IsZero() {
+			// The empty record may be a live owner's, which regains its lease soon after the contender's has expired.
+			state, err := c.client.DescribeDatabase(ctx, name)
+			if err != nil {
+				return err
+			}
+			ownerDeadline = time.Now().Add(state.RemainingLease + 2*timing.MaxSpacedRetryDelay)
+		}
+		if deleter == quorum.DeleterPossible && time.Now().Before(ownerDeadline) {
+			_ = clock.Sleep(ctx, timing.MaxRetryDelay) // FindDeleter reports the end of ctx.
+			continue
 		}
 		// This open fences a dead deleter.
 		openErr = c.runWithVolume(ctx, name, quorum.OpenOptions{LockTimeout: new(time.Duration(0))}, func(*volume.Volume) error { return nil })
