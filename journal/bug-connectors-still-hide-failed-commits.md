@@ -5,20 +5,28 @@ Each reported success for data that was not stored. 0.2.0 has them all.
 
 | Case | Cause | Fix |
 |---|---|---|
-| Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | Outside a transaction, `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
-| Python: a written blob is dropped, or left to `Connection.close()` | The same | The connection's next `commit()`, `close()` or end of a `with` block raises `SQLITE_IOERR`, once |
+| Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
+| Python: such a cursor outlasts a rollback or a converter's error | Its statement stayed active, so later writes returned without a commit | The rule has no exception for a transaction, and a failed buffering resets the statement |
+| Python: a written blob is dropped, or left to `Connection.close()` | The commit ran in a destructor or in the close | The connection's next `commit()`, `close()` or end of a `with` block raises `SQLITE_IOERR`, once |
 | Python: a connection is older than the load | It had no rollback hook | The wrappers set the hook on each Picket connection that they see |
 | Python: a load from SQL in a worker thread | Nothing was wrapped until the main thread ran | A new thread takes the GIL and wraps the methods. The load waits for it, for at most 2 s, because the GIL's holder may want the loading connection's mutex |
 | Python 3.11.2: `executemany` under `PRAGMA count_changes` | Only SQL with `returning` was watched | Every `executemany` on a Picket connection is |
 | Node.js 22 and 24: an iterator ends early | V8 clears the pending exception | A script wraps the iterator's `return()`, and throws after it (`node.c`) |
 | Node.js: a connection is older than the load | It had no rollback hook | `ATTACH` of a Picket database sets it |
 | Shell: SQLite rejects the URI of `.open` | No code of Picket runs for that open | The extension gives `stderr` a line buffer, and refuses the substitute database if the last line is the shell's failure to open a Picket URI (`shell.c`) |
-| Shell: `.import` and `.clone` | They ignore the result of their `COMMIT` | The rollback hook prints the cause and exits with 1 |
+| Shell: `.import` and `.clone` | They ignore the result of their `COMMIT` | The rollback hook prints the cause and exits with 1. So does a profile callback, for a `COMMIT` that leaves its transaction open (a lock, a deferred foreign key) or has lost it to an earlier error |
 
 ## Why not one rule
 
 A failed commit that nobody has seen could fail the connection's next operation. That comes after the application has answered "stored", and never comes if there is no next operation.
 It also fails a correct statement. It is used only for blobs, and only in the three calls whose success confirms earlier writes.
+
+## A loop over the rows is no longer one commit
+
+In autocommit mode, SQLite commits when the last active write ends. So the writes in a loop over `DELETE ... RETURNING` shared its commit, and now they follow it. A model that tested the fix killed such a loop, which moved five rows to another table, and lost three.
+
+Both cannot be had. The loop needs the write to be uncommitted when `execute` returns. A program that drops the cursor needs it to be committed, because no later call can raise. Up to that return the two programs are identical.
+The buffering stays: a hidden failure strikes the common `execute(...).fetchone()` in any outage, and the loop regains its atomicity with `BEGIN`. The changelog has that step.
 
 ## Python's private layout
 
@@ -31,22 +39,41 @@ I rejected serving the rows through a second SQL statement, which tracing and au
 - `Cursor.row_factory` is a struct member in Python 3.12.15, but not in 3.13.16 and 3.14.8, where my first version therefore buffered nothing.
 - I took it that Python 3.12.15 and later check the reset in `executemany`. They leave the statement unfinished, so one set of parameters with `RETURNING` hid a failed commit there too.
 - Two stress scripts failed on a shared connection: Python 3.12 deadlocked beside a slow SQL function, and free-threaded 3.14 aborted in `PyMutex_Unlock`. Both do the same with 0.2.0, which wraps nothing.
+- The first version hung at exit, even without a Picket database. `Connection.close()` waits for the wrappers that inspect the connection, and Python ends a daemon thread when it retakes the GIL. The inspection now ends before that.
 
 ## Cost
 
 With Python 3.11.2 on a loaded machine, `execute("select 1").fetchall()` took 895 ns instead of 739 ns, and 832 ns instead of 748 ns on a database in memory. A row of `executemany` took 448 ns instead of 415 ns. Each is the best of seven runs.
+Each `execute` on a Picket connection searches its prepared statements. With 128 of them, an `INSERT` within a transaction took 3.4 to 3.7 µs instead of 1.3 to 1.5 µs.
+A `commit()` beside unread `RETURNING` rows succeeds, where a local file reports "SQL statements in progress".
 The rows of a write are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
 A load from SQL on a connection that another thread uses at that moment can take 2 s, and the methods are wrapped just after it.
 An interactive shell also exits when the commit of `.import` fails.
 
 ## What remains
 
+### A dropped blob
+
 A program that writes a blob outside a transaction, drops it, and calls neither `commit()` nor `close()` on the blob or its connection gets no exception. The cause is on stderr.
 
 No fix exists that keeps correct programs working. The last call that can raise is `Blob.write()`, and up to its return this program is identical to one that goes on to write more and close the blob.
 A refusal there would refuse that program too. A commit there would split its writes into several transactions, so that a failure leaves half a value. The [asynchronous exception](bug-rollback-hook-deadlocks-python.md) was the attempt to raise later, and it failed.
 
+### A connection that threads share
+
+While one thread is between the rows of a write, another thread's write joins its implicit transaction and returns. Only the first thread learns of a failed commit.
+I tried a lock around `execute`, as a subclass of `Connection`. It deadlocked a program that works today, whose `text_factory` waits for a statement in another thread. A refusal would break that program too.
+
+### A close during `executemany`
+
+Where `executemany` leaves a statement with rows unfinished (3.12.15, 3.13.16, 3.14.8), the wrapper finishes it afterwards. If the parameters' iterator or another thread has closed the connection by then, Python refuses the fetch, and the commit runs in a destructor. Python 3.11.2 raises.
+I rejected, without trying it, a reset of unfinished writes in `Connection.close()`: a thread that is fetching would step the reset statement, and repeat the write. Python itself crashes, without the extension, if the iterator closes the connection and then yields another row of a plain `INSERT`.
+
+### `.trace` in the shell
+
+A `COMMIT` that gets `SQLITE_BUSY` runs neither the commit hook nor the rollback hook. Only the trace and profile callbacks see it, and the `sqlite3_trace_v2` call of `.trace` disables the profile callback until the next `.open`. A failure of the store in the `COMMIT` is still reported.
+
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit`, which expects the remaining case to fail, and `TestShellStoresNothingAfterAFailedOpen`. They compare buffered rows with those of a database in memory, for every way to read them.
+`TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first two expect the remaining cases to fail. They compare buffered rows with those of a database in memory, for every way to read them.
 I also ran their scripts with Python 3.12, 3.13, 3.14 and free-threaded 3.14, and with Node.js 22 and 24, the comparison with Python 3.8 and 3.10, and the shell's cases with 3.40.1 and 3.53.4.

@@ -132,7 +132,7 @@ DEFINE_WRAPPER(fetch_many_with_tuple, TUPLE_KEYWORDS) {
                                       size);
 }
 
-// A write that has begun in a transaction can outlast its rollback, and delay later commits.
+// This reports the commit of unread rows in a version of Python whose rows cannot be buffered.
 DEFINE_WRAPPER(close_cursor, NOARGS) {
     sqlite3 *handle = picket_get_handle(get_connection(self));
     if (handle == NULL) {
@@ -147,8 +147,11 @@ DEFINE_WRAPPER(close_cursor, NOARGS) {
 
 static _Atomic bool can_buffer_rows; // Every method that reads or replaces rows is wrapped.
 
-// Passes on cursor, the result of an execute. Outside a transaction, a write that returns rows
-// commits after its last row, so this fetches all rows into a buffer, and raises a failure.
+static void reset_statement(void *cursor);
+
+// Passes on cursor, the result of an execute. A write that returns rows delays every automatic
+// commit until its last row, even after a rollback of its transaction. So this leaves no write
+// unfinished: it fetches all rows into a buffer, and raises a failure.
 static void *finish_write(void *cursor, void *connection, void *sql) {
     sqlite3 *handle = cursor == NULL ? NULL : picket_find_pending_write(connection, sql);
     if (handle == NULL || !can_buffer_rows) {
@@ -157,6 +160,7 @@ static void *finish_write(void *cursor, void *connection, void *sql) {
     // Python 3.11.2 resets a statement whose rows have no columns, and ignores the result.
     python_call outer_call = picket_begin_call(handle);
     if (!picket_buffer_rows(cursor, (void *(*)NOARGS_PARAMETERS)original_fetch_all)) {
+        reset_statement(cursor);
         release_object(cursor);
         cursor = NULL;
     }
@@ -167,6 +171,18 @@ DEFINE_WRAPPER(execute_on_cursor, FAST) {
     picket_discard_buffered_rows(self);
     void *cursor = CALL_ORIGINAL(execute_on_cursor, FAST);
     return finish_write(cursor, get_connection(self), count > 0 ? values[0] : NULL);
+}
+
+// Ends the statement of cursor by executing an empty one. It keeps the current exception.
+static void reset_statement(void *cursor) {
+    void *class, *value, *traceback;
+    CALL_HOST(void, "PyErr_Fetch", (void **, void **, void **))(&class, &value, &traceback);
+    void *sql = CALL_HOST(void *, "PyUnicode_FromString", (const char *))("");
+    if (sql != NULL && original_execute_on_cursor != NULL) {
+        release_object(((void *(*)FAST_PARAMETERS)original_execute_on_cursor)(cursor, &sql, 1));
+    }
+    release_object(sql);
+    CALL_HOST(void, "PyErr_Restore", (void *, void *, void *))(class, value, traceback);
 }
 
 DEFINE_WRAPPER(execute_with_tuple, TUPLE) {
@@ -232,7 +248,8 @@ static void *execute_many(abi_function function, void *connection, void *self, v
     void *(*original)FAST_PARAMETERS = (void *(*)FAST_PARAMETERS)function;
     sqlite3 *handle = count == 2 ? picket_watch_connection(connection) : NULL;
     if (handle == NULL) {
-        return original(self, values, count);
+        return finish_write(original(self, values, count), connection,
+                            count > 0 ? values[0] : NULL);
     }
     void *parameters = wrap_parameters(values[1]);
     if (parameters == NULL) {

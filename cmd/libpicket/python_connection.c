@@ -185,23 +185,20 @@ static bool inspect_locked_handle(sqlite3 *handle, const char *sql) {
     // The module has no interface to this hook, so no other code has set it.
     CALL_SQLITE(void *, rollback_hook, (sqlite3 *, void (*)(void *), void *))
     (handle, handle_rollback, handle);
-    return is_autocommit(handle) && (sql == NULL || has_pending_write(handle, sql));
+    return sql == NULL ? is_autocommit(handle) : has_pending_write(handle, sql);
 }
 
-// The holder of the mutex may need the GIL for a callback, so this waits without the GIL.
-static bool inspect_handle(sqlite3 *handle, const char *sql) {
+// The holder of the mutex may need the GIL for a callback, so this waits without the GIL. It then
+// sets *thread_state, and the caller must restore the GIL.
+static bool inspect_handle(sqlite3 *handle, const char *sql, void **thread_state) {
     void *mutex = CALL_SQLITE(void *, db_mutex, (sqlite3 *))(handle);
-    void *state = NULL;
     if (mutex != NULL && CALL_SQLITE(int, mutex_try, (void *))(mutex) != ABI_OK) {
-        state = release_gil();
+        *thread_state = release_gil();
         CALL_SQLITE(void, mutex_enter, (void *))(mutex);
     }
     bool result = inspect_locked_handle(handle, sql);
     if (mutex != NULL) {
         CALL_SQLITE(void, mutex_leave, (void *))(mutex);
-    }
-    if (state != NULL) {
-        restore_gil(state);
     }
     return result;
 }
@@ -214,8 +211,12 @@ static sqlite3 *inspect_connection(void *connection, const char *sql) {
     }
     sqlite3 *handle =
         has_address(&closing_connections, connection) ? NULL : picket_get_handle(connection);
-    bool is_match = handle != NULL && inspect_handle(handle, sql);
+    void *thread_state = NULL;
+    bool is_match = handle != NULL && inspect_handle(handle, sql, &thread_state);
     remove_address(&inspected_connections, connection);
+    if (thread_state != NULL) {
+        restore_gil(thread_state); // In a daemon thread, this never returns once Python is exiting.
+    }
     return is_match ? handle : NULL;
 }
 

@@ -30,8 +30,8 @@ sqlite3 *picket_get_handle(void *connection);
 // connection without a Picket database it only returns NULL.
 sqlite3 *picket_watch_connection(void *connection);
 
-// As picket_watch_connection, but it returns the handle only if a statement whose text is the
-// string sql is an unfinished write.
+// As picket_watch_connection, but it returns the handle if a statement whose text is the string sql
+// is an unfinished write, in autocommit mode or not.
 sqlite3 *picket_find_pending_write(void *connection, void *sql);
 
 // These enclose Connection.close, which frees the handle without the GIL.

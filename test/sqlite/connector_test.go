@@ -39,8 +39,13 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 		}
 		for _, loadMethod := range []string{"method", "statement"} {
 			t.Run("Python loads by "+loadMethod, func(t *testing.T) {
-				code := runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode, loadMethod))
-				knownbug.ExpectFailure(t, "a dropped blob hides a failed commit", findHiddenFailure(t, strings.TrimSpace(code)))
+				output := runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/commits.py"), extensionPath, mode, loadMethod))
+				for line := range strings.SplitSeq(strings.TrimSpace(output), "\n") {
+					name, code, _ := strings.Cut(line, " ")
+					t.Run(name, func(t *testing.T) {
+						knownbug.ExpectFailure(t, "Python hides a failed commit", findHiddenFailure(t, code))
+					})
+				}
 			})
 		}
 		t.Run("Node.js", func(t *testing.T) {
@@ -72,12 +77,57 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 			require.Error(t, err)
 			require.Empty(t, output)
 
+			output, err = runShell("accepted", ".open :memory:\nCREATE TABLE other(id);\n.clone file:refused"+mode+"?vfs=picket")
+			require.Error(t, err)
+			require.NotContains(t, output, "continued")
+
 			output, err = runShell("refused", "BEGIN; DELETE FROM item;\nCOMMIT;") // The shell reports this failure itself.
 			require.Error(t, err)
 			require.Equal(t, "continued\n", output)
 		})
 		expectStored(cluster, "refused"+mode, "SELECT * FROM item", "1|old")
 	})
+}
+
+func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {
+	t.Parallel()
+	command := harness.NewCommand(t, harness.RequirePython(t), getSourcePath("test/sqlite/testdata/close_at_exit.py"), harness.BuildExtension(t), filepath.Join(t.TempDir(), "local.db"))
+	require.Equal(t, "closed", strings.TrimSpace(runCommand(t, command)))
+}
+
+func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	csvPath := filepath.Join(t.TempDir(), "items.csv")
+	require.NoError(t, os.WriteFile(csvPath, []byte("1\n1\n2\n"), 0o600))
+	runImport := func(name, setup string) (string, error) {
+		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+		commands := "\n.open file:NAME?vfs=picket\n" + setup + "\n.import --csv " + csvPath + " item\n.print continued\n"
+		shell.Stdin = strings.NewReader(".load " + harness.BuildExtension(t) + strings.ReplaceAll(commands, "NAME", name))
+		output, err := shell.Output()
+		return string(output), err
+	}
+	const blockCommit = "CREATE TABLE item(id);\n.connection 1\n.open file:NAME?vfs=picket\nBEGIN; SELECT * FROM item;\n.connection 0"
+	for name, setup := range map[string]string{
+		"busy":       blockCommit,
+		"rollback":   "CREATE TABLE item(id UNIQUE ON CONFLICT ROLLBACK);",
+		"constraint": "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE item(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);",
+	} {
+		output, err := runImport(name, setup)
+		require.Error(t, err, name)
+		require.Empty(t, output, name)
+	}
+
+	output, err := runImport("earlier", "CREATE TABLE item(id); BEGIN; DELETE FROM item; ROLLBACK;")
+	require.NoError(t, err)
+	require.Equal(t, "continued\n", output)
+	expectStored(cluster, "earlier", "SELECT count(*) FROM item", "3")
+
+	var hiddenFailure error
+	if _, err = runImport("traced", blockCommit+"\n.trace off"); err == nil {
+		hiddenFailure = errors.New("exit status 0, expected 1")
+	}
+	knownbug.ExpectFailure(t, ".trace disables the check of a blocked import", hiddenFailure)
 }
 
 func TestLoadInAProgramThatLinksPythonStatically(t *testing.T) {

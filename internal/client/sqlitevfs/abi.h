@@ -86,6 +86,7 @@ enum {
     SLOT_get_autocommit = 60,
     SLOT_libversion_number = 67,
     SLOT_mprintf = 69,
+    SLOT_profile = 74,
     SLOT_reset = 77,
     SLOT_result_text = 85,
     SLOT_rollback_hook = 90,

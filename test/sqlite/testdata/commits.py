@@ -5,7 +5,7 @@ Usage: commits.py EXTENSION_PATH SUFFIX LOAD_METHOD
 SUFFIX is the journal mode of the databases.
 Commits to the database "refused" + SUFFIX fail, and those to "accepted" + SUFFIX succeed.
 LOAD_METHOD is "method" for Connection.load_extension, or "statement" for SQL in a worker thread.
-It prints the result code of a refused commit whose blob and connection are both dropped.
+For each known issue, it prints a line with a name and the result code of a refused commit.
 """
 
 import faulthandler
@@ -16,7 +16,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 EXTENSION_PATH, SUFFIX, LOAD_METHOD = sys.argv[1:]
@@ -85,6 +85,23 @@ def reuse_cursor(connection: sqlite3.Connection) -> None:
     connection.cursor().execute(INSERT).execute("SELECT 1")
 
 
+def write_after_rollback(connection: sqlite3.Connection) -> None:
+    """An unfinished write would outlast the rollback, and delay the next commit until its cursor is dropped."""
+    connection.execute("BEGIN")
+    cursors = [connection.execute(INSERT), connection.executemany(INSERT, [()])]
+    connection.rollback()
+    connection.execute("INSERT INTO item(value) VALUES ('new')")
+    del cursors
+
+
+def write_after_conversion_error(connection: sqlite3.Connection) -> None:
+    connection.text_factory = int
+    cursor = connection.cursor()
+    with suppress(ValueError):
+        cursor.execute(INSERT + ", value").fetchall()
+    connection.execute("INSERT INTO item(value) VALUES ('new')")
+
+
 def execute_with_counts(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA count_changes=ON")
     connection.execute("INSERT INTO item(value) VALUES ('new')")
@@ -139,6 +156,7 @@ def run_writes(name: str, expected_code: int) -> None:
     for write in [
         close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
         close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
+        write_after_rollback, write_after_conversion_error,
     ]:
         with closing(open_database(name)) as connection:
             code = get_result_code(write, connection)
@@ -220,20 +238,33 @@ def check_unrelated_fetch() -> None:
         assert memory.execute("SELECT 1").fetchone() is None
 
 
-def check_concurrent_close() -> None:
-    """Closes the connection in another thread, between a failed commit and the end of the wrapped method."""
-    shared = open_database("refused")
-
+def close_during_executemany(shared: sqlite3.Connection) -> None:
+    """Closes the connection in another thread, between the last row and the end of the wrapped method."""
     class Parameters(tuple[str]):
         def __del__(self) -> None:  # executemany releases a row after its commit.
             with ThreadPoolExecutor(1) as executor:
                 executor.submit(shared.close).result()
 
-    def insert_row(connection: sqlite3.Connection) -> None:
-        connection.executemany("INSERT INTO item(value) VALUES (?) RETURNING id", map(Parameters, [["new"]]))
+    shared.executemany("INSERT INTO item(value) VALUES (?) RETURNING id", map(Parameters, [["new"]]))
 
-    code = get_result_code(insert_row, shared)
-    assert code == sqlite3.SQLITE_IOERR, f"a closed connection gave result code {code}"
+
+def write_during_another_write(shared: sqlite3.Connection) -> None:
+    """Inserts a row while another thread is between the rows of a write, and ignores that thread's result."""
+    barrier = threading.Barrier(2)
+
+    def wait_for_insert(value: bytes) -> None:
+        barrier.wait()
+        barrier.wait()
+
+    shared.text_factory = wait_for_insert
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(shared.execute, "INSERT INTO item(value) VALUES ('new') RETURNING value")
+        barrier.wait()
+        try:
+            shared.execute("INSERT INTO item(value) VALUES ('new')")
+        finally:
+            barrier.wait()
+    shared.commit()
 
 
 def check_blob_failure_is_reported_once() -> None:
@@ -290,10 +321,26 @@ def check_buffered_rows() -> None:
             cursor.close()
 
 
+def check_commit_precedes_rows() -> None:
+    """Only an explicit transaction makes one commit of a write and of the loop over its rows."""
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+        for first_statement, expected_counts in [("", [(0, 1), (0, 2)]), ("BEGIN", [(2, 0), (2, 0)])]:
+            writer.executescript("CREATE TABLE queue(id); CREATE TABLE done(id); INSERT INTO queue VALUES (1), (2)")
+            writer.execute(first_statement)
+            counts: list[tuple[int, int]] = []
+            for row in writer.execute("DELETE FROM queue RETURNING id"):
+                writer.execute("INSERT INTO done VALUES (?)", row)
+                counts += reader.execute("SELECT (SELECT count(*) FROM queue), (SELECT count(*) FROM done)")
+            assert counts == expected_counts, f"the committed row counts are {counts}, expected {expected_counts}"
+            writer.commit()
+            writer.executescript("DROP TABLE queue; DROP TABLE done")
+
+
 def roll_back() -> None:
     connection = sqlite3.connect(f"file:refused{SUFFIX}?vfs=picket", uri=True, isolation_level=None)
     connection.executescript("BEGIN; DELETE FROM item; ROLLBACK; BEGIN")
-    cursor = connection.execute(INSERT)
+    connection.execute(INSERT)
+    cursor = connection.execute("SELECT id FROM item")
     connection.close()
     del cursor  # SQLite has deferred the close and its rollback until this sqlite3_finalize.
 
@@ -325,13 +372,18 @@ def run_checks() -> None:
         check_shared_connection()
         check_lock_conflict()
     check_deferred_constraint()
+    code = get_result_code(close_during_executemany, open_database("refused"))
     if executemany_resets_statement():
+        assert code == sqlite3.SQLITE_IOERR, f"a closed connection gave result code {code}"
         check_executemany_stops()
-        check_concurrent_close()
+    else:
+        print(close_during_executemany.__name__, code)
     check_unrelated_fetch()
     check_blob_failure_is_reported_once()
     check_buffered_rows()
-    print(get_result_code(drop_blob, open_database("refused")))
+    check_commit_precedes_rows()
+    for write in [drop_blob, write_during_another_write]:
+        print(write.__name__, get_result_code(write, open_database("refused")))
 
 
 def run_checks_in_worker() -> None:
