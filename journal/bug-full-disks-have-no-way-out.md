@@ -21,15 +21,6 @@ A delete is the way to free space, and it needs an open, which needs a voting ma
 
 The reserve alone would not do. Disks fill unevenly, so each busy database can end with up to 3 MiB on two members, and the reserve has 5 MiB for all of them.
 
-**A delete.** The last record may be on two members, and too large for the reserves of the others. A delete needs no payload, so after it has checked the snapshots, it lets full members store only the header.
-They keep it as they keep a record with a corrupt payload: they never deny it, the audit counts it as no copy, and the next open or anti-entropy completes it. The header has the usual quorum under the new epoch, so the log has one history even if the deleter dies.
-In the tester's scenario below, all 25 and 22 databases that did not open were deleted, with five and with four nodes.
-
-| Rejected option | Reason |
-|---|---|
-| Append the deletion without the rewrite, or after a gap | If it reaches only a minority, a later owner can miss it, and its log then breaks when that record reappears |
-| Replace the last record by the deletion | That record may be committed and in the stripes, and the next owner would not know which shards it has filled |
-
 **The catch-up.** A node whose watermark proves its disk complete skips what does not fit, and resumes as a paused process would. Any other restarted member omits
 the chunks that three others hold, and stores the rest in the reserves. A node with an empty disk still needs space for everything.
 
@@ -58,18 +49,18 @@ Beyond that the largest pins end, and so do the pins of freed chunks after one l
 
 A member that has lost power cannot prove that it did not acknowledge a record or a chunk with only one or two other copies. It must store that, or else not vote. If those exceed the reserves,
 5 MiB of records and 10 MiB of chunks, it waits for space, and a group with three such members is unavailable.
-A header without the payload, as for a delete, would let it vote. I did not build that, because it can turn this outage into a loss. A failed commit is often on one member only, and two others would then store its header.
-After the loss of that one disk, no majority has the payload or lacks the record, so the database never opens again and new members cannot catch up.
+A marker without the payload would let it vote. But the marker counts as a copy in a catch-up's omission and a reader's confirmation, and keeps a recovery from discarding the record. I did not build that.
 
 A last record also needs the reserve if no majority has it and none lacks it, as beside a stopped member or in a group of four. A model that tested the fix filled two disks first under 32 writers of 1 MB rows,
-and 17 to 25 of the 32 opens then failed. The record may be committed, with its third copy on the stopped member or on a disk that has lost it, so it cannot be discarded. An open with a header as the third copy would
-build on a commit that the loss of two disks destroys. So such a database opens only when a third member has space, which the delete of another database can free.
+and 17 to 25 of the 32 opens then failed. The record may be committed, with its third copy on the stopped member or on a disk that has lost it, so it cannot be discarded.
+A delete needs no payload, so one version let full members store only the record's header, and it deleted all 47 such databases. A model that tested it then killed the delete beside a record with one copy, and emptied that disk.
+No majority had the payload or lacked the record, so nodes could not catch up, and two of eight groups stayed unavailable. That is worse than the bug, so it was undone. Requiring two copies first would leave the same trap for the loss of one host.
+Appending the deletion without the rewrite fails too: if it reaches only a minority, a later owner can miss it, and its log breaks when that record reappears. Deleting another database frees the space.
 `TestKnownBugRecordOnHalfOfFullMembersBlocksOpen` shows it.
 
 ## Cost
 
-Two new entry formats, which only a full disk writes. An open beside full disks can wait 250 ms for the last members. A delete that stores headers first waits up to 10 s for space, and needs nodes of this release.
-Each record on the wire has one more byte. On a nearly full disk the logs copy more, and pins take up to 64 MiB of memory.
+Two new entry formats, which only a full disk writes. An open beside full disks can wait 250 ms for the last members. On a nearly full disk the logs copy more, and pins take up to 64 MiB of memory.
 
 ## Tests
 

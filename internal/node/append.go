@@ -56,14 +56,10 @@ func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, n
 			return 0, err
 		}
 		hasHandoverRequest = l.HasHandoverRequest(request.Epoch, now)
-		if record.OriginEpoch >= request.Epoch {
-			return l.database.PutRecord(request.Epoch, record)
+		if record.OriginEpoch < request.Epoch {
+			return l.database.PutRecoveredRecord(request.Epoch, record)
 		}
-		sequence, err := l.database.PutRecoveredRecord(request.Epoch, record)
-		if request.IsPayloadOptional && wire.IsDiskFullError(err) {
-			return l.database.PutRecordHeader(request.Epoch, record)
-		}
-		return sequence, err
+		return l.database.PutRecord(request.Epoch, record)
 	})
 	return sequence, hasHandoverRequest, err
 }

@@ -69,11 +69,6 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() er
 	options := quorum.OpenOptions{
 		Creates: state.Last.Exists || isIncomplete(state) || hasLostCommits, DefersCreation: true, AnnouncesDeletion: true, HasLostCommits: hasLostCommits,
 	}
-	var prepareErr error
-	options.PrepareDeletion = func() error {
-		prepareErr = prepare()
-		return prepareErr
-	}
 	isOpen := false
 	err = c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
 		isOpen = true
@@ -82,9 +77,6 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() er
 		}
 		return database.Delete(ctx)
 	})
-	if !isOpen && prepareErr != nil {
-		return prepareErr
-	}
 	if isOpen || !errors.Is(err, commitlog.ErrBrokenChain) {
 		return err
 	}

@@ -2,16 +2,13 @@ package logwriter
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // SealEnd implements lease.Log.
@@ -44,20 +41,7 @@ func (w *Writer) rewriteLastRecord(recovery *logreader.Recovery) error {
 	if recordCount == 0 {
 		return nil
 	}
-	last := recovery.Records[recordCount-1]
-	err := w.replicateRecord(last, timing.OperationTimeout)
-	if w.PrepareDeletion == nil || !hasFullDisk(err) || w.PrepareDeletion() != nil {
-		return err
-	}
-	w.entry.isPayloadOptional = true
-	defer func() { w.entry.isPayloadOptional = false }()
-	return w.replicateRecord(last, timing.OperationTimeout)
-}
-
-// hasFullDisk reports whether err is a shortfall to which at least one full disk has contributed.
-func hasFullDisk(err error) bool {
-	shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err)
-	return isShortfall && slices.ContainsFunc(shortfall.Failures, func(failure fanout.Response) bool { return wire.IsDiskFullError(failure.Err) })
+	return w.replicateRecord(recovery.Records[recordCount-1], timing.OperationTimeout)
 }
 
 // discardedLSNCount puts the replacement of a broken log above every LSN that the lost disks can have stored.

@@ -33,10 +33,6 @@ type Commit struct {
 // Writer appends the records of one database. Beside the caller's commits it has its own
 // empty records: a move without a commit, and the barrier after a reacquisition.
 type Writer struct {
-	// PrepareDeletion, unless it is nil, is called if full disks refuse the rewrite of the last record. By returning nil it
-	// promises that the database will be deleted, and those disks may then omit the record's payload.
-	PrepareDeletion func() error
-
 	client  *cluster.Client
 	streams *Streams
 	lease   *lease.Lease

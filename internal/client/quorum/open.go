@@ -24,8 +24,6 @@ type OpenOptions struct {
 	DeletesBrokenLog bool
 	// AnnouncesDeletion makes Client.FindDeleter report the owner.
 	AnnouncesDeletion bool
-	// PrepareDeletion is that of logwriter.Writer. Open calls it with the lease, and does not return its error.
-	PrepareDeletion func() error
 	// HasLostCommits makes Open treat the log as one with a gap; see Client.VerifyLogEnd.
 	HasLostCommits bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,

@@ -18,7 +18,6 @@ import (
 // Acquire, and progress holds what was read of the log before it.
 func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progress *logreader.Progress, options OpenOptions) (*Recovery, error) {
 	s.lease.StartRenewals()
-	s.writer.PrepareDeletion = options.PrepareDeletion
 	recovery, err := logreader.SealLog(ctx, s.lease, grant, progress)
 	if err == nil && options.HasLostCommits {
 		err = commitlog.ErrBrokenChain

@@ -26,7 +26,7 @@ const (
 	kindState entryKind = iota + 1
 	// kindRecord holds a record. For each LSN the highest epoch wins, and then the last one.
 	kindRecord
-	// kindLostRecord is a kindRecord whose payload compaction found corrupt, or that PutRecordHeader has stored.
+	// kindLostRecord is a kindRecord whose payload compaction found corrupt.
 	kindLostRecord
 	// kindCatchUp holds the catch-up generation of a group. The last one wins.
 	kindCatchUp

@@ -81,30 +81,6 @@ func (d *Database) PutRecoveredRecord(epoch uint64, record *wire.Record) (wal.Se
 	return d.putRecord(epoch, record, d.store.commitLog.AppendRecovery)
 }
 
-// PutRecordHeader is PutRecord without the payload, which a full disk accepts. The record is then like one with a corrupt
-// payload: the log never denies it, it counts as no copy, and PutRecord completes it. A stored copy of record keeps its payload.
-func (d *Database) PutRecordHeader(epoch uint64, record *wire.Record) (wal.Sequence, error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	index, isFound := d.findRecordLocked(record.LSN)
-	if err := d.ensureStoredLocked(); err != nil || record.LSN <= d.checkpoint.LSN || isFound && d.records[index].epoch >= epoch {
-		return d.sequence, err
-	}
-	if stored := d.findEqualRecordLocked(record); stored != nil {
-		return d.writeEpochLocked(stored, epoch)
-	}
-	header := newIndexedRecord(epoch, record, wal.Location{})
-	e := entry{kind: kindLostRecord, group: d.group, name: d.name, logEntry: header.getHeader()}
-	location, sequence, err := d.store.appendEntry(e, d.store.commitLog.AppendReserved)
-	if err != nil {
-		return 0, fmt.Errorf("store the header of record %d of database %q: %w", record.LSN, d.name, err)
-	}
-	header.location, header.isLost = location, true
-	d.insertRecordLocked(index, isFound, header, d.store.commitLog.Free)
-	d.sequence = sequence
-	return sequence, nil
-}
-
 func (d *Database) putRecord(epoch uint64, record *wire.Record, appendBytes appendFunc) (wal.Sequence, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -10,17 +10,12 @@ import (
 type GuardedRecord struct {
 	Guard
 	Record Record
-	// IsPayloadOptional lets a full disk store only the header of a recovered record. The sender is about to delete the database.
-	IsPayloadOptional bool
 }
 
 // CodeFields implements codec.Value.
 func (g *GuardedRecord) CodeFields(c *codec.Codec) {
 	g.Guard.CodeFields(c)
 	g.Record.CodeFields(c)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &g.IsPayloadOptional)
-	}
 }
 
 // Append is a frame of a commit stream: one record each of any number of databases. The reply is sent
