@@ -79,7 +79,10 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
         return CALL_FILE(file, OP_REFUSE_ROLLBACK); // SQLite then discards its page cache.
     }
     other_writers others = inspect_other_writers(file);
-    picket_commit_mode mode = choose_mode(file, &others, has_super_journal, true);
+    // A commit has raised the change counter by now, and a rollback has cleared that flag.
+    bool is_rollback = file->pager != NULL && !file->pager->changeCountDone;
+    picket_commit_mode mode =
+        is_rollback ? COMMIT_DEFERRED : choose_mode(file, &others, has_super_journal, true);
     int code = ABI_OK;
     if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
         file->state->has_unsynced_pages = false;
@@ -139,5 +142,6 @@ void picket_end_writing(picket_file *file) {
         file->wal->has_rewrite = false;
     }
     file->is_deferred = file->is_stored = false;
+    picket_unlist_writer(file);
     __atomic_store_n(&file->super_journal_name, NULL, __ATOMIC_RELAXED);
 }

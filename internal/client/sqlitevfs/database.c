@@ -12,12 +12,13 @@ void (*picket_notify_connection)(sqlite3 *, const abi_routines *);
 
 static const abi_io_methods methods;
 
-static LIST_HEAD(, picket_file) open_files;
+static LIST_HEAD(, picket_file) open_files, listed_writers;
 static pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 // Is for a forked child, which has one thread.
 void picket_forget_open_files(void) {
     LIST_INIT(&open_files);
+    LIST_INIT(&listed_writers);
     pthread_mutex_init(&open_files_mutex, NULL);
 }
 
@@ -32,6 +33,40 @@ picket_file *picket_find_database(const char *journal_name) {
     }
     pthread_mutex_unlock(&open_files_mutex);
     return file;
+}
+
+// Lists a database with a write lock beside local files, for their guards. file->pager is set.
+void picket_list_writer(picket_file *file) {
+    if (!file->is_listed_writer) {
+        pthread_mutex_lock(&open_files_mutex);
+        LIST_INSERT_HEAD(&listed_writers, file, writer_link);
+        pthread_mutex_unlock(&open_files_mutex);
+        file->is_listed_writer = true;
+    }
+}
+
+void picket_unlist_writer(picket_file *file) {
+    if (file->is_listed_writer && !picket_is_inherited(file->vfs)) {
+        pthread_mutex_lock(&open_files_mutex);
+        LIST_REMOVE(file, writer_link);
+        pthread_mutex_unlock(&open_files_mutex);
+        file->is_listed_writer = false;
+    }
+}
+
+// Only compares connection, which may have been closed.
+bool picket_has_changed_writer(const sqlite3 *connection) {
+    if (LOAD(LIST_FIRST(&listed_writers)) == NULL) {
+        return false;
+    }
+    pthread_mutex_lock(&open_files_mutex);
+    picket_file *file = LIST_FIRST(&listed_writers);
+    while (file != NULL &&
+           (*file->connection != connection || file->pager->eState < PAGER_WRITER_CACHEMOD)) {
+        file = LIST_NEXT(file, writer_link);
+    }
+    pthread_mutex_unlock(&open_files_mutex);
+    return file != NULL;
 }
 
 bool picket_is_super_journal_id(uint64_t id) {
@@ -84,6 +119,7 @@ static int close_database(abi_file *base) {
     pthread_mutex_lock(&open_files_mutex);
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
+    picket_unlist_writer(file);
     file->is_exclusive = file->is_mode_suspended = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
@@ -160,7 +196,7 @@ static int sync_database(abi_file *base, int flags) { return picket_check_synced
 
 static int get_database_size(abi_file *base, abi_int64 *size) {
     picket_file *file = (picket_file *)base;
-    int code = file->state->level == ABI_LOCK_NONE ? suspend_without_lock(file) : ABI_OK;
+    int code = suspend_without_lock(file);
     if (code != ABI_OK) {
         return code;
     }

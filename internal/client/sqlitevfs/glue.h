@@ -42,7 +42,8 @@ typedef struct picket_file {
     sqlite3 **connection;     // From SQLITE_FCNTL_PDB.
     picket_wal *wal;          // NULL in the rollback modes.
     const char *journal_name; // SQLite's own copy.
-    LIST_ENTRY(picket_file) link;
+    LIST_ENTRY(picket_file) link, writer_link;
+    bool is_listed_writer; // See picket_list_writer.
     bool has_writes;       // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
     bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
     bool is_stored;        // The commit in progress is stored, in a rollback mode.
@@ -239,6 +240,9 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
 bool picket_is_database(const abi_file *file);
 picket_file *picket_unwrap_database(abi_file *database);
 picket_file *picket_find_database(const char *journal_name);
+void picket_list_writer(picket_file *file);
+void picket_unlist_writer(picket_file *file);
+bool picket_has_changed_writer(const sqlite3 *connection);
 bool picket_is_super_journal_id(uint64_t id);
 void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);

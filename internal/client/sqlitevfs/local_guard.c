@@ -57,25 +57,10 @@ static file_guard *allocate_guard(abi_file *file) {
 
 static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file *file);
 
+// During the writes of a backup to a shared cache, the result is its last user, which may be
+// closed.
 static sqlite3 *get_connection(const file_guard *guard) {
     return guard->pager->pBusyHandlerArg->db;
-}
-
-// Avoids sqlite3_file_control, which could release the mutex of a shared cache during its write.
-static bool has_picket_changes(const file_guard *guard) {
-    const abi_routines *sqlite = &guard->vfs->sqlite;
-    sqlite3 *connection = get_connection(guard);
-    const char *schema;
-    for (int index = 0; (schema = sqlite->db_name(connection, index)) != NULL; index++) {
-        sqlite_pager *pager = sqlite->txn_state(connection, schema) == ABI_TXN_WRITE
-                                  ? picket_find_pager(guard->vfs, connection, schema)
-                                  : NULL;
-        if (pager != NULL && pager != guard->pager && picket_has_changes(pager) &&
-            picket_unwrap_database(pager->fd) != NULL) {
-            return true;
-        }
-    }
-    return false;
 }
 
 static int close_guarded_file(abi_file *file) {
@@ -89,7 +74,7 @@ static int write_guarded_file(abi_file *file, const void *data, int size, abi_in
     file_guard *guard = find_guard(file);
     bool is_irreversible = picket_has_irreversible_changes(guard->pager);
     if ((guard->is_wal || (is_irreversible && !guard->has_irreversible_changes)) &&
-        has_picket_changes(guard)) {
+        picket_has_changed_writer(get_connection(guard))) {
         return CALL_GO(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     guard->has_irreversible_changes = is_irreversible;
@@ -114,7 +99,7 @@ static int guard_wal(const file_guard *guard, sqlite3 *connection) {
 }
 
 // After the change to WAL mode, SQLite opens the WAL only at the next read. This call or, in
-// exclusive mode, get_guarded_size comes between that open and the first write.
+// exclusive mode, one of the next two comes between that open and the first write.
 static int lock_guarded_index(abi_file *file, int slot, int slot_count, int flags) {
     file_guard *guard = find_guard(file);
     bool starts_writing =
@@ -123,9 +108,17 @@ static int lock_guarded_index(abi_file *file, int slot, int slot_count, int flag
     return code == ABI_OK ? guard->original->xShmLock(file, slot, slot_count, flags) : code;
 }
 
+static int lock_guarded_database(abi_file *file, int level) {
+    file_guard *guard = find_guard(file);
+    int code =
+        guard->pager->eState == PAGER_READER ? guard_wal(guard, get_connection(guard)) : ABI_OK;
+    return code == ABI_OK ? guard->original->xLock(file, level) : code;
+}
+
 static int get_guarded_size(abi_file *file, abi_int64 *size) {
     file_guard *guard = find_guard(file);
-    int code = guard->pager->exclusiveMode ? guard_wal(guard, get_connection(guard)) : ABI_OK;
+    bool starts_reading = guard->pager->exclusiveMode && guard->pager->eState == PAGER_OPEN;
+    int code = starts_reading ? guard_wal(guard, get_connection(guard)) : ABI_OK;
     return code == ABI_OK ? guard->original->xFileSize(file, size) : code;
 }
 
@@ -150,6 +143,7 @@ static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file 
     guard->methods.xClose = close_guarded_file;
     guard->methods.xWrite = write_guarded_file;
     if (!guard->is_wal) {
+        guard->methods.xLock = lock_guarded_database;
         guard->methods.xShmLock = lock_guarded_index;
         guard->methods.xFileSize = get_guarded_size;
     }
@@ -158,13 +152,14 @@ static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file 
 }
 
 static int guard_database(picket_file *file, sqlite_pager *pager) {
-    if (pager == NULL) {
+    if (pager == NULL || picket_get_pager(file) == NULL) {
         return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
     }
     file_guard *guard = install_guard(file->vfs, pager, pager->fd);
     if (guard == NULL) {
         return ABI_IOERR_NOMEM;
     }
+    picket_list_writer(file);
     guard->has_irreversible_changes = picket_has_irreversible_changes(pager);
     return guard_wal(guard, *file->connection);
 }

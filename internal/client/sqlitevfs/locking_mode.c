@@ -80,7 +80,9 @@ int picket_handle_locking_mode(picket_file *file, char **arguments) {
 }
 
 static int read_mode(void *is_exclusive, int column_count, char **values, char **names) {
-    *(bool *)is_exclusive = strcmp(values[0], "exclusive") == 0;
+    if (values != NULL) { // PRAGMA empty_result_callbacks.
+        *(bool *)is_exclusive = strcmp(values[0], "exclusive") == 0;
+    }
     return ABI_OK;
 }
 
@@ -122,6 +124,14 @@ static int complete_hidden_ends(picket_file *file) {
     int code = ABI_SCHEMA;
     for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
         if (schema.file != NULL && has_hidden_end(schema.file)) {
+            if (schema.pager == NULL) {
+                return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+            }
+            abi_file *journal = schema.pager->jfd;
+            if (journal->pMethods != NULL) {
+                (void)journal->pMethods->xClose(journal);
+                journal->pMethods = NULL;
+            }
             schema.pager->eState = PAGER_OPEN;
             schema.pager->eLock = ABI_LOCK_NONE;
             schema.pager->changeCountDone = false;
@@ -132,10 +142,17 @@ static int complete_hidden_ends(picket_file *file) {
     return code;
 }
 
+// Reports whether the next transaction can continue a hidden one. Its shared lock has kept every
+// commit of the process out, and the lease all others. The backup API could not restart.
+static bool can_keep_lock(picket_file *file) {
+    return !file->state->is_reader && file->state->level == ABI_LOCK_SHARED &&
+           picket_is_current(file->state) && picket_has_lease(file);
+}
+
 // Each transaction starts by getting page 1, also if SQLite has it in its cache.
 static int get_page(sqlite_pager *pager, uint32_t page_number, void **page, int flags) {
     picket_file *file = picket_unwrap_database(pager->fd);
-    if (page_number == 1 && has_hidden_end(file)) {
+    if (page_number == 1 && has_hidden_end(file) && !can_keep_lock(file)) {
         return complete_hidden_ends(file);
     }
     file->has_first_page |= page_number == 1;

@@ -5,6 +5,13 @@
 
 enum { NAME_PREFIX_SIZE = 4, MAX_ALLOCATION_SIZE = 1 << 20 };
 
+// A further flag would move no pointer. It moves useJournal, which is always set, or else moves
+// hasHeldSharedLock into the padding, which shows from the first transaction on.
+static bool has_known_flags(const sqlite_pager *pager) {
+    return pager->useJournal == 1 && pager->padding[0] == 0 && pager->padding[1] == 0 &&
+           pager->padding[2] == 0;
+}
+
 // SQLite allocates a Pager, its files, a pointer to the Pager, a prefix and the name as one block.
 // Returns NULL for a temporary or in-memory database, and for an unknown layout.
 sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema) {
@@ -15,10 +22,10 @@ sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char
     sqlite_pager *pager;
     memcpy(&pager, name - NAME_PREFIX_SIZE - sizeof pager, sizeof pager);
     uintptr_t distance = (uintptr_t)name - (uintptr_t)pager;
-    bool is_known = distance > sizeof *pager && distance < MAX_ALLOCATION_SIZE &&
-                    pager->zFilename == name &&
-                    pager->fd == vfs->sqlite.database_file_object(name) &&
-                    pager->pBusyHandlerArg != NULL && pager->pBusyHandlerArg->pPager == pager;
+    bool is_known =
+        distance > sizeof *pager && distance < MAX_ALLOCATION_SIZE && pager->zFilename == name &&
+        pager->fd == vfs->sqlite.database_file_object(name) && pager->pBusyHandlerArg != NULL &&
+        pager->pBusyHandlerArg->pPager == pager && has_known_flags(pager);
     return is_known ? pager : NULL;
 }
 
@@ -48,7 +55,7 @@ bool picket_has_changes(const sqlite_pager *pager) {
 }
 
 // Reports whether a rollback would corrupt the file, which has changes and no journal to undo them.
+// SQLite also goes from MEMORY to WAL mode without one. In WAL mode it never has this state.
 bool picket_has_irreversible_changes(const sqlite_pager *pager) {
-    return pager != NULL && pager->journalMode == PAGER_JOURNALMODE_OFF &&
-           pager->eState >= PAGER_WRITER_DBMOD;
+    return pager != NULL && pager->jfd->pMethods == NULL && pager->eState >= PAGER_WRITER_DBMOD;
 }

@@ -26,6 +26,7 @@ struct sqlite_pager {
         walSyncFlags, tempFile, noLock, readOnly, memDb, memVfs;
     uint8_t eState, eLock, changeCountDone, setSuper, doNotSpill, subjInMemory, bUseFetch,
         hasHeldSharedLock;
+    uint8_t padding[3];
     uint32_t dbSize, dbOrigSize, dbFileSize, dbHintSize, errCode, nRec, cksumInit, nSubRec;
     void *pInJournal;
     abi_file *fd, *jfd, *sjfd;
