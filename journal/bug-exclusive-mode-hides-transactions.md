@@ -32,7 +32,7 @@ An unqualified PRAGMA on a main database that is not on Picket never reaches the
 ## The PRAGMA inside a transaction
 
 After `BEGIN`, a read of the attached database, the unqualified PRAGMA and `COMMIT`, SQLite is in exclusive mode and has called no method of that file. It calls none at the next transaction either.
-That transaction does get page 1 through the pager's `xGet`, which the VFS replaces under such a main database. It then does the omitted unlock and returns `SQLITE_SCHEMA`, on which SQLite restarts the statement.
+That transaction does get page 1 through the pager's `xGet`, which the VFS replaces under such a main database. It then makes SQLite do the omitted unlock, and returns `SQLITE_SCHEMA`, on which SQLite restarts the statement.
 A write in WAL mode is restarted in the same way, where it used to fail.
 
 The first version acted only if the flag was set. A fuzzer showed stale reads once a `NORMAL` had cleared it again, so the sign is now a second request for page 1 outside a transaction.

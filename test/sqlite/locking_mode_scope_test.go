@@ -163,4 +163,5 @@ func TestFailedNestedStatementLeavesNoStaleReader(t *testing.T) {
 	reader.expectOutput(countItems, "1")
 	owner.executeStatements(insertItem)
 	reader.expectOutput(countItems, "2")
+	require.Zero(t, pragmaCount, "a reader runs no statement that could fail")
 }

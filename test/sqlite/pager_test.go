@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -85,4 +86,54 @@ func TestExclusiveModeAfterFailedCommitRecovers(t *testing.T) {
 	c.executeStatements(setExclusiveLockingMode)
 	require.NoError(t, errors.Join(rows.Close(), rows.Err()))
 	c.expectOutput(countOtherItems+" WHERE value < 4", "3")
+}
+
+// An unfinished journal that outlasted the lock would be played back over the other connection's commit.
+func TestHiddenEndLosesNoCommitOfOtherConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	c := openMain(t, cluster, "memory", "orders")
+	c.executeStatements(createItems, formatAttach(cluster, "first"), "CREATE TABLE other.entry(id INTEGER PRIMARY KEY, value)", insertItems("entry", 3, 1), "PRAGMA other.cache_size=5",
+		"ATTACH 'file:last?vfs=picket&config="+cluster.ClientConfigPath+"' AS last", "CREATE TABLE last.final(value)",
+		"BEGIN", insertItems("entry", 100, 3000), "INSERT INTO final VALUES (1)")
+	rows, err := c.QueryContext(t.Context(), "SELECT 1 FROM entry LEFT JOIN final")
+	require.NoError(t, err)
+	require.True(t, rows.Next())
+	c.executeStatements("ROLLBACK", setExclusiveLockingMode)
+	require.NoError(t, errors.Join(rows.Close(), rows.Err()))
+	c.executeStatements("PRAGMA locking_mode=NORMAL", "SELECT * FROM final")
+	expectedCount := "3"
+	if _, err := openPool(t, cluster, "first?_busy_timeout=0").ExecContext(t.Context(), insertItems("entry", 1, 1)); err == nil {
+		expectedCount = "4"
+	} else {
+		require.Equal(t, sqlite3.ErrBusy, getCode(err))
+	}
+	c.executeStatements("BEGIN", insertItem)
+	c.expectOutput(countOtherItems, expectedCount)
+	openConnection(t, cluster, "first?mode=ro").expectOutput(countOtherItems, expectedCount)
+}
+
+// The local file changes only in its own first phase, by auto_vacuum, and so after SQLite has published the Picket database's commit.
+func TestOpenStatementReadsNoRevokedCommit(t *testing.T) {
+	t.Parallel()
+	const incrementalVacuumOffset = 64
+	c, path := openConnection(t, startCluster(t), "orders"), filepath.Join(t.TempDir(), "other.db")
+	attach := formatLocalAttach(path, "other")
+	c.executeStatements("PRAGMA journal_mode=WAL", createItems, insertItems("item", 2, 1), attach, "PRAGMA other.auto_vacuum=INCREMENTAL", "PRAGMA other.journal_mode=WAL",
+		"CREATE TABLE other.entry AS SELECT zeroblob(50000)", "DELETE FROM entry", "DETACH other")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	clear(content[incrementalVacuumOffset:][:4])
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	c.executeStatements(attach)
+	rows, err := c.QueryContext(t.Context(), "SELECT id FROM item")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, errors.Join(rows.Close(), rows.Err())) }()
+	require.True(t, rows.Next())
+	c.executeStatements("BEGIN IMMEDIATE", "UPDATE item SET value = 'refused'")
+	c.expectError("COMMIT", sqlite3.ErrIoErr)
+	const countRefused = countItems + " WHERE value = 'refused'"
+	c.expectError(countRefused, sqlite3.ErrIoErr)
+	require.NoError(t, rows.Close())
+	c.expectOutput(countRefused, "0")
 }

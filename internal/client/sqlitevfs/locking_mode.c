@@ -118,28 +118,25 @@ static bool has_hidden_end(picket_file *file) {
            file->vfs->sqlite.txn_state(*file->connection, picket_find_schema(file)) == ABI_TXN_NONE;
 }
 
-// Does what SQLite has left out at such ends. SQLITE_SCHEMA then makes it restart the statement,
-// which takes new locks. It restarts a preparation only once, so this covers the whole connection.
+// Makes SQLite end such transactions in normal mode, which it does after a failure to start one and
+// after a failure to get a page. SQLITE_SCHEMA then restarts the statement, which takes new locks.
+// SQLite restarts a preparation only once, so this covers the whole connection.
 static int complete_hidden_ends(picket_file *file) {
-    int code = ABI_SCHEMA;
+    const uint32_t invalid_page_number = UINT32_MAX; // It exceeds every max_page_count.
     for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
-        if (schema.file != NULL && has_hidden_end(schema.file)) {
-            if (schema.pager == NULL) {
-                return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
-            }
-            abi_file *journal = schema.pager->jfd;
-            if (journal->pMethods != NULL) {
-                (void)journal->pMethods->xClose(journal);
-                journal->pMethods = NULL;
-            }
-            schema.pager->eState = PAGER_OPEN;
-            schema.pager->eLock = ABI_LOCK_NONE;
-            schema.pager->changeCountDone = false;
-            int unlock_code = picket_unlock_database(&schema.file->base, ABI_LOCK_NONE);
-            code = unlock_code == ABI_OK ? code : unlock_code;
+        if (schema.file == NULL || !has_hidden_end(schema.file)) {
+            continue;
+        }
+        if (schema.pager == NULL) {
+            return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+        }
+        picket_reclaim_exclusive_mode(schema.file);
+        if (schema.pager->eState == PAGER_READER) {
+            void *page;
+            (void)schema.file->original_getter(schema.pager, invalid_page_number, &page, 0);
         }
     }
-    return code;
+    return ABI_SCHEMA;
 }
 
 // Reports whether the next transaction can continue a hidden one. Its shared lock has kept every
