@@ -195,3 +195,37 @@ func TestSnapshotLetsOwnerRegainItsLease(t *testing.T) {
 		s.requireSuccess("create the snapshot", waitForSnapshot())
 	})
 }
+
+// The deleter is cut off just before it lists the snapshots. Another process then opens the database, and creates one.
+func TestFencedDeleteKeepsLaterSnapshot(t *testing.T) {
+	for name, exists := range map[string]bool{"database": true, "missing name": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				deleter, other := s.startLimitedClient(memberLetters), s.startOperator()
+				defer other.Close()
+				if exists {
+					s.commitAsNewOwner(other, "a")
+				}
+				var isCutOff atomic.Bool
+				reconnect := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+					if _, isList := message.Request.(*wire.ListLocks); message.Client != deleter.name || !isList && !isCutOff.Load() {
+						return simnet.Deliver
+					}
+					isCutOff.Store(true)
+					return simnet.Reset
+				})
+				waitForDelete := startOperation(func() error {
+					return catalog.New(deleter.quorumClient, deleter.manager).DeleteDatabase(deleter.ctx, survivorDatabaseName, true)
+				})
+				s.requireSuccess("wait for the list", s.waitUntil(func() error { return checkEqual(isCutOff.Load(), true) }))
+				s.commitAsNewOwner(other, "b")
+				s.requireSuccess("create the snapshot", createSnapshot(s, other))
+				reconnect()
+				s.requireEqual("the delete has failed", waitForDelete() != nil, true)
+				snapshots, err := other.ListSnapshots(s.ctx, survivorDatabaseName)
+				s.requireSuccess("list the snapshots", err)
+				s.requireEqual("snapshots", len(snapshots), 1)
+			})
+		})
+	}
+}

@@ -4,11 +4,13 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // ErrExists reports a destination that an import or export would overwrite.
@@ -55,7 +57,8 @@ func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum
 }
 
 // deleteName deletes a database or a snapshot, if prepare succeeds while it can have no other owner.
-func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() error) error {
+// The argument of prepare fails once another owner may have opened name, as after a pause of this process.
+func (c *Catalog) deleteName(ctx context.Context, name string, prepare func(checkNoOwner func() error) error) error {
 	state, err := c.client.DescribeDatabase(ctx, name)
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
@@ -72,7 +75,7 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() er
 	isOpen := false
 	err = c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
 		isOpen = true
-		if err := prepare(); err != nil {
+		if err := prepare(database.CheckLease); err != nil {
 			return err
 		}
 		return database.Delete(ctx)
@@ -81,9 +84,23 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func() er
 		return err
 	}
 	// The next open commits the deletion itself. No owner can open a broken log, so prepare needs no lease.
-	if err := prepare(); err != nil {
+	// Another delete can replace that log, and then stores a checkpoint.
+	isStillBroken := func(current wire.LockState) bool { return current.Checkpoint.LSN <= state.Checkpoint.LSN }
+	if err := prepare(func() error { return c.checkState(ctx, name, isStillBroken) }); err != nil {
 		return err
 	}
 	options.DeletesBrokenLog = true
 	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
+}
+
+// checkState fails unless isExpected accepts the state of name, which may have no database.
+func (c *Catalog) checkState(ctx context.Context, name string, isExpected func(wire.LockState) bool) error {
+	current, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return err
+	}
+	if !isExpected(current) {
+		return fmt.Errorf("another process has changed %q during the delete", name)
+	}
+	return nil
 }

@@ -66,7 +66,7 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, name, label string) error 
 	if err := cmp.Or(wire.ValidateName(name), wire.ValidateLabel(label)); err != nil {
 		return err
 	}
-	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.getLockName(), func() error { return nil }))
+	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.getLockName(), func(func() error) error { return nil }))
 }
 
 // DeleteDatabase deletes a database and frees its space. It also frees the space of an interrupted delete
@@ -76,15 +76,19 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string, deletesSnapsh
 		return err
 	}
 	// The lease comes first, so that a database with a live owner keeps its snapshots.
-	err := c.deleteName(ctx, name, func() error { return c.deleteSnapshots(ctx, name, deletesSnapshots) })
+	err := c.deleteName(ctx, name, func(checkNoOwner func() error) error {
+		return c.deleteSnapshots(ctx, name, deletesSnapshots, checkNoOwner)
+	})
 	if errors.Is(err, quorum.ErrNotFound) && deletesSnapshots {
 		// Snapshots remain if the lock object is lost, or if release 0.2.0 has created one during the delete.
-		return cmp.Or(c.deleteSnapshots(ctx, name, true), err)
+		isMissing := func(current wire.LockState) bool { return !current.Last.Exists }
+		return cmp.Or(c.deleteSnapshots(ctx, name, true, func() error { return c.checkState(ctx, name, isMissing) }), err)
 	}
 	return err
 }
 
-func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bool) error {
+// deleteSnapshots calls checkNoOwner under the lease of each snapshot, so that it deletes none of a later owner's database.
+func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bool, checkNoOwner func() error) error {
 	states, err := c.listSettledSnapshots(ctx, name)
 	if err != nil {
 		return err
@@ -99,7 +103,7 @@ func (c *Catalog) deleteSnapshots(ctx context.Context, name string, isAllowed bo
 			continue
 		}
 		workers.Go(func() error {
-			if err := c.DeleteSnapshot(ctx, name, parseLockName(state.Name).Label); !errors.Is(err, quorum.ErrNotFound) {
+			if err := c.deleteName(ctx, state.Name, func(func() error) error { return checkNoOwner() }); !errors.Is(err, quorum.ErrNotFound) {
 				return err
 			}
 			return nil
