@@ -127,10 +127,6 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 	if err != nil {
 		return nil, 0, err
 	}
-	if acceptor.IsGrantRepeated(l.database.GetLock(), request) {
-		l.ExtendUntil(v.now + v.leaseDuration)
-		return v.getState(l), l.database.GetSequence(), nil
-	}
 	if err := l.CheckAcquire(l.database.GetLock(), request, v.now); err != nil {
 		return nil, 0, err
 	}

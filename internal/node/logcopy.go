@@ -217,10 +217,6 @@ func (c *logCopier) createSource(endpoint transport.Endpoint, name string) commi
 func (c *logCopier) mergeLockLocked(g *group, database *logstore.Database, remote *wire.LockState) (wal.Sequence, error) {
 	local := database.GetLock()
 	merged := commitlog.MergeLocks(local, remote.Lock)
-	if merged.Owner.Token != local.Owner.Token && !merged.IsReleased && (merged.Epoch == local.Epoch || c.isContested(remote)) {
-		// The node may have granted this epoch to the other contender, perhaps on a disk that is lost; see acceptor.IsGrantRepeated.
-		merged.Owner.Token = 0
-	}
 	if remote.RemainingLease > 0 || merged != local && !merged.IsReleased {
 		l, expiry := g.ensureLease(database), c.listTime+min(remote.RemainingLease, c.node.clusterMap.Load().LeaseDuration)
 		if c.isCatchUp || merged.Owner.Token != local.Owner.Token {
@@ -233,14 +229,6 @@ func (c *logCopier) mergeLockLocked(g *group, database *logstore.Database, remot
 		return 0, nil
 	}
 	return database.SetLock(merged)
-}
-
-// isContested reports whether a source has the epoch of remote under another token.
-func (c *logCopier) isContested(remote *wire.LockState) bool {
-	return slices.ContainsFunc(c.lists, func(list *wire.LockList) bool {
-		lock := list.FindState(remote.Name).Lock
-		return lock.Epoch == remote.Lock.Epoch && lock.Owner.Token != remote.Lock.Owner.Token
-	})
 }
 
 func (c *logCopier) storeUnion(database *logstore.Database, union *commitlog.Union) error {

@@ -37,9 +37,6 @@ func listMutations() []mutation {
 		{"reservation of a handover", harness.Patch{
 			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "return nil",
 		}, "TestHandoverReservesLease", "the old owner's next open"},
-		{"token of a contested epoch", harness.Patch{
-			Path: "internal/node/logcopy.go", Function: "isContested", Statement: "return false",
-		}, "TestRepeatedGrantNeedsUncontestedEpoch", "the loser's open"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},

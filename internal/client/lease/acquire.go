@@ -24,7 +24,6 @@ type Grant struct {
 // Acquire takes a new epoch. It wraps ErrLocked if another owner or contender has the lease, and tells watcher what it saw.
 func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (grant Grant, err error) {
 	watcher.holders, l.handoverToken = nil, watcher.handover.token
-	var first *firstRequest
 	err = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		if err := l.manager.repeatRelease(ctx, view, l.Name); err != nil {
 			return err
@@ -33,18 +32,9 @@ func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (gr
 		if err != nil {
 			return err
 		}
-		group, states := view.Groups[l.HomeGroup], ListStates(probes.Successes, probes.Failures)
-		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1, placement.GetLossRank(group.LossCount)+1)
-		if !creates && l.GetEpoch() == 0 && MergeStates(states).Lock.Epoch == 0 {
+		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1, placement.GetLossRank(view.Groups[l.HomeGroup].LossCount)+1)
+		if !creates && l.GetEpoch() == 0 && MergeStates(ListStates(probes.Successes, probes.Failures)).Lock.Epoch == 0 {
 			return cluster.MarkPermanent(ErrNotFound)
-		}
-		switch {
-		case l.GetEpoch() == 0:
-			first = newFirstRequest(epoch, group, states)
-		case first.canRepeat(l.Owner.Token, group, states):
-			epoch, l.repeatedEpoch = first.epoch, first.epoch
-		default:
-			first = nil
 		}
 		l.lossBase.Store(view.Map)
 		l.verifiedProcesses.Store(nil)
@@ -79,7 +69,7 @@ func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint
 	owner := l.Owner
 	owner.Token = l.state.Load().getToken(epoch)
 	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Acquire{Route: route, Epoch: epoch, Owner: owner, HandoverToken: l.handoverToken, IsRepeated: epoch == l.repeatedEpoch}
+		return &wire.Acquire{Route: route, Epoch: epoch, Owner: owner, HandoverToken: l.handoverToken}
 	})
 	if grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector); err != nil {
 		return grant, err

@@ -71,8 +71,6 @@ type Lease struct {
 	awaitsAllStates bool
 	// handoverToken is that of the open's request for a handover, or 0.
 	handoverToken uint64
-	// repeatedEpoch is the epoch for which Acquire has repeated its first request, or 0.
-	repeatedEpoch uint64
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
 	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.

@@ -76,12 +76,6 @@ func (l *Lease) CheckAcquire(lock wire.Lock, request *wire.Acquire, now time.Dur
 	return l.checkReservation(lock, request, now)
 }
 
-// IsGrantRepeated reports whether the member answers request without CheckAcquire. It then only extends
-// the lease, whose holder stays unknown: the sender may win no majority, and must not end another owner's lease.
-func IsGrantRepeated(lock wire.Lock, request *wire.Acquire) bool {
-	return request.IsRepeated && lock.Epoch == request.Epoch && lock.Owner.Token == request.Owner.Token && !lock.IsReleased
-}
-
 // AdmitClaim fails unless claim is current. Only the winner of a majority sends a claim, so a
 // member that missed its Acquire adopts it: with needsGrant, the caller must grant the claim's epoch.
 func (l *Lease) AdmitClaim(lock wire.Lock, claim *wire.Claim) (needsGrant bool, err error) {

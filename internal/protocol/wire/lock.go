@@ -155,8 +155,6 @@ type Acquire struct {
 	Owner Owner
 	// HandoverToken is the Token of the sender's Handover, or 0.
 	HandoverToken uint64
-	// IsRepeated says that Epoch directly follows a released one, and that the sender has asked these members for it before.
-	IsRepeated bool
 }
 
 // CodeFields implements codec.Value.
@@ -165,9 +163,6 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &a.Epoch)
 	a.Owner.CodeFields(c)
 	codec.CodeInteger(c, &a.HandoverToken)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &a.IsRepeated)
-	}
 }
 
 // GetType implements Message.
