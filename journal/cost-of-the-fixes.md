@@ -1,15 +1,16 @@
 # What the fixes of release 0.2.1 cost on the commit and read paths
 
-`bin/fleet run SHAPE --warmup 1s --duration 4s` ran on an otherwise idle 32-core VM, three times each for release 0.2.0 (`013bf48`) and for `b2dbfbe`, alternately.
-Cells give the median and the range. The VM waited for its host's CPUs during the first run of each, which makes the ranges wide.
+`bin/fleet run SHAPE --warmup 1s --duration 4s` ran on an otherwise idle 32-core VM, three times each for release 0.2.0 (`013bf48`) and for `c025335`, alternately.
+Cells give the median and the range. The VM waited for its host's CPUs during the first run of 0.2.0, which widens those ranges.
 
-| Shape | Measure | 0.2.0 | `b2dbfbe` |
+| Shape | Measure | 0.2.0 | `c025335` |
 |---|---|---|---|
-| `slice` | Commits/s | 168,000 (123,000-172,000) | 164,000 (101,000-176,000) |
-| `slice --journal-mode wal` | Commits/s | 180,000 (81,000-196,000) | 167,000 (100,000-179,000) |
-| `lone` | p50, ms | 0.49 (0.49-0.86) | 0.51 (0.49-0.76) |
-| `wide` | p50, ms | 2.3 (1.7-4.2) | 1.9 (1.7-2.0) |
-| `cold` | p50, ms | 0.41 (0.39-0.57) | 0.42 (0.37-0.42) |
-| `reopen` | p50, ms | 4.7 (4.1-6.4) | 4.9 (4.5-5.1) |
+| `slice` | Commits/s | 192,000 (155,000-193,000) | 184,000 (183,000-186,000) |
+| `slice --journal-mode wal` | Commits/s | 197,000 (184,000-206,000) | 199,000 (197,000-200,000) |
+| `lone` | p50, ms | 0.50 (0.47-0.57) | 0.50 (0.46-0.54) |
+| `wide` | p50, ms | 1.8 (1.7-1.9) | 1.9 (1.8-2.0) |
+| `cold` | p50, ms | 0.40 (0.38-0.40) | 0.41 (0.39-0.42) |
+| `reopen` | p50, ms | 4.3 (4.2-4.6) | 4.3 (4.2-4.6) |
 
-Each median lies inside the range of 0.2.0, so these runs show no cost, and would miss one of a few percent. They precede the lease's check of restarted nodes, and have no faults.
+With a rollback journal, the saturated rate is about 4% lower than in the two undisturbed runs of 0.2.0. The medians of `wide` and `cold` are 6% and 4% higher, with overlapping ranges.
+The runs have no faults. [Python's wrappers](bug-connectors-still-hide-failed-commits.md#cost) have their own figures.
