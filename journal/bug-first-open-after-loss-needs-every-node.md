@@ -11,6 +11,9 @@ Found by a model that followed the upgrade. A cluster had abandoned disks under 
 A group says whether this release has accepted its last loss. If not, the first open still searches, but only the nodes that answer. Release 0.2.0 has opened such databases without any search, and the
 upgrade waits for a status whose audit reports shards that are ahead of their logs.
 
+The first version set that flag only in `accept-old-disk`, on the wrong guess that `abandon` shares its code. A model that tested the fix showed that opens after an `abandon` then skipped a stopped node,
+and that 2 of 20 databases lost 5 of 30 later commits. Both commands now call one function (`TestFirstOpenAfterAnAbandonWaitsForStoppedNodes`).
+
 ## Cost
 
 One byte for each group in the map. A monitor of release 0.2.0 drops it, so accept no loss in the middle of an upgrade.

@@ -118,7 +118,7 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 	lossCount := editor.GetMap().CountLosses() + 1
 	for _, row := range editor.GetMap().Groups {
 		if group := *row; slices.ContainsFunc(group.Members, func(member placement.Member) bool { return slices.Contains(request.Nodes, member.Node) }) {
-			group.LossCount, group.IsLossRanked = lossCount, true
+			group.RecordLoss(lossCount)
 			editor.SetGroup(group)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
@@ -66,4 +67,21 @@ func (s *scenario) copyDisksBeforeOtherCommit() (restoreDisks func()) {
 	defer process.Close()
 	s.requireSuccess("close", s.requireOpen(process, "other").Close(s.ctx))
 	return restoreDisks
+}
+
+// A stopped node may have the only trace of commits that the abandoned disks have lost.
+func TestFirstOpenAfterAnAbandonWaitsForStoppedNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		s.commitAsNewOwner(process, "")
+		process.Close()
+		s.requireHealth()
+		request := &wire.AbandonDisks{IsForced: true}
+		var hosts []*nodeHost
+		s.applyToMembers("BCD", func(host *nodeHost) { hosts, request.Nodes = append(hosts, host), append(request.Nodes, host.id) })
+		s.wipeDisks(hosts)
+		time.Sleep(registrationDelay)
+		s.requireMonitorCommand("abandon the disks", request)
+		s.requireError("open", s.openBesideStoppedNode(), quorum.ErrUnavailable)
+	})
 }

@@ -25,6 +25,9 @@ func (m *Map) CountLosses() (count uint32) {
 	return count
 }
 
+// RecordLoss notes that the loss with the number lossCount concerns g.
+func (g *Group) RecordLoss(lossCount uint32) { g.LossCount, g.IsLossRanked = lossCount, true }
+
 // GetLossRank returns a rank above every epoch and LSN from before the loss with the number lossCount.
 func GetLossRank(lossCount uint32) uint64 {
 	return uint64(min(lossCount, maxLossCount)) * rankCountPerLoss

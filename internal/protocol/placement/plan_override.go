@@ -28,7 +28,8 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 			sourceCount--
 		}
 		if remainingCount < len(group.Members) && sourceCount < int(group.SourceCount) {
-			group.SourceCount, group.LossCount = uint8(sourceCount), lossCount
+			group.SourceCount = uint8(sourceCount)
+			group.RecordLoss(lossCount)
 			editor.SetGroup(group)
 			overridden = append(overridden, group.Index)
 		}
