@@ -5,8 +5,8 @@ Each reported success for data that was not stored. 0.2.0 has them all.
 
 | Case | Cause | Fix |
 |---|---|---|
-| Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
-| Python: such a cursor outlasts a rollback or a converter's error | Its statement stayed active, so later writes returned without a commit | The rule has no exception for a transaction, and a failed buffering resets the statement |
+| Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | Outside a transaction, `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
+| Python: such a cursor outlasts a rollback or a converter's error | Its statement stayed active, so later writes returned without a commit | A failed buffering resets the statement. After a rollback, the hook records a failed commit beside a write with an unread row, and the connection reports it as for a blob |
 | Python: a written blob is dropped, or left to `Connection.close()` | The commit ran in a destructor or in the close | The connection's next `commit()`, `close()` or end of a `with` block raises `SQLITE_IOERR`, once |
 | Python: a connection is older than the load | It had no rollback hook | The wrappers set the hook on each Picket connection that they see |
 | Python: a load from SQL in a worker thread | Nothing was wrapped until the main thread ran | A new thread takes the GIL and wraps the methods. The load waits for it, for at most 2 s, because the GIL's holder may want the loading connection's mutex |
@@ -19,7 +19,7 @@ Each reported success for data that was not stored. 0.2.0 has them all.
 ## Why not one rule
 
 A failed commit that nobody has seen could fail the connection's next operation. That comes after the application has answered "stored", and never comes if there is no next operation.
-It also fails a correct statement. It is used only for blobs, and only in the three calls whose success confirms earlier writes.
+It also fails a correct statement. It is used only for blobs and for cursors that outlast a rollback, and only in the three calls whose success confirms earlier writes.
 
 ## A loop over the rows is no longer one commit
 
@@ -39,14 +39,16 @@ I rejected serving the rows through a second SQL statement, which tracing and au
 - `Cursor.row_factory` is a struct member in Python 3.12.15, but not in 3.13.16 and 3.14.8, where my first version therefore buffered nothing.
 - I took it that Python 3.12.15 and later check the reset in `executemany`. They leave the statement unfinished, so one set of parameters with `RETURNING` hid a failed commit there too.
 - Two stress scripts failed on a shared connection: Python 3.12 deadlocked beside a slow SQL function, and free-threaded 3.14 aborted in `PyMutex_Unlock`. Both do the same with 0.2.0, which wraps nothing.
+- I buffered the rows within transactions too, so that no write could outlast a rollback. A model that tested this found that a streamed `DELETE ... RETURNING` of 4 million rows took 1,479 MiB instead of 399 MiB, and raised `MemoryError` under a 2 GiB limit. It takes 389 MiB again.
+- The same model found that each `execute` searched all prepared statements: with 128, 2,000 and 20,000 of them, an `INSERT` in a transaction took 3.8, 40 and 411 µs. It now takes 1.0 to 1.5 µs, as with 0.2.0.
+- In SQLite 3.54.1, unlike 3.40.1, a statement still has its last row during the step that commits. So `commit()` repeated the error of an `executescript` with `RETURNING`, until that method got a wrapper.
 - The first version hung at exit, even without a Picket database. `Connection.close()` waits for the wrappers that inspect the connection, and Python ends a daemon thread when it retakes the GIL. The inspection now ends before that.
 
 ## Cost
 
 With Python 3.11.2 on a loaded machine, `execute("select 1").fetchall()` took 895 ns instead of 739 ns, and 832 ns instead of 748 ns on a database in memory. A row of `executemany` took 448 ns instead of 415 ns. Each is the best of seven runs.
-Each `execute` on a Picket connection searches its prepared statements. With 128 of them, an `INSERT` within a transaction took 3.4 to 3.7 µs instead of 1.3 to 1.5 µs.
-A `commit()` beside unread `RETURNING` rows succeeds, where a local file reports "SQL statements in progress".
-The rows of a write are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
+An `execute` searches the connection's prepared statements only if it leaves a write transaction open in autocommit mode.
+The rows of a write in autocommit mode are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
 A load from SQL on a connection that another thread uses at that moment can take 2 s, and the methods are wrapped just after it.
 An interactive shell also exits when the commit of `.import` fails.
 
@@ -58,6 +60,11 @@ A program that writes a blob outside a transaction, drops it, and calls neither 
 
 No fix exists that keeps correct programs working. The last call that can raise is `Blob.write()`, and up to its return this program is identical to one that goes on to write more and close the blob.
 A refusal there would refuse that program too. A commit there would split its writes into several transactions, so that a failure leaves half a value. The [asynchronous exception](bug-rollback-hook-deadlocks-python.md) was the attempt to raise later, and it failed.
+
+### A cursor that outlasts a rollback
+
+Its write stays active, so SQLite delays the commit of later writes in autocommit mode until the cursor ends. If that is after the connection's last `commit()` or `close()`, a failure raises nothing.
+Buffering within transactions fixed this, but broke large streamed writes that have no fault (see above). I rejected, without trying them, a refusal of the later write, which breaks a program that works, and a reset of the statement, whose next fetch would repeat the write.
 
 ### A connection that threads share
 
@@ -75,5 +82,5 @@ A `COMMIT` that gets `SQLITE_BUSY` runs neither the commit hook nor the rollback
 
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first two expect the remaining cases to fail. They compare buffered rows with those of a database in memory, for every way to read them.
+`TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first two expect the remaining cases to fail. They compare buffered rows with those of a database in memory, for every way to read them, and check that rows stream within a transaction and that the time of `execute` does not depend on the cached statements.
 I also ran their scripts with Python 3.12, 3.13, 3.14 and free-threaded 3.14, and with Node.js 22 and 24, the comparison with Python 3.8 and 3.10, and the shell's cases with 3.40.1 and 3.53.4.

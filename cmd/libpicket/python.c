@@ -67,36 +67,37 @@ DEFINE_WRAPPER(exit_blob, FAST) {
     return check_commit(result, picket_end_call(outer_call), NULL);
 }
 
-static const char blob_message[] = "the commit of a blob that was not closed has failed";
+static const char unreported_failure_message[] =
+    "the commit of a blob or a cursor that was not closed has failed";
 
 // The success of commit, __exit__ and close confirms the earlier writes of a connection, so they
-// report a blob whose commit has failed elsewhere. They do their own work first.
-static void *check_blobs(void *result, sqlite3 *handle) {
-    bool has_failed = result != NULL && picket_take_blob_failure(handle);
-    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, blob_message);
+// report a commit that has failed elsewhere. They do their own work first.
+static void *check_earlier_commits(void *result, sqlite3 *handle) {
+    bool has_failed = result != NULL && picket_take_unreported_failure(handle);
+    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
 }
 
 DEFINE_WRAPPER(commit_connection, NOARGS) {
     sqlite3 *handle = picket_get_handle(self);
-    return check_blobs(CALL_ORIGINAL(commit_connection, NOARGS), handle);
+    return check_earlier_commits(CALL_ORIGINAL(commit_connection, NOARGS), handle);
 }
 
 DEFINE_WRAPPER(exit_connection, FAST) {
     sqlite3 *handle = picket_get_handle(self);
     void *result = CALL_ORIGINAL(exit_connection, FAST);
     bool is_commit = count > 0 && values[0] == FIND_HOST_SYMBOL("_Py_NoneStruct");
-    return is_commit ? check_blobs(result, handle) : result;
+    return is_commit ? check_earlier_commits(result, handle) : result;
 }
 
 // It closes the open blobs. Afterwards, another connection can have the address of the handle.
 DEFINE_WRAPPER(close_connection, NOARGS) {
     sqlite3 *handle = picket_begin_close(self);
-    bool has_failed = picket_take_blob_failure(handle);
+    bool has_failed = picket_take_unreported_failure(handle);
     python_call outer_call = picket_begin_call(NULL);
     void *result = CALL_ORIGINAL(close_connection, NOARGS);
     has_failed |= picket_end_call(outer_call) != ABI_OK;
     picket_end_close(self, handle);
-    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, blob_message);
+    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
 }
 
 // Fetches
@@ -149,9 +150,9 @@ static _Atomic bool can_buffer_rows; // Every method that reads or replaces rows
 
 static void reset_statement(void *cursor);
 
-// Passes on cursor, the result of an execute. A write that returns rows delays every automatic
-// commit until its last row, even after a rollback of its transaction. So this leaves no write
-// unfinished: it fetches all rows into a buffer, and raises a failure.
+// Passes on cursor, the result of an execute. In autocommit mode, a write that returns rows commits
+// after its last row, so this fetches all rows into a buffer, and raises a failure. Within a
+// transaction the rows stream, because COMMIT fails while the write is unfinished.
 static void *finish_write(void *cursor, void *connection, void *sql) {
     sqlite3 *handle = cursor == NULL ? NULL : picket_find_pending_write(connection, sql);
     if (handle == NULL || !can_buffer_rows) {
@@ -277,6 +278,18 @@ DEFINE_WRAPPER(execute_many_with_tuple, TUPLE) {
     return CALL_ORIGINAL(execute_many_with_tuple, TUPLE);
 }
 
+// executescript raises its own failed commit, so the next commit must not report that again.
+DEFINE_WRAPPER(execute_script, TUPLE) {
+    sqlite3 *handle = picket_get_handle(get_connection(self));
+    if (handle == NULL) {
+        return CALL_ORIGINAL(execute_script, TUPLE);
+    }
+    python_call outer_call = picket_begin_call(handle);
+    void *result = CALL_ORIGINAL(execute_script, TUPLE);
+    picket_end_call(outer_call);
+    return result;
+}
+
 // Installation
 
 // Returns false for a method that is missing, or whose calling convention differs from flags.
@@ -313,6 +326,9 @@ static int wrap_methods(void *unused) {
         WRAP_METHOD("Blob", "close", METH_NOARGS, close_blob);
         WRAP_METHOD("Blob", "__exit__", METH_FASTCALL, exit_blob);
         WRAP_METHOD("Cursor", "close", METH_NOARGS, close_cursor);
+        if (!WRAP_METHOD("Cursor", "executescript", METH_O, execute_script)) {
+            WRAP_METHOD("Cursor", "executescript", METH_VARARGS, execute_script);
+        }
         can_buffer_rows =
             picket_prepare_row_buffers() &&
             WRAP_METHOD("Cursor", "fetchone", METH_NOARGS, fetch_one) &&

@@ -24,7 +24,7 @@ typedef struct address_node {
 } address_node;
 typedef address_node *_Atomic address_set;
 
-static address_set closing_connections, inspected_connections, handles_with_failed_blob;
+static address_set closing_connections, inspected_connections, handles_with_unreported_failure;
 
 static bool replace_address(address_set *set, const void *old_address, const void *new_address) {
     for (address_node *node = *set; node != NULL; node = node->next) {
@@ -64,7 +64,8 @@ enum { OFFSET_UNKNOWN = -1, OFFSET_NOT_FOUND = 0 };
 static _Atomic ptrdiff_t handle_offset = OFFSET_UNKNOWN;
 
 void picket_record_new_handle(sqlite3 *handle, const abi_function *slots) {
-    remove_address(&handles_with_failed_blob, handle); // A dropped connection had this address.
+    remove_address(&handles_with_unreported_failure,
+                   handle); // A dropped connection had this address.
     if (current_call.is_probe) {
         current_call.handle = handle;
         module_slots = slots;
@@ -140,17 +141,28 @@ void picket_end_close(void *connection, sqlite3 *handle) {
 
 // Failed commits
 
-// Reports whether handle has an unfinished write that was prepared from sql, or if sql is NULL,
-// a blob that is open for writing. The caller holds the mutex of handle.
-static bool has_pending_write(sqlite3 *handle, const char *sql) {
+typedef bool statement_filter(void *statement, const char *sql);
+
+static bool is_blob(void *statement, const char *unused) {
+    return CALL_SQLITE(const char *, sql, (void *))(statement) == NULL;
+}
+
+static bool is_prepared_from(void *statement, const char *sql) {
+    const char *text = CALL_SQLITE(const char *, sql, (void *))(statement);
+    return text != NULL && strncmp(text, sql, strlen(text)) == 0;
+}
+
+static bool has_unread_row(void *statement, const char *unused) {
+    return CALL_SQLITE(int, data_count, (void *))(statement) > 0;
+}
+
+// Reports whether handle has an unfinished write for which matches(statement, sql) is true. It
+// visits every prepared statement. The caller holds the mutex of handle.
+static bool has_pending_write(sqlite3 *handle, statement_filter *matches, const char *sql) {
     void *statement = NULL;
     while ((statement = CALL_SQLITE(void *, next_stmt, (sqlite3 *, void *))(handle, statement))) {
-        if (!CALL_SQLITE(int, stmt_busy, (void *))(statement) ||
-            CALL_SQLITE(int, stmt_readonly, (void *))(statement)) {
-            continue;
-        }
-        const char *text = CALL_SQLITE(const char *, sql, (void *))(statement);
-        if (text == NULL || sql == NULL ? text == sql : strncmp(text, sql, strlen(text)) == 0) {
+        if (CALL_SQLITE(int, stmt_busy, (void *))(statement) &&
+            !CALL_SQLITE(int, stmt_readonly, (void *))(statement) && matches(statement, sql)) {
             return true;
         }
     }
@@ -161,16 +173,24 @@ static bool is_autocommit(sqlite3 *handle) {
     return CALL_SQLITE(int, get_autocommit, (sqlite3 *))(handle);
 }
 
+static bool has_write_transaction(sqlite3 *handle) {
+    return CALL_SQLITE(int, txn_state, (sqlite3 *, const char *))(handle, NULL) == ABI_TXN_WRITE;
+}
+
+// A write with unread rows can outlast the rollback of its transaction. Later writes in autocommit
+// mode then commit when its cursor is dropped or reused, where Python ignores the result.
 static void handle_rollback(void *handle) {
     if (!is_autocommit(handle)) {
         return;
     }
     bool is_in_blob_method = current_call.is_active && current_call.handle == NULL;
-    if (!is_in_blob_method && has_pending_write(handle, NULL)) {
-        if (!has_address(&handles_with_failed_blob, handle)) {
-            add_address(&handles_with_failed_blob, handle);
+    bool is_in_call = current_call.is_active && current_call.handle == handle;
+    if (!is_in_blob_method && (has_pending_write(handle, is_blob, NULL) ||
+                               (!is_in_call && has_pending_write(handle, has_unread_row, NULL)))) {
+        if (!has_address(&handles_with_unreported_failure, handle)) {
+            add_address(&handles_with_unreported_failure, handle);
         }
-    } else if (is_in_blob_method || (current_call.is_active && current_call.handle == handle)) {
+    } else if (is_in_blob_method || is_in_call) {
         current_call.handle = handle;
         current_call.finished_close_count = get_close_counters(handle)->finished_count;
         current_call.has_failed = true;
@@ -185,7 +205,9 @@ static bool inspect_locked_handle(sqlite3 *handle, const char *sql) {
     // The module has no interface to this hook, so no other code has set it.
     CALL_SQLITE(void *, rollback_hook, (sqlite3 *, void (*)(void *), void *))
     (handle, handle_rollback, handle);
-    return sql == NULL ? is_autocommit(handle) : has_pending_write(handle, sql);
+    return is_autocommit(handle) &&
+           (sql == NULL ||
+            (has_write_transaction(handle) && has_pending_write(handle, is_prepared_from, sql)));
 }
 
 // The holder of the mutex may need the GIL for a callback, so this waits without the GIL. It then
@@ -264,6 +286,6 @@ int picket_end_call(python_call outer_call) {
     return code;
 }
 
-bool picket_take_blob_failure(sqlite3 *handle) {
-    return remove_address(&handles_with_failed_blob, handle);
+bool picket_take_unreported_failure(sqlite3 *handle) {
+    return remove_address(&handles_with_unreported_failure, handle);
 }

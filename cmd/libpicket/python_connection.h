@@ -30,8 +30,8 @@ sqlite3 *picket_get_handle(void *connection);
 // connection without a Picket database it only returns NULL.
 sqlite3 *picket_watch_connection(void *connection);
 
-// As picket_watch_connection, but it returns the handle if a statement whose text is the string sql
-// is an unfinished write, in autocommit mode or not.
+// As picket_watch_connection, but it returns the handle only if a statement whose text is the
+// string sql is an unfinished write.
 sqlite3 *picket_find_pending_write(void *connection, void *sql);
 
 // These enclose Connection.close, which frees the handle without the GIL.
@@ -50,8 +50,9 @@ int picket_get_failure_code(void);
 // Continues outer_call. Returns the result of picket_get_failure_code for the call that ends.
 int picket_end_call(python_call outer_call);
 
-// Reports, once, whether the commit of a blob has failed outside the blob's methods.
-bool picket_take_blob_failure(sqlite3 *handle);
+// Reports, once, whether the commit of a blob, or of a write with unread rows, has failed outside
+// the methods that raise it.
+bool picket_take_unreported_failure(sqlite3 *handle);
 
 #pragma GCC visibility pop
 

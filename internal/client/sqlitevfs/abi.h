@@ -79,6 +79,7 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
+    SLOT_data_count = 48,
     SLOT_errcode = 52,
     SLOT_exec = 55,
     SLOT_finalize = 57,

@@ -13,6 +13,7 @@ import sqlite3
 import sys
 import threading
 import time
+import timeit
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -85,12 +86,30 @@ def reuse_cursor(connection: sqlite3.Connection) -> None:
     connection.cursor().execute(INSERT).execute("SELECT 1")
 
 
-def write_after_rollback(connection: sqlite3.Connection) -> None:
-    """An unfinished write would outlast the rollback, and delay the next commit until its cursor is dropped."""
+def delay_commit(connection: sqlite3.Connection) -> list[sqlite3.Cursor]:
+    """Returns cursors whose unfinished writes have outlasted a rollback, and delay the commit of a later INSERT."""
     connection.execute("BEGIN")
     cursors = [connection.execute(INSERT), connection.executemany(INSERT, [()])]
     connection.rollback()
     connection.execute("INSERT INTO item(value) VALUES ('new')")
+    return cursors
+
+
+def write_after_rollback(connection: sqlite3.Connection) -> None:
+    delay_commit(connection)
+    connection.commit()
+
+
+def reuse_cursor_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = [cursor.execute("SELECT 1 WHERE 0") for cursor in delay_commit(connection)]
+    connection.close()
+    del cursors
+
+
+def keep_cursor_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = delay_commit(connection)
+    connection.commit()
+    connection.close()
     del cursors
 
 
@@ -156,7 +175,7 @@ def run_writes(name: str, expected_code: int) -> None:
     for write in [
         close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
         close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
-        write_after_rollback, write_after_conversion_error,
+        write_after_rollback, reuse_cursor_after_rollback, write_after_conversion_error,
     ]:
         with closing(open_database(name)) as connection:
             code = get_result_code(write, connection)
@@ -181,6 +200,9 @@ def check_deferred_constraint() -> None:
         insert = "INSERT INTO child VALUES (-1) RETURNING id"
         code = get_result_code(lambda _: connection.execute(insert).close(), connection)
         assert code == sqlite3.SQLITE_CONSTRAINT, f"a missing parent row gave result code {code}"
+        with suppress(sqlite3.IntegrityError):
+            connection.executescript(insert)
+        connection.commit()  # It must not repeat the script's error.
 
 
 def check_shared_connection() -> None:
@@ -319,6 +341,38 @@ def check_buffered_rows() -> None:
             cursor = connection.execute("SELECT text FROM pair")
             assert len(texts) == 0, "execute has buffered the rows of a query"
             cursor.close()
+        connection.execute("BEGIN")
+        with closing(connection.execute("UPDATE pair SET text = 'd' RETURNING text")):
+            assert len(texts) == 0, "execute has buffered the rows of a write within a transaction"
+
+
+def check_reported_errors_are_not_repeated() -> None:
+    with closing(open_database("accepted")) as connection:
+        connection.execute("BEGIN")
+        cursor = connection.execute(INSERT)
+        connection.rollback()
+        del cursor
+        for suffix in ["", "RETURNING id"]:
+            insert = "INSERT INTO item(id) VALUES (1) " + suffix
+            code = get_result_code(lambda _: connection.execute(insert).close(), connection)
+            assert code == sqlite3.SQLITE_CONSTRAINT, f"a duplicate key gave result code {code}"
+            connection.commit()
+
+
+def measure_execute_seconds(cached_statement_count: int, first_statement: str) -> float:
+    """Returns the least CPU time of 100 queries."""
+    uri = f"file:accepted{SUFFIX}?vfs=picket"
+    with closing(sqlite3.connect(uri, uri=True, cached_statements=cached_statement_count + 2)) as connection:
+        for number in range(cached_statement_count):
+            connection.execute(f"SELECT {number} WHERE 0")
+        connection.execute(first_statement)
+        return min(timeit.repeat(lambda: connection.execute("SELECT 1"), timer=time.thread_time, number=100))
+
+
+def check_execute_ignores_cached_statements() -> None:
+    for first_statement in ["", "BEGIN IMMEDIATE"]:
+        ratio = measure_execute_seconds(20000, first_statement) / measure_execute_seconds(1, first_statement)
+        assert ratio < 20, f"20000 cached statements make execute {ratio:.0f} times slower after {first_statement!r}"
 
 
 def check_commit_precedes_rows() -> None:
@@ -381,8 +435,10 @@ def run_checks() -> None:
     check_unrelated_fetch()
     check_blob_failure_is_reported_once()
     check_buffered_rows()
+    check_reported_errors_are_not_repeated()
+    check_execute_ignores_cached_statements()
     check_commit_precedes_rows()
-    for write in [drop_blob, write_during_another_write]:
+    for write in [drop_blob, write_during_another_write, keep_cursor_after_rollback]:
         print(write.__name__, get_result_code(write, open_database("refused")))
 
 
