@@ -50,7 +50,8 @@ With Python 3.11.2 on a loaded machine, `execute("select 1").fetchall()` took 89
 An `execute` searches the connection's prepared statements only if it leaves a write transaction open in autocommit mode.
 The rows of a write in autocommit mode are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
 A load from SQL on a connection that another thread uses at that moment can take 2 s, and the methods are wrapped just after it.
-An interactive shell also exits when the commit of `.import` fails.
+An interactive shell also exits when the commit of `.import` fails. So does a script that would repair a deferred foreign key after the import and then commit; it needs `BEGIN` before the import.
+An import into a local file is exempt if its transaction stays open. After a rollback, which erases what the transaction wrote to, an attached Picket database suffices for the exit.
 
 ## What remains
 

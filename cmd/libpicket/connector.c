@@ -17,17 +17,27 @@
 #include "register.h"
 #include "shell.h"
 
-bool picket_has_database(sqlite3 *connection, const abi_function *slots) {
+// Reports whether a Picket database of connection has a transaction state of at least min_state.
+static bool has_database_in_state(sqlite3 *connection, const abi_function *slots, int min_state) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     const char *schema;
     for (int index = 0; (schema = sqlite.db_name(connection, index)) != NULL; index++) {
         abi_vfs *vfs = NULL;
         sqlite.file_control(connection, schema, ABI_FCNTL_VFS_POINTER, &vfs);
-        if (vfs != NULL && strcmp(vfs->zName, "picket") == 0) {
+        if (vfs != NULL && strcmp(vfs->zName, "picket") == 0 &&
+            sqlite.txn_state(connection, schema) >= min_state) {
             return true;
         }
     }
     return false;
+}
+
+bool picket_has_database(sqlite3 *connection, const abi_function *slots) {
+    return has_database_in_state(connection, slots, ABI_TXN_NONE);
+}
+
+bool picket_is_writing_database(sqlite3 *connection, const abi_function *slots) {
+    return has_database_in_state(connection, slots, ABI_TXN_WRITE);
 }
 
 static bool is_in_object(const void *address, const char *name) {

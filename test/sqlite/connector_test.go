@@ -108,10 +108,11 @@ func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 		return string(output), err
 	}
 	const blockCommit = "CREATE TABLE item(id);\n.connection 1\n.open file:NAME?vfs=picket\nBEGIN; SELECT * FROM item;\n.connection 0"
+	const deferConstraint = "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE item(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);"
 	for name, setup := range map[string]string{
 		"busy":       blockCommit,
 		"rollback":   "CREATE TABLE item(id UNIQUE ON CONFLICT ROLLBACK);",
-		"constraint": "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE item(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);",
+		"constraint": deferConstraint,
 	} {
 		output, err := runImport(name, setup)
 		require.Error(t, err, name)
@@ -122,6 +123,11 @@ func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "continued\n", output)
 	expectStored(cluster, "earlier", "SELECT count(*) FROM item", "3")
+
+	// The failed COMMIT belongs to a transaction that writes no Picket database.
+	output, err = runImport("attached", ".open :memory:\nATTACH 'file:earlier?vfs=picket' AS source;\n"+deferConstraint)
+	require.NoError(t, err)
+	require.Equal(t, "continued\n", output)
 
 	var hiddenFailure error
 	if _, err = runImport("traced", blockCommit+"\n.trace off"); err == nil {
