@@ -8,17 +8,19 @@ A node copies the first shard of a family whole, and starts each further one as 
 
 ## Fix
 
-The database that a family began with, and its snapshots, are copied first and never start from a clone. A clone starts from that database or from its own snapshots, if the sender shares files between them.
+The database that a family began with, and its snapshots, are copied first and never start from a clone. A clone starts from the relative that shares the most with it, and among equals from that database.
+
+The first version never let a clone start from another if it shared anything with that database. A model that tested it found 20 clones of a clone stored 20 times, 516 MiB instead of 88 (`TestRegressionRepairKeepsSharingOfNestedClones`).
 
 Writing back each window that differs was rejected. Clones with scattered changes differ in every window, so a repaired node would need a whole copy for each.
 
 ## Cost
 
-After a repair, a clone of a clone no longer shares the blocks that its parent has changed. A clone whose source cannot be copied at that moment is stored whole. Files that were shared in this way before stay so.
+If the first database cannot be copied before its clones, the node stores one more whole copy. Files that were shared in this way before stay so.
 
 ## What remains
 
-If the source is deleted or shares nothing, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
+If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
 which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
 
 ## Tests

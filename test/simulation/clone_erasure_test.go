@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -56,5 +57,28 @@ func TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource(t *testing.T) {
 func TestKnownBugRepairBasesCloneOnItsSibling(t *testing.T) {
 	runWithLargeShard(t, func(s *scenario) {
 		knownbug.ExpectFailure(t, "a deleted clone's rows stay in its sibling's files", s.checkErasureOfCopiedClone(true, false))
+	})
+}
+
+// The clones share most of their blocks with their parent, and one window with the origin.
+func TestRegressionRepairKeepsSharingOfNestedClones(t *testing.T) {
+	runWithLargeShard(t, func(s *scenario) {
+		databases, origin := s.startOperator(), s.model.name
+		defer databases.Close()
+		s.databases = nil
+		_, err := databases.CloneDatabase(s.ctx, catalog.Reference{Name: origin}, "parent")
+		s.requireSuccess("clone the origin", err)
+		parent := s.requireOpen(databases, "parent")
+		transaction := parent.Begin()
+		_, err = transaction.WriteAt(bytes.Repeat([]byte{'p'}, sharedBlockCount*blockSize), sharedBlockCount*blockSize)
+		s.requireSuccess("extend the parent", errors.Join(err, transaction.Commit(), parent.Close(s.ctx)))
+		for _, name := range []string{"first", "second", "third"} {
+			_, err = databases.CloneDatabase(s.ctx, catalog.Reference{Name: "parent"}, name)
+			s.requireSuccess("clone the parent", err)
+		}
+		s.restartOnDisk('A', nil)
+		time.Sleep(10 * time.Second)
+		s.requireHealth()
+		s.requireAtMost("bytes in the shard files of A", int64(s.measureShardFiles('A')), 3*sharedBlockCount*blockSize)
 	})
 }

@@ -106,26 +106,10 @@ func (r *Repairer) awaitStaleRelatives(ctx context.Context, t *task, isInShortQu
 	return staleNames, nil
 }
 
-// isOfOrigin reports whether shardName belongs to the database that its family began with, or to a snapshot of that.
-func isOfOrigin(shardName string) bool {
-	return placement.GetDatabaseName(shardName) == placement.GetFamilyName(shardName)
-}
-
-// removeOtherClones omits the relatives of key that belong to another clone, if the origin is key's or among them.
-// A copy keeps all bytes of the relative that it starts from, and the deletion of a clone must erase that clone's own rows.
-func removeOtherClones(key shardstore.Key, relatives []string) []string {
-	if !isOfOrigin(key.Name) && !slices.ContainsFunc(relatives, isOfOrigin) {
-		return relatives
-	}
-	return slices.DeleteFunc(relatives, func(name string) bool {
-		return !isOfOrigin(name) && placement.GetDatabaseName(name) != placement.GetDatabaseName(key.Name)
-	})
-}
-
 // awaitOrigin makes a clone wait for a running copy of its origin, which precedes it in the queue and waits for no clone's copy.
 func (r *Repairer) awaitOrigin(ctx context.Context, key shardstore.Key) (err error) {
-	for err == nil && !isOfOrigin(key.Name) && r.copyQueue.isRunning(key) && r.copyQueue.isRunningAny(func(running shardstore.Key) bool {
-		return isOfOrigin(running.Name) && getFamilyKey(running) == getFamilyKey(key)
+	for err == nil && !placement.IsOfOrigin(key.Name) && r.copyQueue.isRunning(key) && r.copyQueue.isRunningAny(func(running shardstore.Key) bool {
+		return placement.IsOfOrigin(running.Name) && getFamilyKey(running) == getFamilyKey(key)
 	}) {
 		err = clock.Sleep(ctx, servertiming.RelativePollInterval)
 	}
@@ -157,7 +141,10 @@ func (r *Repairer) startTransfer(ctx context.Context, t *task, source *placement
 	request := &wire.ListRelatives{Name: key.Name, Shard: key.Shard}
 	relatives, err := transport.Fetch[*wire.RelativeList](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
 	if err == nil {
-		relatives.Names = slices.DeleteFunc(removeOtherClones(key, relatives.Names), func(name string) bool { return slices.Contains(staleNames, name) })
+		relatives.Names = slices.DeleteFunc(relatives.Names, func(name string) bool {
+			// A copy keeps all bytes of the relative that it starts from, and the deletion of a clone must erase that clone's own rows.
+			return slices.Contains(staleNames, name) || placement.IsOfOrigin(key.Name) && !placement.IsOfOrigin(name)
+		})
 		err = transfer.AdoptRelative(relatives)
 	}
 	if err != nil {

@@ -129,7 +129,7 @@ func (r *Repairer) queueTasks(tasks []task) {
 		switch {
 		case t.hasExcessiveHints:
 			urgentTasks = append(urgentTasks, t)
-		case isOfOrigin(t.key.Name):
+		case placement.IsOfOrigin(t.key.Name):
 			originTasks = append(originTasks, t)
 		default:
 			cloneTasks = append(cloneTasks, t)

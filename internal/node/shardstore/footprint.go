@@ -101,6 +101,15 @@ func (s *Store) ListRelatives(key Key) *wire.RelativeList {
 			list.Names, unsharedSizes[other.key.Name] = append(list.Names, other.key.Name), size
 		}
 	}
-	slices.SortStableFunc(list.Names, func(a, b string) int { return cmp.Compare(unsharedSizes[a], unsharedSizes[b]) })
+	// A copy keeps the bytes of the relative that it starts from, so another clone comes last among equals.
+	getRank := func(name string) int {
+		if placement.IsOfOrigin(name) || placement.GetDatabaseName(name) == placement.GetDatabaseName(key.Name) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(list.Names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(unsharedSizes[a], unsharedSizes[b]), cmp.Compare(getRank(a), getRank(b)))
+	})
 	return list
 }

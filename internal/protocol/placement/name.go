@@ -54,3 +54,6 @@ func GetDatabaseName(name string) string {
 	database, _, _ := SplitSnapshotName(GetLockName(name))
 	return database
 }
+
+// IsOfOrigin reports whether shardName belongs to the database that its family began with, or to a snapshot of that.
+func IsOfOrigin(shardName string) bool { return GetDatabaseName(shardName) == GetFamilyName(shardName) }
