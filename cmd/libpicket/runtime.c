@@ -7,6 +7,7 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <time.h>
@@ -19,6 +20,9 @@ enum {
     // The runtime and its threads reserve about 1,400 MiB. It aborts the process if a mapping
     // fails.
     REQUIRED_ADDRESS_SPACE_MIB = 1500,
+    // The runtime opens its cgroup's files, and then aborts without an epoll instance and an
+    // eventfd.
+    REQUIRED_DESCRIPTOR_COUNT = 6,
     // Goroutines have stacks of their own.
     THREAD_STACK_SIZE = 1 << 20,
     HOST_CHECK_INTERVAL_SECONDS = 1,
@@ -178,13 +182,25 @@ const char *picket_check_address_space(void) {
     return NULL;
 }
 
+static bool has_free_descriptors(void) {
+    int descriptors[REQUIRED_DESCRIPTOR_COUNT], count = 0;
+    while (count < REQUIRED_DESCRIPTOR_COUNT &&
+           (descriptors[count] = eventfd(0, EFD_CLOEXEC)) >= 0) {
+        count++;
+    }
+    for (int index = 0; index < count; index++) {
+        close(descriptors[index]);
+    }
+    return count == REQUIRED_DESCRIPTOR_COUNT;
+}
+
 static const char *start_first_thread(void) {
     const char *failure = picket_check_address_space();
     if (failure != NULL) {
         return failure;
     }
-    if (!picket_enable_handoff()) {
-        return "cannot create an eventfd: raise RLIMIT_NOFILE (ulimit -n)";
+    if (!picket_enable_handoff() || !has_free_descriptors()) {
+        return "too few file descriptors are free: raise RLIMIT_NOFILE (ulimit -n)";
     }
     static bool has_starter;
     has_starter = has_starter || create_starter();
@@ -212,9 +228,10 @@ __attribute__((constructor)) static void defer_start(void) {
     picket_ensure_runtime = picket_start_runtime;
 }
 
-// A destructor runs after the host's atexit handlers, which may still use a database.
+// A destructor runs after the host's atexit handlers, which may still use a database. A
+// signal handler can call exit during the start, whose mutex its thread then holds.
 __attribute__((destructor)) static void close_databases(void) {
-    if (__atomic_load_n(&enter_runtime, __ATOMIC_RELAXED) != NULL) {
+    if (is_started && __atomic_load_n(&enter_runtime, __ATOMIC_RELAXED) != NULL) {
         picket_close_databases();
     }
 }

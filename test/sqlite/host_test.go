@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // runCommand returns the standard output of a command that must succeed. It runs in an empty directory by default.
@@ -59,6 +61,33 @@ func TestCHostExitsFromSignalHandler(t *testing.T) {
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/exit.c")), harness.BuildExtension(t)))
 	expectStored(cluster, "exit?lock_timeout=0s", "SELECT count(*) > 0 FROM item", "1")
+}
+
+func TestCHostExitsDuringOpen(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/exit_during_open.c"))
+	exitAfter := func(microseconds int) (name string) {
+		name = strconv.Itoa(microseconds)
+		runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), name, name))
+		return name
+	}
+	exitAfter(0)
+	for delay := 4000; delay < 500_000; delay += delay / 3 {
+		expectStored(cluster, exitAfter(delay)+"?lock_timeout=0s", "SELECT count(*) FROM sqlite_schema", "0")
+	}
+}
+
+func TestKnownBugThreadLimitAbortsTheHost(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	command := cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/thread_limit.c")), harness.BuildExtension(t))
+	command.Dir = t.TempDir()
+	output, err := command.CombinedOutput()
+	if !bytes.HasPrefix(output, []byte("loaded\n")) || err != nil && !bytes.Contains(output, []byte("pthread_create failed")) {
+		t.Fatalf("the host failed for another reason than its limit: %v\n%s", err, output)
+	}
+	knownbug.ExpectFailure(t, "a limit on threads aborts the host", err)
 }
 
 func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {

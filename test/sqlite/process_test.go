@@ -18,7 +18,7 @@ import (
 func TestHostAtItsLimits(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	scenarios := []string{"close_descriptors_after_load", "start_after_descriptor_shortage", "open_after_descriptor_shortage", "open_in_each_generation", "open_readers_until_refused"}
+	scenarios := []string{"close_descriptors_after_load", "start_after_descriptor_shortage", "start_with_few_descriptors", "open_after_descriptor_shortage", "open_in_each_generation", "open_readers_until_refused"}
 	runForEach(t, scenarios, func(t *testing.T, scenario string) {
 		runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/limits.py"), harness.BuildExtension(t), scenario))
 	})

@@ -21,6 +21,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 )
 
+// exitOpenTimeout is how long an exit waits for an open in flight. A longer one waits for another owner, or for the cluster.
+const exitOpenTimeout = 2 * time.Second
+
 var errExiting = fmt.Errorf("%w: the process is exiting", quorum.ErrFailed)
 
 type databaseKey struct {
@@ -43,6 +46,7 @@ type registry struct {
 	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
 	lostDatabases sync.Map
 
+	isExiting    atomic.Bool
 	failureCount atomic.Uint64
 	// memoryBudget is the sum of the managers' budgets, in bytes.
 	memoryBudget atomic.Int64
@@ -120,7 +124,12 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		}
 		if isNew {
 			options.NotifyHandoverRequest = database.notifyHandoverRequest
-			database.openVolume(ctx, func() (*volume.Volume, error) { return manager.Open(ctx, key.name, options) })
+			database.openVolume(ctx, func() (*volume.Volume, error) {
+				if r.isExiting.Load() { // Otherwise closeDatabases finds database.
+					return nil, errExiting
+				}
+				return manager.Open(ctx, key.name, options)
+			})
 			if database.openError != nil {
 				return nil, database.openError
 			}
@@ -245,14 +254,17 @@ func (r *registry) listDatabases() []*Database {
 
 // closeDatabases releases every lease at process exit. Other threads may still be using the databases.
 func (r *registry) closeDatabases() {
+	r.isExiting.Store(true)
 	var group sync.WaitGroup
 	for _, database := range r.listDatabases() {
-		select {
-		case <-database.opened:
-			database.setFailure(errExiting)
-			group.Go(func() { _ = database.closeVolume() }) // After a failure the lease expires by itself.
-		default:
-		}
+		group.Go(func() {
+			select {
+			case <-database.opened:
+				database.setFailure(errExiting)
+				_ = database.closeVolume() // After a failure the lease expires by itself.
+			case <-time.After(exitOpenTimeout):
+			}
+		})
 	}
 	group.Wait()
 }

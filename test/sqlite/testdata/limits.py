@@ -6,6 +6,7 @@ import resource
 import signal
 import sqlite3
 import sys
+import time
 
 EXTENSION_PATH, SCENARIO = sys.argv[1:]
 URI = f"file:{SCENARIO}?vfs=picket"
@@ -52,6 +53,22 @@ def start_after_descriptor_shortage() -> None:
         sqlite3.connect(URI, uri=True)
     assert "RLIMIT_NOFILE" in loader.execute("SELECT picket_last_error()").fetchone()[0]
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    sqlite3.connect(URI, uri=True).close()
+
+
+def start_with_few_descriptors() -> None:
+    load_extension()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))  # The runtime would raise a lower soft limit.
+    descriptors = []
+    with contextlib.suppress(OSError):
+        while True:
+            descriptors.append(os.dup(0))
+    for descriptor in descriptors[:10]:
+        os.close(descriptor)
+        with contextlib.suppress(sqlite3.OperationalError):
+            sqlite3.connect(URI, uri=True).close()
+    os.closerange(descriptors[40], descriptors[-1])
+    time.sleep(1)  # A failed address is not dialed again at once.
     sqlite3.connect(URI, uri=True).close()
 
 

@@ -1,0 +1,25 @@
+# An exit during an open hung or kept the lease, and a lack of descriptors aborted the host
+
+Found by a model that tested the extension's hosts. No commit was lost.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `exit` from a signal handler during the first open hung, in 7 of 80 runs. Release 0.2.0 did not | The destructor called into the runtime, whose start holds a mutex in the interrupted thread | The destructor does nothing until the start has ended. No database can be open before that |
+| An exit beside an open kept the lease, in 84 of 196 runs | The exit skipped opens in flight, and admitted new ones | It refuses new opens, and waits up to 2 s for the others |
+| A first open with 1 to 4 free descriptors aborted the host | The runtime cannot fail to create its epoll instance, and only the queue's eventfd was checked | The start needs six more free descriptors |
+
+Canceling an open in flight was rejected, because its grants could arrive after their release.
+Two tests passed without their fix at first. Timers rarely hit the start, so the host now raises the signal from the start's `sigaction`. And the runtime raises a low soft limit on descriptors, so the test lowers the hard one.
+
+## Cost
+
+An exit takes 2 s longer while an open waits for another owner or for the cluster.
+
+## What remains
+
+The Go runtime aborts if it cannot create a thread. It creates them on demand, so a check at the start would not cover the later ones, and waiting for a free one would hang the host instead. No fix was built.
+`TestKnownBugThreadLimitAbortsTheHost` shows it. Another thread of the host can also take the descriptors between the check and the start.
+
+## Tests
+
+`TestCHostExitsDuringOpen`, and `start_with_few_descriptors` in `TestHostAtItsLimits`.
