@@ -32,16 +32,22 @@ An unqualified PRAGMA on a main database that is not on Picket never reaches the
 ## The PRAGMA inside a transaction
 
 After `BEGIN`, a read of the attached database, the unqualified PRAGMA and `COMMIT`, SQLite is in exclusive mode and has called no method of that file. It calls none at the next transaction either.
-That transaction does get page 1 through the pager's `xGet`, which the VFS replaces under such a main database. It then makes SQLite do the omitted unlock, and returns `SQLITE_SCHEMA`, on which SQLite restarts the statement.
+That transaction does get page 1 through the pager's `xGet`, which the VFS replaces for each attached database. It then makes SQLite do the omitted unlock, and returns `SQLITE_SCHEMA`, on which SQLite restarts the statement.
 A write in WAL mode is restarted in the same way, where it used to fail.
 
 The first version acted only if the flag was set. A fuzzer showed stale reads once a `NORMAL` had cleared it again, so the sign is now a second request for page 1 outside a transaction.
 It also showed that SQLite restarts a preparation only once, so one request ends the hidden transactions of all databases.
 
+A model that tested the VFS found two more orders:
+
+- `sqlite3_deserialize` replaced a Picket main database during the transaction, and an attached reader stayed stale. `xGet` was then replaced only under another kind of main database. `TestExclusiveModeAfterReplacedMainHidesNoCommit` shows it.
+- In `PERSIST` mode, an empty `COMMIT` after a hidden `ROLLBACK` raised the data version, and the VFS failed the database for a commit that was not stored. That check now skips the sync of a rollback.
+  Dropping that sync's deferral was rejected, because a commit that was mistaken for a rollback would be lost. `TestEmptyCommitAfterHiddenRollbackInExclusiveMode` shows it.
+
 ## Cost
 
 Exclusive mode no longer saves the lock calls, which need no call into Go. Inside a transaction of a Picket database, the VFS answers for a Picket main database alone, and SQLite
-names the result column after that answer. Under another main database each page access has one more call, and a handover treats a hidden transaction as running until the connection next uses a database that has one.
+names the result column after that answer. Each page access of an attached database has one more call. Under another main database a handover treats a hidden transaction as running until the connection next uses a database that has one.
 
 ## Tests
 

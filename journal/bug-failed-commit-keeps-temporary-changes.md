@@ -13,7 +13,8 @@ A model that tested the clients moved rows from a staging table to Picket during
 
 - After an in-memory or temporary database that has changes, the commit is stored in the first phase, in every journal mode. The pager's state shows those changes.
 - `xAccess` reports Picket's last super-journal of each connection. Filtering the record was rejected, because SQLite keeps a small temporary journal in its own memory.
-- Before a refusal, the VFS voids that record in each temporary journal.
+- The VFS voids that record in each temporary journal before a refusal, in a first phase with a super-journal, and after a failed write. Only a rollback reads it.
+  It first did so before a refusal alone, and a model that tested the VFS saw an outage keep the change of a spilled `ATTACH ''` after a spilled `TEMP` table.
 
 All 168 combinations now roll back.
 
@@ -29,4 +30,4 @@ In WAL mode, `SQLITE_NOMEM` after such an early commit has an unknown outcome.
 
 ## Tests
 
-`TestFailedCommitRollsBackTemporaryTables`, which also shows what remains, and `TestRefusedCommitRollsBackTemporaryTable`. Their cases with a super-journal need an older SQLite, which `versions.sh` runs.
+`TestFailedCommitRollsBackTemporaryTables`, which also shows what remains, `TestFailedCommitRollsBackTemporaryDatabaseAfterTemp` and `TestRefusedCommitRollsBackTemporaryTable`. Their cases with a super-journal need an older SQLite, which `versions.sh` runs.

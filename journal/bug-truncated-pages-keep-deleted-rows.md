@@ -15,10 +15,13 @@ and the main file keeps its size for older snapshots. The checkpoint no longer c
 Cutting the copy at the header's page count was rejected: an export must equal an imported file byte for byte, and a clone shares the source's blocks.
 A tail that release 0.2.0 has left therefore stays until a `VACUUM`.
 
+The first version in the rollback modes truncated only a database that had shrunk. A model that tested the VFS then exported 8.1 MiB of an 8 KiB database: a transaction had spilled new pages,
+removed them with `ROLLBACK TO` or `auto_vacuum`, and been stored in its first phase. Such a commit now ends at the header's size or the volume's previous size, whichever is larger.
+
 ## Cost
 
 Beside another connection, a shrinking WAL commit reads the pages that it truncates, and spills them to `TMPDIR`, as it does the pages that it changes. This was not measured.
 
 ## Tests
 
-`TestShrinkingWALCommitKeepsNoDeletedRows` and `TestShrinkingTransactionIsOneCommit` fail without the fix. `TestShrinkingWALCommitKeepsSizeOfSnapshot` commits between a reader's lock and its `xFileSize`.
+`TestShrinkingWALCommitKeepsNoDeletedRows`, `TestShrinkingTransactionIsOneCommit` and `TestShrinkingToPreviousSizeKeepsNoSpilledPages` fail without the fix. `TestShrinkingWALCommitKeepsSizeOfSnapshot` commits between a reader's lock and its `xFileSize`.

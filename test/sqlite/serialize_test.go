@@ -62,3 +62,18 @@ func TestDriverSerializesAfterAChangeOfPageSize(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.Equal(t, "100|ok", checkImageFile(t, path))
 }
+
+func TestExclusiveModeAfterReplacedMainHidesNoCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	owner, c := openConnection(t, cluster, "orders"), openConnection(t, cluster, "first")
+	owner.executeStatements("CREATE TABLE entry(value)")
+	image := exportDatabase(t, cluster, "orders")
+	c.executeStatements("ATTACH 'file:orders?vfs=picket&mode=ro&config="+cluster.ClientConfigPath+"' AS other", "BEGIN", "SELECT * FROM other.entry")
+	require.NoError(t, c.Raw(func(driverConnection any) error {
+		return driverConnection.(*picket.Conn).Deserialize(image, "main")
+	}))
+	c.executeStatements(setExclusiveLockingMode, "COMMIT")
+	owner.executeStatements("INSERT INTO entry VALUES (1)")
+	c.expectOutput("SELECT count(*) FROM other.entry", "1")
+}

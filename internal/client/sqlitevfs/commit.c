@@ -41,8 +41,10 @@ static other_writers inspect_other_writers(picket_file *file) {
 // the errors of the second phase. So the first phase is the last one that can store the commit.
 static picket_commit_mode choose_mode(picket_file *file, const other_writers *others,
                                       bool has_super_journal, bool prefers_deferral) {
-    if (others->has_changes) {
+    if (others->has_changes || has_super_journal) {
         picket_void_temporary_records(file);
+    }
+    if (others->has_changes) {
         return COMMIT_REFUSED;
     }
     if (LOAD(file->super_journal_name) != NULL) {
@@ -69,6 +71,7 @@ picket_commit_mode picket_choose_wal_commit_mode(picket_file *file, bool may_all
 
 void picket_defer_commit(picket_file *file) {
     file->is_deferred = true;
+    file->is_rollback = false;
     file->data_version = picket_get_data_version(file);
 }
 
@@ -94,6 +97,7 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
     file->is_stored = code == ABI_OK && mode == COMMIT_NOW;
     if (code == ABI_OK && mode == COMMIT_DEFERRED) {
         picket_defer_commit(file);
+        file->is_rollback = is_rollback;
     }
     return code;
 }
@@ -129,7 +133,8 @@ int picket_confirm_commit(picket_file *file) {
 // Precedes the release of the lock that excludes other writers, which stores a deferred WAL commit.
 // A second phase makes the same calls as a rollback until then, but raises the data version.
 void picket_end_writing(picket_file *file) {
-    bool is_committing = file->is_deferred && picket_get_data_version(file) != file->data_version;
+    bool is_committing = file->is_deferred && !file->is_rollback &&
+                         picket_get_data_version(file) != file->data_version;
     if (file->wal == NULL) {
         file->state->has_unsynced_pages |=
             is_committing; // SQLITE_FCNTL_COMMIT_PHASETWO is missing.

@@ -54,7 +54,8 @@ void picket_unlist_writer(picket_file *file) {
     }
 }
 
-// Only compares connection, which may have been closed.
+// Only compares connection, which may have been closed. SQLite cannot commit a pager in
+// PAGER_ERROR, which lasts beyond the rollback while a statement is open.
 bool picket_has_changed_writer(const sqlite3 *connection) {
     if (LOAD(LIST_FIRST(&listed_writers)) == NULL) {
         return false;
@@ -62,7 +63,8 @@ bool picket_has_changed_writer(const sqlite3 *connection) {
     pthread_mutex_lock(&open_files_mutex);
     picket_file *file = LIST_FIRST(&listed_writers);
     while (file != NULL &&
-           (*file->connection != connection || file->pager->eState < PAGER_WRITER_CACHEMOD)) {
+           (*file->connection != connection || file->pager->eState < PAGER_WRITER_CACHEMOD ||
+            file->pager->eState == PAGER_ERROR)) {
         file = LIST_NEXT(file, writer_link);
     }
     pthread_mutex_unlock(&open_files_mutex);
@@ -176,6 +178,9 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
     int code = is_queued ? ABI_OK
                          : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
                                      .argument = is_unjournaled, .has_successor = true);
+    if (code != ABI_OK) {
+        picket_void_temporary_records(file);
+    }
     // A VFS that has withheld SQLITE_FCNTL_PDB would withhold the commit too.
     return code == ABI_OK && file->connection == NULL ? picket_check_synced(base) : code;
 }

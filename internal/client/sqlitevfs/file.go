@@ -257,8 +257,16 @@ func (f *file) truncateFreedPages() error {
 	if err != nil || size >= f.transaction.GetSize() {
 		return err
 	}
-	if previousSize, err := btree.ReadDatabaseSize(f.database.volume); err != nil || size >= previousSize {
+	previousSize, err := btree.ReadDatabaseSize(f.database.volume)
+	if err != nil {
 		return err
+	}
+	if size >= previousSize {
+		// SQLite keeps the bytes that followed the last page before the transaction, and truncates only what it has spilled beyond them.
+		size = max(size, f.database.volume.GetSize())
+	}
+	if size >= f.transaction.GetSize() {
+		return nil
 	}
 	return f.transaction.Truncate(size)
 }

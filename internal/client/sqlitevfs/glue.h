@@ -46,6 +46,7 @@ typedef struct picket_file {
     bool is_listed_writer; // See picket_list_writer.
     bool has_writes;       // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
     bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
+    bool is_rollback;      // is_deferred is from the sync that ends a rollback.
     bool is_stored;        // The commit in progress is stored, in a rollback mode.
     unsigned data_version; // SQLite's, at the first phase of a deferred commit.
     const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
@@ -233,6 +234,11 @@ const void *picket_void_super_record(const void *data, int size);
 // Reports whether the 32-bit integer at field is nonzero.
 static inline bool picket_is_nonzero(const unsigned char *field) {
     return field[0] | field[1] | field[2] | field[3];
+}
+
+// header is that of a WAL frame.
+static inline bool picket_is_commit_header(const unsigned char *header) {
+    return picket_is_nonzero(header + 4);
 }
 
 // database.c, wal.c, journal.c

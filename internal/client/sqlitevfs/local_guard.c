@@ -3,7 +3,7 @@
 //
 // In WAL mode and with journal_mode=OFF, the first phase of that file's commit is final, and may
 // precede every call of the commit to this VFS. So the write lock of a Picket database puts a guard
-// on the connection's local files. It refuses their writes while a Picket database has changes.
+// on the connection's local files. It refuses their commits while a Picket database has changes.
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
@@ -20,6 +20,8 @@ typedef struct file_guard {
     sqlite_pager *pager;
     bool is_wal;
     bool has_irreversible_changes; // A refusal would corrupt the file.
+    uint32_t
+        data_version; // The pager's, when that was set. A commit and a failed rollback raise it.
 } file_guard;
 
 // A host can replace pMethods with its own copy, so guards are found by the address of their file.
@@ -70,14 +72,27 @@ static int close_guarded_file(abi_file *file) {
     return file->pMethods->xClose(file);
 }
 
+static void record_changes(file_guard *guard) {
+    guard->has_irreversible_changes = picket_has_irreversible_changes(guard->pager);
+    guard->data_version = guard->pager->iDataVersion;
+}
+
+// Reports whether a write is the first one of its transaction that a rollback could not undo. With
+// a shared cache, the other frames of a WAL can be another connection's, which a read spills.
+static bool is_final_write(const file_guard *guard, const void *data, int size) {
+    if (guard->is_wal) {
+        return size == WAL_FRAME_HEADER_SIZE && picket_is_commit_header(data);
+    }
+    return picket_has_irreversible_changes(guard->pager) &&
+           !(guard->has_irreversible_changes && guard->data_version == guard->pager->iDataVersion);
+}
+
 static int write_guarded_file(abi_file *file, const void *data, int size, abi_int64 offset) {
     file_guard *guard = find_guard(file);
-    bool is_irreversible = picket_has_irreversible_changes(guard->pager);
-    if ((guard->is_wal || (is_irreversible && !guard->has_irreversible_changes)) &&
-        picket_has_changed_writer(get_connection(guard))) {
+    if (is_final_write(guard, data, size) && picket_has_changed_writer(get_connection(guard))) {
         return CALL_GO(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
-    guard->has_irreversible_changes = is_irreversible;
+    record_changes(guard);
     return guard->original->xWrite(file, data, size, offset);
 }
 
@@ -160,7 +175,7 @@ static int guard_database(picket_file *file, sqlite_pager *pager) {
         return ABI_IOERR_NOMEM;
     }
     picket_list_writer(file);
-    guard->has_irreversible_changes = picket_has_irreversible_changes(pager);
+    record_changes(guard);
     return guard_wal(guard, *file->connection);
 }
 

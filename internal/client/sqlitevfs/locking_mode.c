@@ -158,12 +158,12 @@ static int get_page(sqlite_pager *pager, uint32_t page_number, void **page, int 
 }
 
 // SQLite resets the getter after an I/O error.
-static int intercept_page_getter(picket_file *file) {
+static int intercept_page_getter(picket_file *file, bool is_required) {
     if (file->pager->xGet == get_page) {
         return ABI_OK;
     }
     if (has_compile_option(file, "TEST")) {
-        return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+        return is_required ? CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT) : ABI_OK;
     }
     file->original_getter = file->pager->xGet;
     file->pager->xGet = get_page;
@@ -186,7 +186,9 @@ int picket_suspend_exclusive_mode(picket_file *file) {
                    ? CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT)
                    : ABI_OK;
     }
-    int code = has_foreign_main ? intercept_page_getter(file) : ABI_OK;
+    // sqlite3_deserialize can replace a Picket main database during the transaction.
+    bool is_attached = has_attachments && !is_main(file);
+    int code = is_attached ? intercept_page_getter(file, has_foreign_main) : ABI_OK;
     if (code != ABI_OK) {
         return code;
     }
@@ -195,7 +197,7 @@ int picket_suspend_exclusive_mode(picket_file *file) {
     file->is_exclusive = pager->exclusiveMode && !file->state->is_reader;
     file->follows_default &= file->is_exclusive;
     pager->exclusiveMode = false;
-    if (file->is_exclusive && has_attachments && !is_main(file)) {
+    if (file->is_exclusive && is_attached) {
         // A statement resets the call count of the busy handler, which this call restores.
         file->vfs->sqlite.file_control(*file->connection, picket_find_schema(file),
                                        PICKET_FCNTL_FOLLOW_DEFAULT_MODE, NULL);

@@ -8,6 +8,7 @@
 #include "abi.h"
 
 enum { PAGER_OPEN, PAGER_READER, PAGER_WRITER_LOCKED, PAGER_WRITER_CACHEMOD, PAGER_WRITER_DBMOD };
+enum { PAGER_ERROR = 6 };
 enum { PAGER_JOURNALMODE_OFF = 2, PAGER_JOURNALMODE_WAL = 5 };
 
 typedef struct sqlite_pager sqlite_pager;

@@ -20,8 +20,9 @@ const void *picket_void_super_record(const void *data, int size) {
     return size == sizeof magic && memcmp(data, magic, size) == 0 ? zeros : data;
 }
 
-// Precedes a refusal. The rollback of a local main database deletes its super-journal, and a
-// temporary database whose journal names that file would then count as committed.
+// Precedes a failure of the first phase. The rollback of an earlier database deletes a local
+// super-journal, and a temporary database whose journal names that file would then count as
+// committed. Only a rollback reads the record.
 void picket_void_temporary_records(picket_file *file) {
     static const unsigned char zeros[MAGIC_SIZE];
     for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {

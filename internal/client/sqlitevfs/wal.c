@@ -42,8 +42,6 @@ static int overwrite_bytes(picket_wal *wal, const void *data, int size, abi_int6
                      .argument = COMMIT_NOW);
 }
 
-static bool is_commit_header(const unsigned char *header) { return picket_is_nonzero(header + 4); }
-
 // After the commit frame, SQLite allocates to recompute checksums, and for a new region of the
 // index.
 static bool may_allocate(const picket_wal *wal, int page_size, abi_int64 offset) {
@@ -59,20 +57,20 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     wal->needs_second_half = false;
     picket_drop_replaced_frames(file, offset);
     picket_commit_mode mode =
-        is_commit_header(header)
+        picket_is_commit_header(header)
             ? picket_choose_wal_commit_mode(file, may_allocate(wal, size, offset))
             : COMMIT_NOW;
-    bool is_queued =
-        !is_commit_header(header) && picket_try_queue_write(file, header, page, size, offset);
+    bool is_queued = !picket_is_commit_header(header) &&
+                     picket_try_queue_write(file, header, page, size, offset);
     int code = is_queued ? ABI_OK
                          : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
                                      .size = size, .offset = offset, .argument = mode,
-                                     .has_successor = !is_commit_header(header));
-    if (is_commit_header(header)) {
+                                     .has_successor = !picket_is_commit_header(header));
+    if (picket_is_commit_header(header)) {
         picket_trim_queue(file);
     }
     if (code == ABI_OK) {
-        wal->uncommitted_end = is_commit_header(header) ? 0 : offset + size;
+        wal->uncommitted_end = picket_is_commit_header(header) ? 0 : offset + size;
     }
     if (code == ABI_OK && mode == COMMIT_DEFERRED) {
         picket_defer_commit(file);
@@ -82,7 +80,7 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
 
 static int write_frame_header(picket_wal *wal, const void *header, abi_int64 offset) {
     // A header reads as zeros, so this is a rewrite of its checksum, which only recovery would use.
-    if (!picket_is_nonzero(header) && !is_commit_header(header)) {
+    if (!picket_is_nonzero(header) && !picket_is_commit_header(header)) {
         return ABI_OK;
     }
     abi_int64 page_offset = offset + WAL_FRAME_HEADER_SIZE;
@@ -134,8 +132,7 @@ static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int
 // SQLite appends a frame in two writes, which Go receives as one: the header and then the page, or
 // from 3.55 on the reverse. The first frame sets the order. A write that fits neither that order
 // nor a rewrite makes the database fail.
-static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
-    picket_wal *wal = (picket_wal *)base;
+static int dispatch_write(picket_wal *wal, const void *data, int size, abi_int64 offset) {
     picket_drop_page_copy(wal->database);
     if (offset == 0) {
         wal->uncommitted_end = 0;
@@ -144,6 +141,15 @@ static int write_wal(abi_file *base, const void *data, int size, abi_int64 offse
     }
     return size == WAL_FRAME_HEADER_SIZE ? write_frame_header(wal, data, offset)
                                          : write_frame_page(wal, data, size, offset);
+}
+
+static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
+    picket_wal *wal = (picket_wal *)base;
+    int code = dispatch_write(wal, data, size, offset);
+    if (code != ABI_OK) {
+        picket_void_temporary_records(wal->database);
+    }
+    return code;
 }
 
 // SQLite needs the size only to recover a WAL, and a WAL is empty when its first user opens it.
