@@ -191,7 +191,7 @@ func writeSnapshotAndClone(t *testing.T, cluster *harness.Cluster, manifest *fix
 // writeMovedLog kills a process with several databases, whose logs have moved to one group.
 func writeMovedLog(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) {
 	t.Helper()
-	const databaseCount, rowCount = 4, 30
+	const databaseCount, minRowCount, maxRowCount = 4, 30, 2000
 	client := cluster.StartClient(harness.Driver, "moved0")
 	for index := range databaseCount {
 		name, schema := fmt.Sprintf("moved%d", index), "main"
@@ -199,20 +199,23 @@ func writeMovedLog(t *testing.T, cluster *harness.Cluster, manifest *fixtureMani
 			schema = name
 			client.MustExecute(fmt.Sprintf("ATTACH 'file:%s?vfs=picket' AS %[1]s", name))
 		}
-		manifest.RowCounts[name] = rowCount
 		client.MustExecute(strings.Replace(createTable, "item", schema+".item", 1))
 	}
-	for id := 1; id <= rowCount; id++ {
-		for _, schema := range []string{"main", "moved1", "moved2", "moved3"} {
+	hasMovedLog := func() (hasMoved bool) {
+		for index := range databaseCount {
+			hasMoved = hasMoved || describeDatabase(t, cluster, fmt.Sprintf("moved%d", index)).Last.Next != placement.HomeGroup
+		}
+		return hasMoved
+	}
+	// The process chooses its group in the background.
+	for id := 1; id <= minRowCount || id <= maxRowCount && !hasMovedLog(); id++ {
+		for index, schema := range []string{"main", "moved1", "moved2", "moved3"} {
 			client.MustExecute(strings.Replace(insertRows(id, id), "INTO item", "INTO "+schema+".item", 1))
+			manifest.RowCounts[fmt.Sprintf("moved%d", index)] = id
 		}
 	}
 	client.Kill()
-	hasMoved := false
-	for index := range databaseCount {
-		hasMoved = hasMoved || describeDatabase(t, cluster, fmt.Sprintf("moved%d", index)).Last.Next != placement.HomeGroup
-	}
-	expectEqual(t, "presence of a moved log", hasMoved, true)
+	require.True(t, hasMovedLog(), "presence of a moved log")
 }
 
 // writeHints kills a replica, changes its shard, and returns the node's name.
