@@ -3,6 +3,7 @@
 //
 //     serialize PATH    Writes the image of main to PATH, and answers with its size or with NULL.
 //     size              Answers with the xFileSize of main.
+//     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
 #include <string.h>
 
@@ -47,6 +48,9 @@ int main(int argument_count, char **arguments) {
             write_image(connection, line + strlen("serialize "), answer);
         } else if (strcmp(line, "size") == 0) {
             get_file_size(connection, answer);
+        } else if (strncmp(line, "try ", strlen("try ")) == 0) {
+            sprintf(answer, "%d",
+                    sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));
         } else {
             expect_equal(line, sqlite3_exec(connection, line, keep_value, answer, NULL), SQLITE_OK);
         }
