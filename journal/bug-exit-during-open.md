@@ -13,7 +13,8 @@ Two tests passed without their fix at first. Timers rarely hit the start, so the
 
 ## Cost
 
-An exit takes 2 s longer while an open waits for another owner or for the cluster.
+An exit takes 2 s longer while an open waits for another owner or for the cluster. A model that tested the fix showed that a library whose destructor runs after the extension's now gets `SQLITE_IOERR` for a new connection too,
+as it did for an open one. In 0.2.0 that open kept its lease beyond the exit.
 
 ## What remains
 

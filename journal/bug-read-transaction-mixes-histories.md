@@ -14,6 +14,7 @@ Otherwise the log must still contain the reader's last record.
 
 The first version also checked the pins at the start of a transaction, for a restore between the read of the log and the pins. Its test passed without it, because that attempt times out first and reads the log again, so it was removed.
 A model that tested the fix showed that it failed a transaction across a rolling restart, once any open had moved the checkpoint. Each renewal of the pins under a new map now probes for a known process, and then accepts that map's processes.
+A second test showed that this probe needs a retry, because each restart outdates the client's map. Restarts at 1 and 2 s per node now pass, and at 0.5 s the transaction still fails.
 Requiring the last record always would have failed every reader beside a busy owner whose checkpoint has passed it.
 
 ## Cost

@@ -15,6 +15,10 @@ The manifests were already allocated at each start. The other files reserve no s
 
 One system call for each segment at a start.
 
+## Limit
+
+A model that tested the fix started nodes with only 20 MiB free, and they still exited once the disk had filled. Refusing such a start would keep a cluster with full disks from deleting anything.
+
 ## Tests
 
 `TestSparseCopyKeepsItsReservedSpace`.

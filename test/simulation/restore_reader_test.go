@@ -92,9 +92,9 @@ func TestReadTransactionContinuesAfterARestartOfAllNodes(t *testing.T) {
 	})
 }
 
-// Another open's barrier and checkpoint have passed the reader's last record.
+// Another open's barrier and checkpoint have passed the reader's last record. A node restarts between any two renewals.
 func TestReadTransactionContinuesAfterARollingRestart(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
 		process := s.startOperator()
 		defer process.Close()
 		s.commitSecondBlock(process, 'a')

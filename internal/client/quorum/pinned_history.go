@@ -43,18 +43,24 @@ func (p *pinnedLog) startProof(logMap *placement.Map) {
 	}
 }
 
-// extendProof accepts the processes of view if a known one still runs, so that a transaction outlasts a rolling restart.
-func (p *pinnedLog) extendProof(view *cluster.View, proof *historyProof) {
+// extendProof accepts the processes of the current map if a known one still runs, so that a transaction outlasts a rolling restart.
+func (p *pinnedLog) extendProof(proof *historyProof) {
 	defer panics.Recover(func(err error) { p.client.Logger.Error("cannot probe for a reader", "database", p.name, "error", err) })
 	ctx, cancel := context.WithTimeout(p.client.GetContext(), timing.FirstAttemptTimeout)
 	defer cancel()
-	probes := p.client.ProbeMembers(view, cluster.GetHomeAddress(p.name))
-	isKnown := probes.AwaitCondition(ctx, func() bool { return proof.hasKnownProcess(probes.Successes) })
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if isKnown && p.proof == proof {
-		p.proof = &historyProof{processMap: view.Map, lossCount: proof.lossCount, isExtended: true}
-	}
+	// Each restart makes the members refuse the previous map. After an error, the next renewal tries again.
+	_ = p.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		probes := p.client.ProbeMembers(view, cluster.GetHomeAddress(p.name))
+		if !probes.AwaitCondition(ctx, func() bool { return proof.hasKnownProcess(probes.Successes) }) {
+			return probes.AwaitSuccesses(ctx, view.GetLockGroup(p.name).CountMajority())
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.proof == proof {
+			p.proof = &historyProof{processMap: view.Map, lossCount: proof.lossCount, isExtended: true}
+		}
+		return nil
+	})
 }
 
 // verifyHistory makes one attempt to prove that earlier pins are of the history of log.

@@ -197,8 +197,8 @@ func (p *pinnedLog) renewPins() {
 		}
 	}
 	p.sendChunkPins(&p.log, 0)
-	if view := p.client.GetView(); p.isInUse && p.proof != nil && p.proof.processMap != view.Map {
-		go p.extendProof(view, p.proof)
+	if p.isInUse && p.proof != nil && p.proof.processMap != p.client.GetView().Map {
+		go p.extendProof(p.proof)
 	}
 	p.scheduleRenewalLocked()
 }
