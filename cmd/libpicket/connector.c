@@ -17,15 +17,16 @@
 #include "register.h"
 #include "shell.h"
 
-// Reports whether a Picket database of connection has a transaction state of at least min_state.
-static bool has_database_in_state(sqlite3 *connection, const abi_function *slots, int min_state) {
+static bool has_database(sqlite3 *connection, const abi_function *slots, bool must_be_writable) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    int (*is_read_only)(sqlite3 *, const char *) =
+        (int (*)(sqlite3 *, const char *))slots[SLOT_db_readonly];
     const char *schema;
     for (int index = 0; (schema = sqlite.db_name(connection, index)) != NULL; index++) {
         abi_vfs *vfs = NULL;
         sqlite.file_control(connection, schema, ABI_FCNTL_VFS_POINTER, &vfs);
         if (vfs != NULL && strcmp(vfs->zName, "picket") == 0 &&
-            sqlite.txn_state(connection, schema) >= min_state) {
+            !(must_be_writable && is_read_only(connection, schema))) {
             return true;
         }
     }
@@ -33,11 +34,11 @@ static bool has_database_in_state(sqlite3 *connection, const abi_function *slots
 }
 
 bool picket_has_database(sqlite3 *connection, const abi_function *slots) {
-    return has_database_in_state(connection, slots, ABI_TXN_NONE);
+    return has_database(connection, slots, false);
 }
 
-bool picket_is_writing_database(sqlite3 *connection, const abi_function *slots) {
-    return has_database_in_state(connection, slots, ABI_TXN_WRITE);
+bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots) {
+    return has_database(connection, slots, true);
 }
 
 static bool is_in_object(const void *address, const char *name) {

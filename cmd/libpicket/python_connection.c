@@ -7,6 +7,7 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <strings.h>
 #include <unistd.h>
 
 #include "connector.h"
@@ -177,6 +178,26 @@ static bool has_write_transaction(sqlite3 *handle) {
     return CALL_SQLITE(int, txn_state, (sqlite3 *, const char *))(handle, NULL) == ABI_TXN_WRITE;
 }
 
+// Returns the first keyword of the valid statement sql, with the text after it.
+static const char *find_first_keyword(const char *sql) {
+    while (*sql != '\0' && !((*sql >= 'A' && *sql <= 'Z') || (*sql >= 'a' && *sql <= 'z'))) {
+        const char *terminator = strncmp(sql, "--", 2) == 0   ? "\n"
+                                 : strncmp(sql, "/*", 2) == 0 ? "*/"
+                                                              : NULL;
+        const char *end = terminator == NULL ? NULL : strstr(sql + 2, terminator);
+        sql = end == NULL ? sql + 1 : end + strlen(terminator);
+    }
+    return sql;
+}
+
+// Only a PRAGMA, such as journal_mode, and the EXPLAIN of a write can return a row as an unfinished
+// write without a write transaction. They delay the commits of other statements all the same.
+static bool is_pragma_or_explain(const char *sql) {
+    const char *keyword = find_first_keyword(sql);
+    return strncasecmp(keyword, "PRAGMA", strlen("PRAGMA")) == 0 ||
+           strncasecmp(keyword, "EXPLAIN", strlen("EXPLAIN")) == 0;
+}
+
 // A write with unread rows can outlast the rollback of its transaction. Later writes in autocommit
 // mode then commit when its cursor is dropped or reused, where Python ignores the result.
 static void handle_rollback(void *handle) {
@@ -206,8 +227,8 @@ static bool inspect_locked_handle(sqlite3 *handle, const char *sql) {
     CALL_SQLITE(void *, rollback_hook, (sqlite3 *, void (*)(void *), void *))
     (handle, handle_rollback, handle);
     return is_autocommit(handle) &&
-           (sql == NULL ||
-            (has_write_transaction(handle) && has_pending_write(handle, is_prepared_from, sql)));
+           (sql == NULL || ((has_write_transaction(handle) || is_pragma_or_explain(sql)) &&
+                            has_pending_write(handle, is_prepared_from, sql)));
 }
 
 // The holder of the mutex may need the GIL for a callback, so this waits without the GIL. It then

@@ -75,7 +75,8 @@ static void handle_statement_end(void *connection, const char *sql, uint64_t nan
     if (connection == rolled_back_connection && is_in_transaction) {
         rolled_back_connection = NULL;
     }
-    if (is_commit(sql) && is_in_transaction && picket_is_writing_database(connection, slots)) {
+    // Later writes would join the open transaction, which the exit of the shell rolls back.
+    if (is_commit(sql) && is_in_transaction && picket_has_writable_database(connection, slots)) {
         exit_if_in_command(connection, slots,
                            "the database is locked, or a foreign key is violated");
     } else if (is_commit(sql) && connection == rolled_back_connection) {

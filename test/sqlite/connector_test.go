@@ -23,6 +23,15 @@ func findHiddenFailure(t *testing.T, code string) error {
 	return nil
 }
 
+// findFalseFailure returns an error if code is SQLITE_IOERR, and fails the test unless it is that or SQLITE_OK.
+func findFalseFailure(t *testing.T, code string) error {
+	t.Helper()
+	if findHiddenFailure(t, code) == nil {
+		return errors.New("result code 10, expected SQLITE_OK")
+	}
+	return nil
+}
+
 // Each script writes to the database "refused", whose commits fail as in an outage.
 func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 	t.Parallel()
@@ -43,6 +52,10 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 				for line := range strings.SplitSeq(strings.TrimSpace(output), "\n") {
 					name, code, _ := strings.Cut(line, " ")
 					t.Run(name, func(t *testing.T) {
+						if name == "commit_after_conflict" {
+							knownbug.ExpectFailure(t, "Python reports a failed commit although no write is lost", findFalseFailure(t, code))
+							return
+						}
 						knownbug.ExpectFailure(t, "Python hides a failed commit", findHiddenFailure(t, code))
 					})
 				}
@@ -124,10 +137,24 @@ func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 	require.Equal(t, "continued\n", output)
 	expectStored(cluster, "earlier", "SELECT count(*) FROM item", "3")
 
-	// The failed COMMIT belongs to a transaction that writes no Picket database.
-	output, err = runImport("attached", ".open :memory:\nATTACH 'file:earlier?vfs=picket' AS source;\n"+deferConstraint)
+	// An import into a local database leaves its transaction open, and later writes to Picket would join it.
+	output, err = runImport("writable", ".open :memory:\nATTACH 'file:earlier?vfs=picket' AS target;\n"+deferConstraint)
+	require.Error(t, err)
+	require.Empty(t, output)
+
+	output, err = runImport("attached", ".open :memory:\nATTACH 'file:earlier?vfs=picket&mode=ro' AS source;\n"+deferConstraint)
 	require.NoError(t, err)
 	require.Equal(t, "continued\n", output)
+
+	shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+	shell.Stdin = strings.NewReader(".load " + harness.BuildExtension(t) + "\n.open :memory:\n" + deferConstraint + "\n.import --csv " + csvPath +
+		" item\nATTACH 'file:earlier?vfs=picket' AS target;\nDELETE FROM target.item;\n")
+	var lostWrite error
+	if shell.Run() == nil && strings.TrimSpace(runCommand(t, cluster.NewCommand(harness.RequireTool(t, "sqlite3"), "-cmd", ".load "+harness.BuildExtension(t),
+		"-cmd", ".open file:earlier?vfs=picket", ":memory:", "SELECT count(*) FROM item"))) != "0" {
+		lostWrite = errors.New("exit status 0, but the DELETE is not stored")
+	}
+	knownbug.ExpectFailure(t, "a write after a later ATTACH joins the transaction of a blocked import", lostWrite)
 
 	var hiddenFailure error
 	if _, err = runImport("traced", blockCommit+"\n.trace off"); err == nil {

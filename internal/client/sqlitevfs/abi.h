@@ -106,6 +106,7 @@ enum {
     SLOT_db_mutex = 164,
     SLOT_log = 167,
     SLOT_db_filename = 180,
+    SLOT_db_readonly = 181,
     SLOT_db_release_memory = 182,
     SLOT_stmt_busy = 184,
     SLOT_stmt_readonly = 185,

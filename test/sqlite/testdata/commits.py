@@ -5,7 +5,7 @@ Usage: commits.py EXTENSION_PATH SUFFIX LOAD_METHOD
 SUFFIX is the journal mode of the databases.
 Commits to the database "refused" + SUFFIX fail, and those to "accepted" + SUFFIX succeed.
 LOAD_METHOD is "method" for Connection.load_extension, or "statement" for SQL in a worker thread.
-For each known issue, it prints a line with a name and the result code of a refused commit.
+For each known issue, it prints a line with a name and the result code of its commit.
 """
 
 import faulthandler
@@ -111,6 +111,18 @@ def keep_cursor_after_rollback(connection: sqlite3.Connection) -> None:
     connection.commit()
     connection.close()
     del cursors
+
+
+def commit_after_conflict(connection: sqlite3.Connection, is_write_delayed: bool = False) -> None:
+    """Runs a conflict's rollback beside a cursor that has outlasted a rollback. Only a delayed write is lost."""
+    connection.execute("BEGIN")
+    with closing(connection.execute(INSERT)):
+        connection.rollback()
+        if is_write_delayed:
+            connection.execute("INSERT INTO item(value) VALUES ('new')")
+        with suppress(sqlite3.IntegrityError):
+            connection.execute("INSERT OR ROLLBACK INTO item(id) VALUES (1)")
+    connection.commit()
 
 
 def write_after_conversion_error(connection: sqlite3.Connection) -> None:
@@ -359,6 +371,25 @@ def check_reported_errors_are_not_repeated() -> None:
             connection.commit()
 
 
+def check_unread_rows_delay_no_commit() -> None:
+    """SQLite counts these statements as writes, although they hold no write transaction."""
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+        for sql in [
+            f"PRAGMA journal_mode={SUFFIX}", "pragma main.journal_mode", "PRAGMA wal_checkpoint",
+            "EXPLAIN DELETE FROM item", "explain query plan DELETE FROM item WHERE value",
+            "\ufeff ; -- SELECT /*\n/*/ SELECT -- **//**/\tPRAGMA journal_mode",
+        ]:
+            expected_rows = writer.execute(sql).fetchall()
+            with closing(writer.execute(sql)) as cursor:
+                row_id = writer.execute("INSERT INTO item(value) VALUES ('new')").lastrowid
+                rows = reader.execute("SELECT 1 FROM item WHERE id = ?", (row_id,)).fetchall()
+                assert rows == [(1,)], f"{sql!r} delays a commit"
+                assert cursor.fetchall() == expected_rows, f"{sql!r} has lost rows"
+            with closing(writer.execute(sql)), suppress(sqlite3.IntegrityError):
+                writer.execute("INSERT OR ROLLBACK INTO item(id) VALUES (1)")
+            writer.commit()  # It must not repeat the error of the INSERT.
+
+
 def measure_execute_seconds(cached_statement_count: int, first_statement: str) -> float:
     """Returns the least CPU time of 100 queries."""
     uri = f"file:accepted{SUFFIX}?vfs=picket"
@@ -436,8 +467,12 @@ def run_checks() -> None:
     check_blob_failure_is_reported_once()
     check_buffered_rows()
     check_reported_errors_are_not_repeated()
+    check_unread_rows_delay_no_commit()
     check_execute_ignores_cached_statements()
     check_commit_precedes_rows()
+    code = get_result_code(lambda connection: commit_after_conflict(connection, True), open_database("accepted"))
+    assert code == sqlite3.SQLITE_IOERR, f"the rollback of a delayed write gave result code {code}"
+    print(commit_after_conflict.__name__, get_result_code(commit_after_conflict, open_database("accepted")))
     for write in [drop_blob, write_during_another_write, keep_cursor_after_rollback]:
         print(write.__name__, get_result_code(write, open_database("refused")))
 
