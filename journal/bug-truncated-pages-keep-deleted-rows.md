@@ -25,3 +25,8 @@ Beside another connection, a shrinking WAL commit reads the pages that it trunca
 ## Tests
 
 `TestShrinkingWALCommitKeepsNoDeletedRows`, `TestShrinkingTransactionIsOneCommit` and `TestShrinkingToPreviousSizeKeepsNoSpilledPages` fail without the fix. `TestShrinkingWALCommitKeepsSizeOfSnapshot` commits between a reader's lock and its `xFileSize`.
+
+## Bytes after the last page
+
+A model that tested the last fix imported a file with zeros after its last page. With `auto_vacuum`, a commit in the first phase kept the 792 deleted rows that it had spilled into them, because the VFS assumed that SQLite never truncates such bytes.
+With `auto_vacuum` it now always truncates to the header's size, which can remove them one commit earlier than SQLite would (`TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage`).

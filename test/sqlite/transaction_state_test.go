@@ -3,6 +3,7 @@ package sqlite_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -38,6 +39,21 @@ func TestShrinkingToPreviousSizeKeepsNoSpilledPages(t *testing.T) {
 		c.close()
 		expectStored(cluster, name, countItems, "1")
 	})
+}
+
+// The imported file has zeros after its last page, as SQLITE_FCNTL_CHUNK_SIZE leaves them, and the transaction spills into those.
+func TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage(t *testing.T) {
+	t.Parallel()
+	cluster, sourcePath := startCluster(t), filepath.Join(t.TempDir(), "source.db")
+	takeConnection(t, openLocalPool(t, sourcePath)).executeStatements("PRAGMA auto_vacuum=FULL", "VACUUM", createItems)
+	require.NoError(t, os.Truncate(sourcePath, 1<<20))
+	cluster.MustRunPicket("db", "import", sourcePath, "orders")
+	c := openConnection(t, cluster, "orders")
+	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other"), createOtherItems, "PRAGMA cache_size=5",
+		"BEGIN IMMEDIATE", insertItem, insertItems("item", 100, 3000), "DELETE FROM item WHERE id > 1", "COMMIT")
+	require.Equal(t, c.executeStatements("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"), strconv.Itoa(len(exportDatabase(t, cluster, "orders"))))
+	c.close()
+	expectStored(cluster, "orders", countItems, "1")
 }
 
 // The hidden ROLLBACK keeps the Picket database's write lock, so its next write makes no lock call.
