@@ -49,7 +49,7 @@ A model that tested the drain failed every read of a shard file on two replicas.
 That node's own role could not move during another move.
 
 A move now also ends without one replica, if that is up, draining and not the successor (`canReleaseLeaving`). The successor and the third replica then have every shard and fence, and are a majority.
-The former replica still deletes a shard only when three replicas have it intact, so the first drain returns together with the second. With the tester's script on five and seven nodes, the second drain took 2.5 s.
+The former replica still deletes a shard only when three replicas have it intact, so the first drain returns together with the second. With the finder's script on five and seven nodes, the second drain took 2.5 s.
 
 Letting the second role move during the first move was rejected. The map names one leaving node, so the second would stop being a shard holder without a handover.
 A draining successor is not skipped either: that would release a complete replica for an empty one. If its disk cannot copy, stopping it moves its role.

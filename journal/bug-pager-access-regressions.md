@@ -23,5 +23,5 @@ After a hidden end, a backup still fails once with `SQLITE_SCHEMA` if the connec
 
 ## Tests
 
-`pager_test.go`. The closed connection, the abort and the two layouts were checked only with the tester's scripts, which need special builds of SQLite.
+`pager_test.go`. The closed connection, the abort and the two layouts were checked only with the finder's scripts, which need special builds of SQLite.
 `TestOpenStatementReadsNoRevokedCommit` covers the revocation of a published WAL commit, which a refusal in the first database no longer reaches.

@@ -31,7 +31,7 @@ After a stall of 5 s, which makes it count as down, a node now stays silent unti
 It still serves requests, so between two probes it fetches the map and reports its disk's position to its witnesses.
 If half of the active nodes are down, it sends heartbeats as before: the monitors would replace nobody, and an overload of all disks must not keep all nodes down.
 
-With the tester's script, and a delay of 9 s or 4 s on two nodes, all 12 takeovers ended within 17 s. With 2 s on all five they took 32 s, against 28 s before, in one run each.
+With the finder's script, and a delay of 9 s or 4 s on two nodes, all 12 takeovers ended within 17 s. With 2 s on all five they took 32 s, against 28 s before, in one run each.
 With 6 s on all five, no open succeeds before or after the fix.
 
 Keeping the promote timer across short returns in the monitors was not built. A node that is up and votes regains its role, so that would also need a delay of the restoration.

@@ -193,7 +193,7 @@ func TestPinSurvivesFullDisk(t *testing.T) {
 func TestMemoryLimitEndsPinOnFullDisk(t *testing.T) {
 	// The shard has every second stripe, so each shrink removes three quarters of the limit of 64 MiB from it.
 	const shrinkBlockCount = 64 << 20 / placement.BlockSize * 3 / 2
-	r, _ := createFilledReplica(t, 2*shrinkBlockCount)
+	r, history := createFilledReplica(t, 2*shrinkBlockCount)
 	require.NoError(t, r.FoldAll())
 	pinID := r.pinVersion()
 	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
@@ -204,5 +204,6 @@ func TestMemoryLimitEndsPinOnFullDisk(t *testing.T) {
 	require.NoError(t, r.RenewPin(testKey, pinID, pinTimeout))
 	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
 	shrinkShard(2, 0)
+	require.ErrorIs(t, history.VerifyPin(r.Store, pinID, 1), wire.StatusPinLost)
 	require.ErrorIs(t, r.RenewPin(testKey, pinID, pinTimeout), wire.StatusPinLost)
 }
