@@ -91,6 +91,11 @@ When the `COMMIT` of an import into a local file fails, nothing shows that the s
 
 A `COMMIT` that gets `SQLITE_BUSY` runs neither the commit hook nor the rollback hook. Only the trace and profile callbacks see it, and the `sqlite3_trace_v2` call of `.trace` disables the profile callback until the next `.open`. A failure of the store in the `COMMIT` is still reported.
 
+### A kept cursor that is not buffered
+
+A model that tested the buffering of `PRAGMA` cursors found two that it misses, and each lost 10 of 10 rows at a kill. `SELECT * FROM pragma_journal_mode` has an inner statement that counts as a write.
+And a connection is not inspected before it has a Picket database. 0.2.0 and local files behave in the same way. No fix has been tried. One that would cover both is for `commit()` to raise an error if a write transaction is still open after it.
+
 ## Tests
 
 `TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first two expect the remaining cases to fail. They compare buffered rows with those of a database in memory, for every way to read them, and check that rows stream within a transaction and that the time of `execute` does not depend on the cached statements.

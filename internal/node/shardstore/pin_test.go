@@ -193,7 +193,7 @@ func TestPinSurvivesFullDisk(t *testing.T) {
 func TestMemoryLimitEndsPinOnFullDisk(t *testing.T) {
 	// The shard has every second stripe, so each shrink removes three quarters of the limit of 64 MiB from it.
 	const shrinkBlockCount = 64 << 20 / placement.BlockSize * 3 / 2
-	r, history := createFilledReplica(t, 2*shrinkBlockCount)
+	r, _ := createFilledReplica(t, 2*shrinkBlockCount)
 	require.NoError(t, r.FoldAll())
 	pinID := r.pinVersion()
 	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
@@ -204,6 +204,8 @@ func TestMemoryLimitEndsPinOnFullDisk(t *testing.T) {
 	require.NoError(t, r.RenewPin(testKey, pinID, pinTimeout))
 	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
 	shrinkShard(2, 0)
-	require.ErrorIs(t, history.VerifyPin(r.Store, pinID, 1), wire.StatusPinLost)
+	read := wire.ReadBlocks{Route: wire.Route{Name: testKey.Name}, BlockCount: 1, MinVersion: 1, MaxVersion: 1}
+	_, err := r.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: read, PinID: pinID})
+	require.ErrorIs(t, err, wire.StatusPinLost)
 	require.ErrorIs(t, r.RenewPin(testKey, pinID, pinTimeout), wire.StatusPinLost)
 }

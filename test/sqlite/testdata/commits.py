@@ -106,6 +106,22 @@ def reuse_cursor_after_rollback(connection: sqlite3.Connection) -> None:
     del cursors
 
 
+def keep_cursor_of_pragma_table(connection: sqlite3.Connection) -> None:
+    cursor = connection.execute("SELECT * FROM pragma_journal_mode")
+    connection.execute("INSERT INTO item(value) VALUES ('new')")
+    connection.commit()
+    del cursor
+
+
+def keep_cursor_before_attach(_: sqlite3.Connection) -> None:
+    local = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
+    cursor = local.execute("PRAGMA journal_mode")
+    local.execute(f"ATTACH 'file:refused{SUFFIX}?vfs=picket' AS refused")
+    local.execute("INSERT INTO item(value) VALUES ('new')")
+    local.commit()
+    del cursor
+
+
 def keep_cursor_after_rollback(connection: sqlite3.Connection) -> None:
     cursors = delay_commit(connection)
     connection.commit()
@@ -473,7 +489,8 @@ def run_checks() -> None:
     code = get_result_code(lambda connection: commit_after_conflict(connection, True), open_database("accepted"))
     assert code == sqlite3.SQLITE_IOERR, f"the rollback of a delayed write gave result code {code}"
     print(commit_after_conflict.__name__, get_result_code(commit_after_conflict, open_database("accepted")))
-    for write in [drop_blob, write_during_another_write, keep_cursor_after_rollback]:
+    for write in [drop_blob, write_during_another_write, keep_cursor_after_rollback, keep_cursor_of_pragma_table,
+                  keep_cursor_before_attach]:
         print(write.__name__, get_result_code(write, open_database("refused")))
 
 
