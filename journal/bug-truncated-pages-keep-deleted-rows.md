@@ -29,4 +29,7 @@ Beside another connection, a shrinking WAL commit reads the pages that it trunca
 ## Bytes after the last page
 
 A model that tested the last fix imported a file with zeros after its last page. With `auto_vacuum`, a commit in the first phase kept the 792 deleted rows that it had spilled into them, because the VFS assumed that SQLite never truncates such bytes.
-With `auto_vacuum` it now always truncates to the header's size, which can remove them one commit earlier than SQLite would (`TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage`).
+**This is open**, and 0.2.0 did not have it. `TestKnownBugAutoVacuumKeepsSpilledPagesAfterTheLastPage` shows it.
+
+The attempt always truncated to the header's size under `auto_vacuum`. A model that tested it kept a cursor open, so that SQLite still believed in the removed bytes, and did not extend the file for a later free page.
+The database was then malformed, so the attempt was undone. Truncating to the pager's `dbSize` would match SQLite exactly, and has not been tried.

@@ -42,7 +42,7 @@ func TestShrinkingToPreviousSizeKeepsNoSpilledPages(t *testing.T) {
 }
 
 // The imported file has zeros after its last page, as SQLITE_FCNTL_CHUNK_SIZE leaves them, and the transaction spills into those.
-func TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage(t *testing.T) {
+func TestKnownBugAutoVacuumKeepsSpilledPagesAfterTheLastPage(t *testing.T) {
 	t.Parallel()
 	cluster, sourcePath := startCluster(t), filepath.Join(t.TempDir(), "source.db")
 	takeConnection(t, openLocalPool(t, sourcePath)).executeStatements("PRAGMA auto_vacuum=FULL", "VACUUM", createItems)
@@ -51,7 +51,11 @@ func TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage(t *testing.T) {
 	c := openConnection(t, cluster, "orders")
 	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other"), createOtherItems, "PRAGMA cache_size=5",
 		"BEGIN IMMEDIATE", insertItem, insertItems("item", 100, 3000), "DELETE FROM item WHERE id > 1", "COMMIT")
-	require.Equal(t, c.executeStatements("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"), strconv.Itoa(len(exportDatabase(t, cluster, "orders"))))
+	var violation error
+	if size, expected := len(exportDatabase(t, cluster, "orders")), c.executeStatements("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"); strconv.Itoa(size) != expected {
+		violation = fmt.Errorf("the export has %d bytes, expected %s", size, expected)
+	}
+	knownbug.ExpectFailure(t, "an export has spilled pages after the last page", violation)
 	c.close()
 	expectStored(cluster, "orders", countItems, "1")
 }

@@ -25,11 +25,3 @@ func ReadDatabaseSize(file io.ReaderAt) (int64, error) {
 	}
 	return int64(pageCount) * pageSize, nil
 }
-
-// HasAutoVacuum reports whether the header of file, which must exist, enables auto_vacuum.
-func HasAutoVacuum(file io.ReaderAt) (bool, error) {
-	const largestRootPageOffset = 52
-	var field [4]byte
-	_, err := file.ReadAt(field[:], largestRootPageOffset)
-	return field != [4]byte{}, err
-}

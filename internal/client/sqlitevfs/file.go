@@ -261,12 +261,8 @@ func (f *file) truncateFreedPages() error {
 	if err != nil {
 		return err
 	}
-	hasAutoVacuum, err := btree.HasAutoVacuum(f.transaction)
-	if err != nil {
-		return err
-	}
-	if size >= previousSize && !hasAutoVacuum {
-		// SQLite then keeps the bytes that followed the last page before the transaction, and truncates only what it has spilled beyond them.
+	if size >= previousSize {
+		// SQLite keeps the bytes that followed the last page before the transaction, and truncates only what it has spilled beyond them.
 		size = max(size, f.database.volume.GetSize())
 	}
 	if size >= f.transaction.GetSize() {
