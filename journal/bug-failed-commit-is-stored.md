@@ -22,7 +22,7 @@ The VFS stored a commit in SQLite's first phase, at `SQLITE_FCNTL_SYNC` or at th
 | With a super-journal beside a Picket database | The deletion of that journal |
 | Any other in WAL mode; with a local super-journal; after a changed temporary database, [whose second phase could not be undone](bug-failed-commit-keeps-temporary-changes.md) | The first phase |
 
-After an early commit no call of the VFS can fail: the zeroing of a header is a truncation, and the commit takes the new size from the database header.
+After an early commit no call of the VFS can fail: the zeroing of a header is a truncation, and the commit takes the new size from SQLite's pager.
 
 The release of the WAL's write lock looks the same in a rollback. Storing at `SQLITE_FCNTL_COMMIT_PHASETWO` instead was rejected: after a rollback, an open statement delays the next call
 without limit, and other connections would wait for it. SQLite raises `SQLITE_FCNTL_DATA_VERSION` at the start of the second phase, in 3.39 as in 3.55, which tells the two apart.

@@ -20,7 +20,7 @@ The VFS reads and writes the flag in SQLite's `Pager` (`pager.h`). It clears the
 so its scope, the default for later attachments and the result column are SQLite's. The conversions, the delegation and the schema loads are gone.
 
 The structure is private. The fields that are used have the same offsets in the sources of 3.39.2, 3.54.1 and 3.55.0, and `pager.c` verifies three pointers across them for each database.
-With another layout a Picket main database works and declines exclusive mode. A Picket database that is attached to another kind, and a write beside a local file, get `SQLITE_IOERR` with the cause. A build with a padded `Pager` showed that.
+With another layout a Picket main database works and declines exclusive mode. A Picket database that is attached to another kind, and a write beside a local file, get `SQLITE_IOERR` with the cause. `TestUnknownPagerLayoutIsRefused` shows that with a padded `Pager`.
 The fuzzer also ran on 3.42, 3.45, 3.47, 3.50 and 3.52.
 
 A differential fuzzer with lock probes found no difference from local files in 992 sequences. With PRAGMAs inside transactions, on `SQLITE_DEBUG` builds, results were equal in 1,240 sequences.

@@ -16,7 +16,7 @@ Cutting the copy at the header's page count was rejected: an export must equal a
 A tail that release 0.2.0 has left therefore stays until a `VACUUM`.
 
 The first version in the rollback modes truncated only a database that had shrunk. A model that tested the VFS then exported 8.1 MiB of an 8 KiB database: a transaction had spilled new pages,
-removed them with `ROLLBACK TO` or `auto_vacuum`, and been stored in its first phase. Such a commit now ends at the header's size or the volume's previous size, whichever is larger.
+removed them with `ROLLBACK TO` or `auto_vacuum`, and been stored in its first phase. Such a commit now ends at the size to which SQLite's second phase will truncate the file.
 
 ## Cost
 
@@ -29,7 +29,11 @@ Beside another connection, a shrinking WAL commit reads the pages that it trunca
 ## Bytes after the last page
 
 A model that tested the last fix imported a file with zeros after its last page. With `auto_vacuum`, a commit in the first phase kept the 792 deleted rows that it had spilled into them, because the VFS assumed that SQLite never truncates such bytes.
-**This is open**, and 0.2.0 did not have it. `TestKnownBugAutoVacuumKeepsSpilledPagesAfterTheLastPage` shows it.
+Release 0.2.0 did not have it.
 
-The attempt always truncated to the header's size under `auto_vacuum`. A model that tested it kept a cursor open, so that SQLite still believed in the removed bytes, and did not extend the file for a later free page.
-The database was then malformed, so the attempt was undone. Truncating to the pager's `dbSize` would match SQLite exactly, and has not been tried.
+The first attempt always truncated to the header's size under `auto_vacuum`. A model that tested it kept a cursor open, so that SQLite still believed in the removed bytes, and did not extend the file for a later free page.
+The database was then malformed, so the attempt was undone.
+
+The VFS now reads no header. It applies SQLite's own condition to the `Pager`: the file is truncated to `dbSize` if `dbFileSize` exceeds that.
+With an unknown layout of that structure, a commit that must be stored in its first phase is refused.
+`TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage` fails without the fix, and `TestCommitKeepsBytesAfterTheLastPageAsSQLiteDoes` with the first attempt.

@@ -137,9 +137,20 @@ func compileC(t *testing.T, sourcePath string) string {
 // compileCWithDriverSQLite links a C program with the SQLite of mattn/go-sqlite3.
 func compileCWithDriverSQLite(t *testing.T, sourcePath string, flags ...string) string {
 	t.Helper()
+	return compileCWithSQLite(t, sourcePath, findDriverSQLite(t), flags...)
+}
+
+// findDriverSQLite returns the path of the Go driver's amalgamation.
+func findDriverSQLite(t *testing.T) string {
+	t.Helper()
 	listCommand := harness.NewCommand(t, "go", "list", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3")
 	listCommand.Dir = harness.GetRootDirectory()
-	directory, programPath := harness.MustRunCommand(t, listCommand), filepath.Join(t.TempDir(), "program")
-	runCommand(t, harness.NewCommand(t, "cc", append(flags, "-I", directory, "-o", programPath, sourcePath, filepath.Join(directory, "sqlite3-binding.c"), "-lm")...))
+	return filepath.Join(harness.MustRunCommand(t, listCommand), "sqlite3-binding.c")
+}
+
+func compileCWithSQLite(t *testing.T, sourcePath, sqlitePath string, flags ...string) string {
+	t.Helper()
+	programPath := filepath.Join(t.TempDir(), "program")
+	runCommand(t, harness.NewCommand(t, "cc", append(flags, "-I", filepath.Dir(findDriverSQLite(t)), "-o", programPath, sourcePath, sqlitePath, "-lm")...))
 	return programPath
 }

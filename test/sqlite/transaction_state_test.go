@@ -42,7 +42,7 @@ func TestShrinkingToPreviousSizeKeepsNoSpilledPages(t *testing.T) {
 }
 
 // The imported file has zeros after its last page, as SQLITE_FCNTL_CHUNK_SIZE leaves them, and the transaction spills into those.
-func TestKnownBugAutoVacuumKeepsSpilledPagesAfterTheLastPage(t *testing.T) {
+func TestAutoVacuumKeepsNoSpilledPagesAfterTheLastPage(t *testing.T) {
 	t.Parallel()
 	cluster, sourcePath := startCluster(t), filepath.Join(t.TempDir(), "source.db")
 	takeConnection(t, openLocalPool(t, sourcePath)).executeStatements("PRAGMA auto_vacuum=FULL", "VACUUM", createItems)
@@ -51,13 +51,26 @@ func TestKnownBugAutoVacuumKeepsSpilledPagesAfterTheLastPage(t *testing.T) {
 	c := openConnection(t, cluster, "orders")
 	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other"), createOtherItems, "PRAGMA cache_size=5",
 		"BEGIN IMMEDIATE", insertItem, insertItems("item", 100, 3000), "DELETE FROM item WHERE id > 1", "COMMIT")
-	var violation error
-	if size, expected := len(exportDatabase(t, cluster, "orders")), c.executeStatements("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"); strconv.Itoa(size) != expected {
-		violation = fmt.Errorf("the export has %d bytes, expected %s", size, expected)
-	}
-	knownbug.ExpectFailure(t, "an export has spilled pages after the last page", violation)
+	require.Equal(t, c.executeStatements("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"), strconv.Itoa(len(exportDatabase(t, cluster, "orders"))))
 	c.close()
 	expectStored(cluster, "orders", countItems, "1")
+}
+
+// Beside the cursor SQLite keeps the file's size in memory, and does not extend the file for the free pages of the second commit.
+func TestCommitKeepsBytesAfterTheLastPageAsSQLiteDoes(t *testing.T) {
+	t.Parallel()
+	cluster, sourcePath := startCluster(t), filepath.Join(t.TempDir(), "source.db")
+	takeConnection(t, openLocalPool(t, sourcePath)).executeStatements("PRAGMA auto_vacuum=INCREMENTAL", "VACUUM", createItems, insertItems("item", 3, 1))
+	require.NoError(t, os.Truncate(sourcePath, 1<<20))
+	cluster.MustRunPicket("db", "import", sourcePath, "orders")
+	c := openConnection(t, cluster, "orders")
+	c.executeStatements(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other"), createOtherItems, "PRAGMA secure_delete=OFF")
+	closeCursor := c.openCursor(t, "SELECT id FROM item")
+	c.executeStatements("BEGIN IMMEDIATE", insertItem, "COMMIT", "BEGIN", insertItems("item", 1, 50000), "DELETE FROM item WHERE id > 4", "COMMIT")
+	closeCursor()
+	c.close()
+	expectStored(cluster, "orders", countItems, "4")
+	require.Len(t, exportDatabase(t, cluster, "orders"), 1<<20)
 }
 
 // The hidden ROLLBACK keeps the Picket database's write lock, so its next write makes no lock call.

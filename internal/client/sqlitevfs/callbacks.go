@@ -35,6 +35,8 @@ const (
 	commitDeferred commitMode = C.COMMIT_DEFERRED
 	commitRefused  commitMode = C.COMMIT_REFUSED
 
+	unknownSizeLimit = C.UNKNOWN_SIZE_LIMIT
+
 	walHeaderSize   = C.WAL_HEADER_SIZE
 	frameHeaderSize = C.WAL_FRAME_HEADER_SIZE
 )
@@ -127,7 +129,7 @@ var handlers = [C.OPERATION_COUNT]handler{
 		}
 		return f.continueTransaction()
 	}),
-	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.syncTransaction(commitMode(r.call.argument)) }),
+	C.OP_COMMIT:             handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.syncTransaction(commitMode(r.call.argument), r.getOffset()) }),
 	C.OP_CONFIRM_COMMIT:     handleFile(C.ABI_IOERR_FSYNC, confirmRollbackCommit),
 	C.OP_CONFIRM_WAL_COMMIT: handleFile(C.ABI_IOERR_FSYNC, func(f *file, r *request) error { return f.wal.confirmCommit(r.getFlag()) }),
 	C.OP_CHECK_SYNCED:       handleFile(C.ABI_IOERR_FSYNC, func(f *file, _ *request) error { return f.checkSynced() }),

@@ -75,6 +75,22 @@ void picket_defer_commit(picket_file *file) {
     file->data_version = picket_get_data_version(file);
 }
 
+// Returns the size to which the second phase will truncate the file. The database header cannot
+// tell, because SQLite keeps the bytes that follow the last page in some transactions only.
+static abi_int64 get_size_limit(const sqlite_pager *pager) {
+    if (pager == NULL) {
+        return UNKNOWN_SIZE_LIMIT;
+    }
+    return pager->dbFileSize > pager->dbSize ? pager->dbSize * pager->pageSize : INT64_MAX;
+}
+
+static int call_commit(picket_file *file, picket_commit_mode mode) {
+    int code = CALL_FILE(file, OP_COMMIT, .argument = mode,
+                         .offset = get_size_limit(picket_get_pager(file)));
+    picket_trim_queue(file);
+    return code;
+}
+
 // Handles the end of the first phase of a commit in a rollback mode, or the end of a rollback. The
 // latter is deferred too, and never stored.
 int picket_sync_transaction(picket_file *file, bool has_super_journal) {
@@ -90,8 +106,7 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
     if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
         file->state->has_unsynced_pages = false;
     } else {
-        code = CALL_FILE(file, OP_COMMIT, .argument = mode);
-        picket_trim_queue(file);
+        code = call_commit(file, mode);
     }
     file->has_writes = file->is_deferred = false;
     file->is_stored = code == ABI_OK && mode == COMMIT_NOW;
@@ -108,8 +123,7 @@ int picket_store_commit(picket_file *file) {
     if (file->wal != NULL) {
         return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
     }
-    int code = CALL_FILE(file, OP_COMMIT, .argument = COMMIT_NOW);
-    picket_trim_queue(file);
+    int code = call_commit(file, COMMIT_NOW);
     file->is_stored = code == ABI_OK;
     return code;
 }

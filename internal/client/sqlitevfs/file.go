@@ -14,7 +14,7 @@ import (
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
 	errRecentOutage = errors.New("the cluster was unavailable earlier in the transaction")
-	errPagerLayout  = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without local files and without SQLITE_DEFAULT_LOCKING_MODE=1")
+	errPagerLayout  = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
 	errStoredCommit = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
@@ -231,7 +231,7 @@ func (f *file) checkSynced() error {
 }
 
 // syncTransaction handles a call that precedes the second phase of a commit.
-func (f *file) syncTransaction(mode commitMode) error {
+func (f *file) syncTransaction(mode commitMode, sizeLimit int64) error {
 	if err := f.drainQueue(); err != nil {
 		return f.discardOnError(err)
 	}
@@ -245,30 +245,22 @@ func (f *file) syncTransaction(mode commitMode) error {
 	case commitDeferred:
 		return nil
 	}
-	if err := f.truncateFreedPages(); err != nil {
+	if err := f.truncateFreedPages(sizeLimit); err != nil {
 		return f.discardOnError(err)
 	}
 	return f.commit()
 }
 
-// truncateFreedPages anticipates the truncation of a shrinking transaction, which SQLite leaves to the second phase.
-func (f *file) truncateFreedPages() error {
-	size, err := btree.ReadDatabaseSize(f.transaction)
-	if err != nil || size >= f.transaction.GetSize() {
-		return err
-	}
-	previousSize, err := btree.ReadDatabaseSize(f.database.volume)
-	if err != nil {
-		return err
-	}
-	if size >= previousSize {
-		// SQLite keeps the bytes that followed the last page before the transaction, and truncates only what it has spilled beyond them.
-		size = max(size, f.database.volume.GetSize())
-	}
-	if size >= f.transaction.GetSize() {
+// truncateFreedPages anticipates the truncation that SQLite leaves to the second phase.
+func (f *file) truncateFreedPages(sizeLimit int64) error {
+	switch {
+	case sizeLimit == unknownSizeLimit:
+		return errPagerLayout
+	case sizeLimit < f.transaction.GetSize():
+		return f.transaction.Truncate(sizeLimit)
+	default:
 		return nil
 	}
-	return f.transaction.Truncate(size)
 }
 
 func (f *file) commit() error {

@@ -79,6 +79,8 @@ typedef enum {
     COMMIT_REFUSED,  // Another database has changes, or may have.
 } picket_commit_mode;
 
+enum { UNKNOWN_SIZE_LIMIT = -1 }; // Of a commit whose Pager has an unknown layout.
+
 enum { TEMP_INDEX = 1, FIRST_ATTACHED_INDEX }; // Of a connection's schemas.
 
 // One database of a connection.
