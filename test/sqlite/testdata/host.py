@@ -207,7 +207,8 @@ def request_shared_cache() -> None:
     live.close()
 
     in_memory = connect(uri + "&mode=memory")
-    expect_error(lambda: connect(uri), sqlite3.SQLITE_CANTOPEN)
+    assert connect(uri).execute("SELECT count(*) FROM item").fetchone() == (100,)
+    assert in_memory.execute("SELECT count(*) FROM sqlite_schema").fetchone() == (0,)
     in_memory.close()
 
 
