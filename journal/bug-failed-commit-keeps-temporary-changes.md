@@ -18,16 +18,14 @@ A model that tested the clients moved rows from a staging table to Picket during
 
 All 168 combinations now roll back.
 
-## What remains
-
-If a changed temporary database that has spilled also follows the Picket database, the commit is still deferred, and an outage keeps the earlier one's changes.
-SQLite calls the VFS nowhere between the later first phase and the earlier second phase. Storing before both would let a full local disk report `SQLITE_FULL` for a stored commit,
-and a refusal would fail such transactions without any fault.
+If a changed temporary database that has spilled also follows the Picket database, no commit point is right: SQLite calls the VFS nowhere between the later first phase and the earlier second phase.
+Deferring let an outage keep the earlier one's changes, and storing before both would let a full local disk report `SQLITE_FULL` for a stored commit. That commit is refused before anything is stored,
+as beside a local super-journal, and the error says to attach the temporary database first.
 
 ## Cost
 
-In WAL mode, `SQLITE_NOMEM` after such an early commit has an unknown outcome.
+In WAL mode, `SQLITE_NOMEM` after such an early commit has an unknown outcome. The refusal fails transactions that 0.2.0 accepted, so the changelog has an upgrade step.
 
 ## Tests
 
-`TestFailedCommitRollsBackTemporaryTables`, which also shows what remains, `TestFailedCommitRollsBackTemporaryDatabaseAfterTemp` and `TestRefusedCommitRollsBackTemporaryTable`. Their cases with a super-journal need an older SQLite, which `versions.sh` runs.
+`TestFailedCommitRollsBackTemporaryTables`, `TestCommitBetweenTemporaryDatabasesIsRefused`, `TestFailedCommitRollsBackTemporaryDatabaseAfterTemp` and `TestRefusedCommitRollsBackTemporaryTable`. Their cases with a super-journal need an older SQLite, which `versions.sh` runs.

@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // Each transaction changes a Picket database and the table staging, and the nodes refuse its commit.
@@ -20,7 +18,7 @@ func TestFailedCommitRollsBackTemporaryTables(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
 	proxies, configPath := cluster.StartMessageProxies()
-	const openCase, createLocalEntries = "between-temporary-databases", "CREATE TABLE last.entry(value)"
+	const createLocalEntries = "CREATE TABLE last.entry(value)"
 	attachLocalFile := func() string { return formatLocalAttach(filepath.Join(t.TempDir(), "last.db"), "last") }
 	cases := map[string]struct {
 		isAttached   bool
@@ -31,7 +29,7 @@ func TestFailedCommitRollsBackTemporaryTables(t *testing.T) {
 		"later-write-lock":    {true, "main.staging", []string{attachLocalFile(), createLocalEntries}, []string{"BEGIN IMMEDIATE"}},
 		// SQLite 3.55 writes no super-journal record to the journal of a temporary database. versions.sh runs older ones.
 		"super-journal": {false, "temp.staging", []string{attachLocalFile(), createLocalEntries, "PRAGMA temp.cache_size=20"}, []string{"BEGIN IMMEDIATE"}},
-		openCase: {true, "main.staging", []string{"ATTACH '' AS last", "PRAGMA last.cache_size=5", "CREATE TABLE last.entry(id INTEGER PRIMARY KEY, value)"},
+		"between-temporary-databases": {true, "main.staging", []string{"ATTACH '' AS last", "PRAGMA last.cache_size=5", "CREATE TABLE last.entry(id INTEGER PRIMARY KEY, value)"},
 			[]string{"BEGIN", insertItems("entry", 100, 3000)}},
 	}
 	require.NoError(t, linked.RegisterVFS())
@@ -58,16 +56,29 @@ func TestFailedCommitRollsBackTemporaryTables(t *testing.T) {
 	})
 	refuseRequests(proxies, false, false)
 	for name, c := range connections {
-		var violation error
-		if c.executeStatements("SELECT count(value) FROM staging") != "500" {
-			violation = errors.New("a failed commit has changed the table staging")
-		}
-		if name == openCase {
-			knownbug.ExpectFailure(t, "a Picket database between a changed in-memory database and a spilled temporary one", violation)
-		} else {
-			assert.NoError(t, violation, name)
-		}
+		assert.Equal(t, "500", c.executeStatements("SELECT count(value) FROM staging"), name)
 	}
+}
+
+func TestCommitBetweenTemporaryDatabasesIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"delete", "wal"}, func(t *testing.T, journalMode string) {
+		c := openLocalMain(t)
+		attachPicket := fmt.Sprintf("ATTACH 'file:%s?vfs=picket&config=%s' AS other", journalMode, cluster.ClientConfigPath)
+		c.executeStatements(attachPicket, "PRAGMA other.journal_mode="+journalMode, createOtherItems, "ATTACH '' AS last", "PRAGMA last.cache_size=5",
+			"CREATE TABLE last.batch(id INTEGER PRIMARY KEY, value)", "CREATE TEMP TABLE staging(id INTEGER PRIMARY KEY, value)")
+		const countRows = "SELECT (SELECT count(*) FROM staging) || ' ' || (SELECT count(*) FROM entry) || ' ' || (SELECT count(*) FROM batch)"
+		changes := []string{"BEGIN", insertItems("staging", 1, 1), insertItems("entry", 1, 1), insertItems("batch", 100, 3000)}
+		c.executeStatements(changes...)
+		c.expectError("COMMIT", sqlite3.ErrIoErr)
+		require.Contains(t, c.executeStatements("PRAGMA other.picket_last_error"), "run ATTACH '' first")
+		c.expectOutput(countRows, "0 0 0")
+
+		c.executeStatements("DETACH other", attachPicket)
+		c.executeStatements(append(changes, "COMMIT")...)
+		c.expectOutput(countRows, "1 1 100")
+	})
 }
 
 func TestRefusedCommitRollsBackTemporaryTable(t *testing.T) {

@@ -31,9 +31,10 @@ const (
 	checkpointSlot slotSet = 1 << C.CHECKPOINT_SLOT
 	indexSlotCount         = C.ABI_SHM_NLOCK
 
-	commitNow      commitMode = C.COMMIT_NOW
-	commitDeferred commitMode = C.COMMIT_DEFERRED
-	commitRefused  commitMode = C.COMMIT_REFUSED
+	commitNow        commitMode = C.COMMIT_NOW
+	commitDeferred   commitMode = C.COMMIT_DEFERRED
+	commitRefused    commitMode = C.COMMIT_REFUSED
+	commitMisordered commitMode = C.COMMIT_MISORDERED
 
 	unknownSizeLimit = C.UNKNOWN_SIZE_LIMIT
 

@@ -50,12 +50,9 @@ static picket_commit_mode choose_mode(picket_file *file, const other_writers *ot
     if (LOAD(file->super_journal_name) != NULL) {
         return COMMIT_DEFERRED;
     }
-    if (has_super_journal) {
-        return others->has_later_io ? COMMIT_REFUSED : COMMIT_NOW;
-    }
-    // An error of the second phase could not undo that of an earlier database.
-    if (others->has_earlier_temporary && !others->has_later_io) {
-        return COMMIT_NOW;
+    // An error of the second phase could not undo that of an earlier database either.
+    if (has_super_journal || others->has_earlier_temporary) {
+        return others->has_later_io ? COMMIT_MISORDERED : COMMIT_NOW;
     }
     return others->has_later || prefers_deferral ? COMMIT_DEFERRED : COMMIT_NOW;
 }

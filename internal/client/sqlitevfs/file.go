@@ -17,6 +17,7 @@ var (
 	errPagerLayout  = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
+	errAttachOrder  = errors.New("the commit would not be atomic, because the transaction has changed a temporary database that has spilled and follows the Picket database: run ATTACH '' first")
 	errStoredCommit = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
 	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
 
@@ -26,6 +27,18 @@ var (
 
 // commitMode is a picket_commit_mode.
 type commitMode int
+
+// getRefusal returns nil for a mode that allows the commit.
+func (mode commitMode) getRefusal() error {
+	switch mode {
+	case commitRefused:
+		return errTwoDatabases
+	case commitMisordered:
+		return errAttachOrder
+	default:
+		return nil
+	}
+}
 
 // file is one connection's view of a main database file. SQLite serializes its calls.
 //
@@ -239,11 +252,8 @@ func (f *file) syncTransaction(mode commitMode, sizeLimit int64) error {
 		return f.checkSynced() // The close of the journal may have discarded the pages.
 	}
 	f.state.has_unsynced_pages = false
-	switch mode {
-	case commitRefused:
-		return f.discardOnError(errTwoDatabases)
-	case commitDeferred:
-		return nil
+	if err := mode.getRefusal(); err != nil || mode == commitDeferred {
+		return f.discardOnError(err)
 	}
 	if err := f.truncateFreedPages(sizeLimit); err != nil {
 		return f.discardOnError(err)

@@ -75,8 +75,9 @@ enum {
 // What the first phase of a commit does. See commit.c.
 typedef enum {
     COMMIT_NOW,
-    COMMIT_DEFERRED, // Until SQLite can no longer roll back.
-    COMMIT_REFUSED,  // Another database has changes, or may have.
+    COMMIT_DEFERRED,   // Until SQLite can no longer roll back.
+    COMMIT_REFUSED,    // Another database has changes, or may have.
+    COMMIT_MISORDERED, // Refused: the first phase must store it, but a later one can still fail.
 } picket_commit_mode;
 
 enum { UNKNOWN_SIZE_LIMIT = -1 }; // Of a commit whose Pager has an unknown layout.

@@ -181,8 +181,8 @@ func (h *walHandle) appendFrame(header, page []byte, offset int64, mode commitMo
 	switch size := int64(binary.BigEndian.Uint32(header[4:])) * h.pageSize; {
 	case size == 0:
 		return nil
-	case mode == commitRefused:
-		return errTwoDatabases
+	case mode.getRefusal() != nil:
+		return mode.getRefusal()
 	case mode == commitDeferred:
 		h.deferCommit(size)
 		return nil
