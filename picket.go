@@ -63,7 +63,7 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 	if err != nil {
 		return nil, fmt.Errorf("picket: data source name %q: %w", dataSourceName, err)
 	}
-	return &connector{driver: d, request: request, uri: uri}, linked.RegisterVFS()
+	return &connector{driver: d, request: request, uri: uri}, cmp.Or(validateRowsType(), linked.RegisterVFS())
 }
 
 type connector struct {
