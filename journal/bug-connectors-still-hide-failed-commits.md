@@ -7,7 +7,7 @@ Each reported success for data that was not stored. 0.2.0 has them all.
 |---|---|---|
 | Python: a cursor with unread `RETURNING` rows is dropped or reused | The commit ran in a destructor or in the next `execute` | Outside a transaction, `execute` and `executemany` run an unfinished write to its end, and buffer the rows (`python_rows.c`) |
 | Python: a cursor of `PRAGMA journal_mode`, `PRAGMA wal_checkpoint` or a write's `EXPLAIN` is kept unread | SQLite counts it as an active write, so no later write committed | It is buffered in the same way |
-| Python: such a cursor outlasts a rollback or a converter's error | Its statement stayed active, so later writes returned without a commit | A failed buffering resets the statement. After a rollback, the hook records a failed commit beside a write with an unread row, and the connection reports it as for a blob |
+| Python: such a cursor outlasts a converter's error | Its statement stayed active, so later writes returned without a commit | A failed buffering resets the statement. [Other cursors](bug-python-defers-commits.md) had the same effect |
 | Python: a written blob is dropped, or left to `Connection.close()` | The commit ran in a destructor or in the close | The connection's next `commit()`, `close()` or end of a `with` block raises `SQLITE_IOERR`, once |
 | Python: a connection is older than the load | It had no rollback hook | The wrappers set the hook on each Picket connection that they see |
 | Python: a load from SQL in a worker thread | Nothing was wrapped until the main thread ran | A new thread takes the GIL and wraps the methods. The load waits for it, for at most 2 s, because the GIL's holder may want the loading connection's mutex |
@@ -20,7 +20,7 @@ Each reported success for data that was not stored. 0.2.0 has them all.
 ## Why not one rule
 
 A failed commit that nobody has seen could fail the connection's next operation. That comes after the application has answered "stored", and never comes if there is no next operation.
-It also fails a correct statement. It is used only for blobs and for cursors that outlast a rollback, and only in the three calls whose success confirms earlier writes.
+It also fails a correct statement. It is used only for the writes of a dropped blob, and only in the three calls whose success confirms earlier writes.
 
 ## A loop over the rows is no longer one commit
 
@@ -42,7 +42,7 @@ I rejected serving the rows through a second SQL statement, which tracing and au
 - Two stress scripts failed on a shared connection: Python 3.12 deadlocked beside a slow SQL function, and free-threaded 3.14 aborted in `PyMutex_Unlock`. Both do the same with 0.2.0, which wraps nothing.
 - I buffered the rows within transactions too, so that no write could outlast a rollback. A model that tested this found that a streamed `DELETE ... RETURNING` of 4 million rows took 1,479 MiB instead of 399 MiB, and raised `MemoryError` under a 2 GiB limit. It takes 389 MiB again.
 - The same model found that each `execute` searched all prepared statements: with 128, 2,000 and 20,000 of them, an `INSERT` in a transaction took 3.8, 40 and 411 µs. It now takes 1.0 to 1.5 µs, as with 0.2.0.
-- I then took it that an unfinished write always holds a write transaction. A model that tested this kept the cursor of `PRAGMA journal_mode=WAL`, and lost 10 of 10 acknowledged rows. Taking the cursor's own statement would need another private field, so the first keyword now selects the search too.
+- I then took it that an unfinished write always holds a write transaction. A model that tested this kept the cursor of `PRAGMA journal_mode=WAL`, and lost 10 of 10 acknowledged rows. Taking the cursor's own statement would need another private field, so the first keyword selected the search too, until a [rule on the connection's state](bug-python-defers-commits.md) replaced it.
 - I exempted every blocked import whose transaction had written no Picket database. The same model showed that the script's later writes joined that transaction, and vanished with exit status 0.
 - In SQLite 3.54.1, unlike 3.40.1, a statement still has its last row during the step that commits. So `commit()` repeated the error of an `executescript` with `RETURNING`, until that method got a wrapper.
 - The first version hung at exit, even without a Picket database. `Connection.close()` waits for the wrappers that inspect the connection, and Python ends a daemon thread when it retakes the GIL. The inspection now ends before that.
@@ -50,7 +50,6 @@ I rejected serving the rows through a second SQL statement, which tracing and au
 ## Cost
 
 With Python 3.11.2 on a loaded machine, `execute("select 1").fetchall()` took 895 ns instead of 739 ns, and 832 ns instead of 748 ns on a database in memory. A row of `executemany` took 448 ns instead of 415 ns. Each is the best of seven runs.
-An `execute` searches the connection's prepared statements only in autocommit mode, and only if it leaves a write transaction open or is a `PRAGMA` or an `EXPLAIN`.
 The rows of a write in autocommit mode are in memory as Python objects. Converters and `text_factory` run in `execute`, which also raises their errors. `row_factory` still applies at the fetch.
 A load from SQL on a connection that another thread uses at that moment can take 2 s, and the methods are wrapped just after it.
 An interactive shell also exits when the commit of `.import` fails. So does a script that would repair a deferred foreign key after the import and then commit; it needs `BEGIN` before the import.
@@ -65,38 +64,16 @@ A program that writes a blob outside a transaction, drops it, and calls neither 
 No fix exists that keeps correct programs working. The last call that can raise is `Blob.write()`, and up to its return this program is identical to one that goes on to write more and close the blob.
 A refusal there would refuse that program too. A commit there would split its writes into several transactions, so that a failure leaves half a value. The [asynchronous exception](bug-rollback-hook-deadlocks-python.md) was the attempt to raise later, and it failed.
 
-### A cursor that outlasts a rollback
+### A write beside an open blob
 
-Its write stays active, so SQLite delays the commit of later writes in autocommit mode until the cursor ends. If that is after the connection's last `commit()` or `close()`, a failure raises nothing.
-Buffering within transactions fixed this, but broke large streamed writes that have no fault (see above). I rejected, without trying them, a refusal of the later write, which breaks a program that works, and a reset of the statement, whose next fetch would repeat the write.
+Outside a transaction, a write that runs while its connection has a writable blob open shares that blob's commit, in any thread. It returns before that commit, and so does `commit()`. Only the blob's `close()` reports a failure.
 
-Beside such a cursor, a statement that fails with a rollback (`ON CONFLICT ROLLBACK`, an interrupt) also discards the delayed writes, so the next `commit()` or `close()` raises. It does so even if there were none, and even though it has stored its own transaction; 0.2.0 raised nothing.
-I tried clearing the record when `execute` raises. `commit()` then succeeded after the loss of an acknowledged row. The hook cannot tell the two apart, and an open write transaction before the statement is no proof of a delayed write, because a statement that has failed leaves one too.
+No fix exists that keeps correct programs working. In `with connection.blobopen(...) as blob: blob.write(a); connection.execute(insert); blob.write(b)`, the blob is closed only after `execute` has returned, so `execute` cannot wait for the commit.
+An earlier commit would store half a value, and a refusal would stop this program, which handles every failure. The same holds if it waits for another thread that runs the `execute`.
 
-### A connection that threads share
-
-While one thread is between the rows of a write, another thread's write joins its implicit transaction and returns. Only the first thread learns of a failed commit.
-I tried a lock around `execute`, as a subclass of `Connection`. It deadlocked a program that works today, whose `text_factory` waits for a statement in another thread. A refusal would break that program too.
-
-### A close during `executemany`
-
-Where `executemany` leaves a statement with rows unfinished (3.12.15, 3.13.16, 3.14.8), the wrapper finishes it afterwards. If the parameters' iterator or another thread has closed the connection by then, Python refuses the fetch, and the commit runs in a destructor. Python 3.11.2 raises.
-I rejected, without trying it, a reset of unfinished writes in `Connection.close()`: a thread that is fetching would step the reset statement, and repeat the write. Python itself crashes, without the extension, if the iterator closes the connection and then yields another row of a plain `INSERT`.
-
-### An `ATTACH` after a blocked import
-
-When the `COMMIT` of an import into a local file fails, nothing shows that the script will attach a Picket database to the open transaction. An exit for every connection with a Picket database was the first version, and it stopped scripts that only read from Picket. Even that missed a connection with no Picket database yet.
-
-### `.trace` in the shell
-
-A `COMMIT` that gets `SQLITE_BUSY` runs neither the commit hook nor the rollback hook. Only the trace and profile callbacks see it, and the `sqlite3_trace_v2` call of `.trace` disables the profile callback until the next `.open`. A failure of the store in the `COMMIT` is still reported.
-
-### A kept cursor that is not buffered
-
-A model that tested the buffering of `PRAGMA` cursors found two that it misses, and each lost 10 of 10 rows at a kill. `SELECT * FROM pragma_journal_mode` has an inner statement that counts as a write.
-And a connection is not inspected before it has a Picket database. 0.2.0 and local files behave in the same way. No fix has been tried. One that would cover both is for `commit()` to raise an error if a write transaction is still open after it.
+The other cases that remained are fixed: see [Python](bug-python-defers-commits.md) and [the shell](bug-shell-discards-writes-after-import.md).
 
 ## Tests
 
-`TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first two expect the remaining cases to fail. They compare buffered rows with those of a database in memory, for every way to read them, and check that rows stream within a transaction and that the time of `execute` does not depend on the cached statements.
+`TestConnectorsReportEveryFailedCommit`, `TestShellExitsIfAnImportIsNotCommitted`, `TestPythonClosesAConnectionOfDaemonThreadsAtExit` and `TestShellStoresNothingAfterAFailedOpen`. The first expects the remaining cases to fail. Its scripts compare buffered rows with those of a database in memory, for every way to read them, and check that rows stream within a transaction and that the time of `execute` does not depend on the cached statements.
 I also ran their scripts with Python 3.12, 3.13, 3.14 and free-threaded 3.14, and with Node.js 22 and 24, the comparison with Python 3.8 and 3.10, and the shell's cases with 3.40.1 and 3.53.4.

@@ -17,16 +17,27 @@
 #include "register.h"
 #include "shell.h"
 
-static bool has_database(sqlite3 *connection, const abi_function *slots, bool must_be_writable) {
+typedef bool database_filter(sqlite3 *connection, const abi_function *slots, const char *schema);
+
+static bool is_writable(sqlite3 *connection, const abi_function *slots, const char *schema) {
+    return !((int (*)(sqlite3 *, const char *))slots[SLOT_db_readonly])(connection, schema);
+}
+
+static bool has_write_transaction(sqlite3 *connection, const abi_function *slots,
+                                  const char *schema) {
+    return ((int (*)(sqlite3 *, const char *))slots[SLOT_txn_state])(connection, schema) ==
+           ABI_TXN_WRITE;
+}
+
+// matches may be NULL.
+static bool has_database(sqlite3 *connection, const abi_function *slots, database_filter *matches) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    int (*is_read_only)(sqlite3 *, const char *) =
-        (int (*)(sqlite3 *, const char *))slots[SLOT_db_readonly];
     const char *schema;
     for (int index = 0; (schema = sqlite.db_name(connection, index)) != NULL; index++) {
         abi_vfs *vfs = NULL;
         sqlite.file_control(connection, schema, ABI_FCNTL_VFS_POINTER, &vfs);
         if (vfs != NULL && strcmp(vfs->zName, "picket") == 0 &&
-            !(must_be_writable && is_read_only(connection, schema))) {
+            (matches == NULL || matches(connection, slots, schema))) {
             return true;
         }
     }
@@ -34,11 +45,15 @@ static bool has_database(sqlite3 *connection, const abi_function *slots, bool mu
 }
 
 bool picket_has_database(sqlite3 *connection, const abi_function *slots) {
-    return has_database(connection, slots, false);
+    return has_database(connection, slots, NULL);
 }
 
 bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots) {
-    return has_database(connection, slots, true);
+    return has_database(connection, slots, is_writable);
+}
+
+bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots) {
+    return has_database(connection, slots, has_write_transaction);
 }
 
 static bool is_in_object(const void *address, const char *name) {

@@ -14,6 +14,9 @@ bool picket_has_database(sqlite3 *connection, const abi_function *slots);
 // Reports whether connection has a Picket database that is not read-only.
 bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots);
 
+// Reports whether connection has a write transaction on a Picket database.
+bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots);
+
 // Prepares a new connection, if the host is Python, Node.js or the shell. In Python it may take the
 // GIL, so only the automatic extension may call it.
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots);

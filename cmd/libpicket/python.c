@@ -8,7 +8,9 @@
 #include <string.h>
 #include <time.h>
 
+#include "python_commit.h"
 #include "python_connection.h"
+#include "python_execute.h"
 #include "python_object.h"
 #include "python_rows.h"
 
@@ -30,74 +32,92 @@
 #define CALL_ORIGINAL(name, convention)                                                            \
     ((void *(*)convention##_PARAMETERS)original_##name) convention##_ARGUMENTS
 
-static _Atomic ptrdiff_t cursor_connection_offset; // It is set before any method is wrapped.
-
-// Returns a borrowed reference, or NULL if the cursor is not initialized.
-static void *get_connection(void *cursor) {
-    return *(void **)((char *)cursor + cursor_connection_offset);
-}
-
-// Returns result, or raises the error of code unless result is NULL already.
-static void *check_commit(void *result, int code, const char *message) {
-    if (code == ABI_OK || result == NULL) {
-        return result;
-    }
-    release_object(result);
-    picket_raise_sqlite_error(code, message);
-    return NULL;
-}
-
 // Blobs
+
+static _Atomic ptrdiff_t blob_connection_offset;
 
 DEFINE_WRAPPER(open_blob, FAST_KEYWORDS) {
     picket_watch_connection(self);
-    return CALL_ORIGINAL(open_blob, FAST_KEYWORDS);
+    void *blob = CALL_ORIGINAL(open_blob, FAST_KEYWORDS);
+    if (blob != NULL && blob_connection_offset == 0) {
+        blob_connection_offset = picket_find_field(blob, self);
+    }
+    return blob;
 }
 
-// A blob's methods run no Python code, so no other connection can fail within them.
-DEFINE_WRAPPER(close_blob, NOARGS) {
-    python_call outer_call = picket_begin_call(NULL);
-    void *result = CALL_ORIGINAL(close_blob, NOARGS);
-    return check_commit(result, picket_end_call(outer_call), NULL);
+// Calls Blob.close if values is NULL, and otherwise Blob.__exit__.
+static void *end_blob(abi_function original, void *blob, void **values, ptrdiff_t count) {
+    void *connection = get_field(blob, blob_connection_offset), *result = NULL;
+    python_call outer_call;
+    if (picket_begin_write(connection, true, &outer_call)) {
+        // These methods run no Python code, so no other connection can fail within them.
+        python_call write_call = picket_begin_call(NULL);
+        result = values == NULL ? ((void *(*)NOARGS_PARAMETERS)original)(blob, NULL)
+                                : ((void *(*)FAST_PARAMETERS)original)(blob, values, count);
+        result = picket_check_commit(result, picket_end_call(write_call), NULL);
+    }
+    return picket_end_write(connection, result, NULL, outer_call);
 }
+
+DEFINE_WRAPPER(close_blob, NOARGS) { return end_blob(original_close_blob, self, NULL, 0); }
 
 DEFINE_WRAPPER(exit_blob, FAST) {
-    python_call outer_call = picket_begin_call(NULL);
-    void *result = CALL_ORIGINAL(exit_blob, FAST);
-    return check_commit(result, picket_end_call(outer_call), NULL);
+    return count == 0 ? CALL_ORIGINAL(exit_blob, FAST)
+                      : end_blob(original_exit_blob, self, values, count);
 }
+
+// Connections
 
 static const char unreported_failure_message[] =
     "the commit of a blob or a cursor that was not closed has failed";
 
+// Returns false with an exception. A thread that holds the lock completes its own commit.
+static bool complete_earlier_commit(void *connection) {
+    python_call outer_call;
+    void *result = picket_begin_write(connection, false, &outer_call) ? get_none() : NULL;
+    result = picket_end_write(connection, result, NULL, outer_call);
+    release_object(result);
+    return result != NULL;
+}
+
 // The success of commit, __exit__ and close confirms the earlier writes of a connection, so they
 // report a commit that has failed elsewhere. They do their own work first.
-static void *check_earlier_commits(void *result, sqlite3 *handle) {
-    bool has_failed = result != NULL && picket_take_unreported_failure(handle);
-    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
+static void *check_earlier_commits(void *result, void *connection) {
+    if (result != NULL && !complete_earlier_commit(connection)) {
+        release_object(result);
+        return NULL;
+    }
+    bool has_failed =
+        result != NULL && picket_take_unreported_failure(picket_get_handle(connection));
+    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
 }
 
 DEFINE_WRAPPER(commit_connection, NOARGS) {
-    sqlite3 *handle = picket_get_handle(self);
-    return check_earlier_commits(CALL_ORIGINAL(commit_connection, NOARGS), handle);
+    return check_earlier_commits(CALL_ORIGINAL(commit_connection, NOARGS), self);
 }
 
 DEFINE_WRAPPER(exit_connection, FAST) {
-    sqlite3 *handle = picket_get_handle(self);
     void *result = CALL_ORIGINAL(exit_connection, FAST);
     bool is_commit = count > 0 && values[0] == FIND_HOST_SYMBOL("_Py_NoneStruct");
-    return is_commit ? check_earlier_commits(result, handle) : result;
+    return is_commit ? check_earlier_commits(result, self) : result;
 }
 
 // It closes the open blobs. Afterwards, another connection can have the address of the handle.
 DEFINE_WRAPPER(close_connection, NOARGS) {
+    bool is_complete = complete_earlier_commit(self);
+    saved_exception exception = save_exception();
     sqlite3 *handle = picket_begin_close(self);
     bool has_failed = picket_take_unreported_failure(handle);
     python_call outer_call = picket_begin_call(NULL);
     void *result = CALL_ORIGINAL(close_connection, NOARGS);
     has_failed |= picket_end_call(outer_call) != ABI_OK;
     picket_end_close(self, handle);
-    return check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
+    if (!is_complete) {
+        release_object(result);
+        restore_exception(exception);
+        return NULL;
+    }
+    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
 }
 
 // Fetches
@@ -133,161 +153,83 @@ DEFINE_WRAPPER(fetch_many_with_tuple, TUPLE_KEYWORDS) {
                                       size);
 }
 
-// This reports the commit of unread rows in a version of Python whose rows cannot be buffered.
+// This reports the commit of unread rows that have not been buffered.
 DEFINE_WRAPPER(close_cursor, NOARGS) {
-    sqlite3 *handle = picket_get_handle(get_connection(self));
+    sqlite3 *handle = picket_get_handle(picket_get_cursor_connection(self));
     if (handle == NULL) {
         return CALL_ORIGINAL(close_cursor, NOARGS);
     }
     python_call outer_call = picket_begin_call(handle);
     void *result = CALL_ORIGINAL(close_cursor, NOARGS);
-    return check_commit(result, picket_end_call(outer_call), NULL);
+    return picket_check_commit(result, picket_end_call(outer_call), NULL);
 }
 
 // Statements
 
-static _Atomic bool can_buffer_rows; // Every method that reads or replaces rows is wrapped.
-
-static void reset_statement(void *cursor);
-
-// Passes on cursor, the result of an execute. In autocommit mode, a write that returns rows commits
-// after its last row, so this fetches all rows into a buffer, and raises a failure. Within a
-// transaction the rows stream, because COMMIT fails while the write is unfinished.
-static void *finish_write(void *cursor, void *connection, void *sql) {
-    sqlite3 *handle = cursor == NULL ? NULL : picket_find_pending_write(connection, sql);
-    if (handle == NULL || !can_buffer_rows) {
-        return cursor;
+// Defines the wrappers of a method for each class and calling convention. In some versions, the
+// methods of Connection do not call those of the cursor.
+#define DEFINE_STATEMENT_WRAPPERS(name, function)                                                  \
+    DEFINE_WRAPPER(name##_on_connection, FAST) {                                                   \
+        return function((fast_method *)original_##name##_on_connection, self, self, values,        \
+                        count);                                                                    \
+    }                                                                                              \
+    DEFINE_WRAPPER(name##_on_cursor, FAST) {                                                       \
+        picket_discard_buffered_rows(self);                                                        \
+        return function((fast_method *)original_##name##_on_cursor,                                \
+                        picket_get_cursor_connection(self), self, values, count);                  \
+    }                                                                                              \
+    static void *call_##name##_with_tuple FAST_PARAMETERS;                                         \
+    DEFINE_WRAPPER(name##_with_tuple, TUPLE) {                                                     \
+        void *items[MAX_ARGUMENT_COUNT];                                                           \
+        ptrdiff_t count = unpack_tuple(values, items);                                             \
+        picket_discard_buffered_rows(self);                                                        \
+        return count == 0 ? CALL_ORIGINAL(name##_with_tuple, TUPLE)                                \
+                          : function(call_##name##_with_tuple, picket_get_cursor_connection(self), \
+                                     self, items, count);                                          \
+    }                                                                                              \
+    static void *call_##name##_with_tuple FAST_PARAMETERS {                                        \
+        return call_with_tuple(original_##name##_with_tuple, self, values, count);                 \
     }
-    // Python 3.11.2 resets a statement whose rows have no columns, and ignores the result.
-    python_call outer_call = picket_begin_call(handle);
-    if (!picket_buffer_rows(cursor, (void *(*)NOARGS_PARAMETERS)original_fetch_all)) {
-        reset_statement(cursor);
-        release_object(cursor);
-        cursor = NULL;
+
+enum { MAX_ARGUMENT_COUNT = 2 };
+
+// Returns the size of tuple, or 0 if that exceeds MAX_ARGUMENT_COUNT.
+static ptrdiff_t unpack_tuple(void *tuple, void *items[MAX_ARGUMENT_COUNT]) {
+    ptrdiff_t count = CALL_HOST(ptrdiff_t, "PyTuple_Size", (void *))(tuple);
+    count = count > MAX_ARGUMENT_COUNT ? 0 : count;
+    for (ptrdiff_t index = 0; index < count; index++) {
+        items[index] = CALL_HOST(void *, "PyTuple_GetItem", (void *, ptrdiff_t))(tuple, index);
     }
-    return check_commit(cursor, picket_end_call(outer_call), NULL);
+    return count;
 }
 
-DEFINE_WRAPPER(execute_on_cursor, FAST) {
-    picket_discard_buffered_rows(self);
-    void *cursor = CALL_ORIGINAL(execute_on_cursor, FAST);
-    return finish_write(cursor, get_connection(self), count > 0 ? values[0] : NULL);
-}
-
-// Ends the statement of cursor by executing an empty one. It keeps the current exception.
-static void reset_statement(void *cursor) {
-    void *class, *value, *traceback;
-    CALL_HOST(void, "PyErr_Fetch", (void **, void **, void **))(&class, &value, &traceback);
-    void *sql = CALL_HOST(void *, "PyUnicode_FromString", (const char *))("");
-    if (sql != NULL && original_execute_on_cursor != NULL) {
-        release_object(((void *(*)FAST_PARAMETERS)original_execute_on_cursor)(cursor, &sql, 1));
-    }
-    release_object(sql);
-    CALL_HOST(void, "PyErr_Restore", (void *, void *, void *))(class, value, traceback);
-}
-
-DEFINE_WRAPPER(execute_with_tuple, TUPLE) {
-    void *sql = get_first_item(values);
-    picket_discard_buffered_rows(self);
-    void *cursor = CALL_ORIGINAL(execute_with_tuple, TUPLE);
-    return finish_write(cursor, get_connection(self), sql);
-}
-
-// In some versions, the methods of Connection do not call those of the cursor.
-DEFINE_WRAPPER(execute_on_connection, FAST) {
-    return finish_write(CALL_ORIGINAL(execute_on_connection, FAST), self,
-                        count > 0 ? values[0] : NULL);
-}
-
-// Returns the next item of iterator, unless the commit of the previous item has failed.
-static void *get_next_parameters(void *iterator, void *unused) {
-    int code = picket_get_failure_code();
-    if (code != ABI_OK) {
-        picket_raise_sqlite_error(code, NULL);
-        return NULL;
-    }
-    python_call call = picket_suspend_call(); // The iterator can run other statements.
-    void *parameters = CALL_HOST(void *, "PyIter_Next", (void *))(iterator);
-    picket_end_call(call);
-    if (parameters == NULL && !has_exception()) {
-        CALL_HOST(void, "PyErr_SetNone", (void *))
-        (*(void **)FIND_HOST_SYMBOL("PyExc_StopIteration"));
-    }
-    return parameters;
-}
-
-// Returns a new iterator over parameters, or NULL with an exception. The iterator raises the first
-// failed commit, so that executemany runs no later row.
-static void *wrap_parameters(void *parameters) {
-    static method_definition method = {"get_next_parameters", (abi_function)get_next_parameters,
-                                       METH_O, NULL};
-    void *iterator = CALL_HOST(void *, "PyObject_GetIter", (void *))(parameters);
-    void *function = iterator == NULL
-                         ? NULL
-                         : CALL_HOST(void *, "PyCFunction_NewEx",
-                                     (void *, void *, void *))(&method, iterator, NULL);
-    // map(function, iter(int, int)) calls function until it raises StopIteration. The shorter
-    // iter(function, sentinel) would call the __eq__ of each item.
-    void *integer_class = FIND_HOST_SYMBOL("PyLong_Type");
-    void *zeros = function == NULL ? NULL
-                                   : CALL_HOST(void *, "PyCallIter_New",
-                                               (void *, void *))(integer_class, integer_class);
-    void *result = zeros == NULL
-                       ? NULL
-                       : CALL_HOST(void *, "PyObject_CallFunction", (void *, const char *, ...))(
-                             FIND_HOST_SYMBOL("PyMap_Type"), "OO", function, zeros);
-    release_object(zeros);
-    release_object(function);
-    release_object(iterator);
+// count is 1 or 2.
+static void *call_with_tuple(abi_function original, void *self, void **values, ptrdiff_t count) {
+    void *tuple =
+        CALL_HOST(void *, "PyTuple_Pack", (ptrdiff_t, ...))(count, values[0], values[count - 1]);
+    void *result = tuple == NULL ? NULL : ((void *(*)TUPLE_PARAMETERS)original)(self, tuple);
+    release_object(tuple);
     return result;
 }
 
-// After a row, some versions reset the statement and ignore the result, and others leave it
-// unfinished. Under PRAGMA count_changes every write returns a row, whatever its SQL.
-static void *execute_many(abi_function function, void *connection, void *self, void **values,
-                          ptrdiff_t count) {
-    void *(*original)FAST_PARAMETERS = (void *(*)FAST_PARAMETERS)function;
-    sqlite3 *handle = count == 2 ? picket_watch_connection(connection) : NULL;
-    if (handle == NULL) {
-        return finish_write(original(self, values, count), connection,
-                            count > 0 ? values[0] : NULL);
-    }
-    void *parameters = wrap_parameters(values[1]);
-    if (parameters == NULL) {
-        return NULL;
-    }
-    python_call outer_call = picket_begin_call(handle);
-    void *result = original(self, (void *[]){values[0], parameters}, count);
-    picket_end_call(outer_call);
-    release_object(parameters);
-    return finish_write(result, connection, values[0]);
+DEFINE_STATEMENT_WRAPPERS(execute, picket_execute_statement)
+DEFINE_STATEMENT_WRAPPERS(execute_many, picket_execute_many)
+
+static void *execute_original(void *cursor, void *sql) {
+    return original_execute_on_cursor != NULL
+               ? ((fast_method *)original_execute_on_cursor)(cursor, &sql, 1)
+               : call_execute_with_tuple(cursor, &sql, 1);
 }
 
-DEFINE_WRAPPER(execute_many_on_cursor, FAST) {
-    picket_discard_buffered_rows(self);
-    return execute_many(original_execute_many_on_cursor, get_connection(self), self, values, count);
-}
+static void *fetch_all_original NOARGS_PARAMETERS { return CALL_ORIGINAL(fetch_all, NOARGS); }
 
-DEFINE_WRAPPER(execute_many_on_connection, FAST) {
-    return execute_many(original_execute_many_on_connection, self, self, values, count);
-}
-
-// The versions with this convention raise an exception for a row.
-DEFINE_WRAPPER(execute_many_with_tuple, TUPLE) {
-    picket_discard_buffered_rows(self);
-    return CALL_ORIGINAL(execute_many_with_tuple, TUPLE);
-}
-
-// executescript raises its own failed commit, so the next commit must not report that again.
 DEFINE_WRAPPER(execute_script, TUPLE) {
-    sqlite3 *handle = picket_get_handle(get_connection(self));
-    if (handle == NULL) {
-        return CALL_ORIGINAL(execute_script, TUPLE);
-    }
-    python_call outer_call = picket_begin_call(handle);
-    void *result = CALL_ORIGINAL(execute_script, TUPLE);
-    picket_end_call(outer_call);
-    return result;
+    void *connection = picket_get_cursor_connection(self);
+    python_call outer_call;
+    void *result = picket_begin_write(connection, true, &outer_call)
+                       ? CALL_ORIGINAL(execute_script, TUPLE)
+                       : NULL;
+    return picket_end_write(connection, result, NULL, outer_call);
 }
 
 // Installation
@@ -315,9 +257,9 @@ static bool wrap_method(const char *class_name, const char *name, int flags, abi
 static _Atomic bool is_wrapping_pending, is_wrapped;
 
 static int wrap_methods(void *unused) {
-    const member_definition *member = picket_find_cursor_member("connection");
-    if (member != NULL && WRAP_METHOD("Connection", "close", METH_NOARGS, close_connection)) {
-        cursor_connection_offset = member->offset;
+    if (picket_find_cursor_layout() &&
+        WRAP_METHOD("Connection", "close", METH_NOARGS, close_connection)) {
+        picket_find_last_row_id_field();
         WRAP_METHOD("Connection", "commit", METH_NOARGS, commit_connection);
         WRAP_METHOD("Connection", "__exit__", METH_FASTCALL, exit_connection);
         WRAP_METHOD("Connection", "blobopen", METH_FASTCALL | METH_KEYWORDS, open_blob);
@@ -329,7 +271,7 @@ static int wrap_methods(void *unused) {
         if (!WRAP_METHOD("Cursor", "executescript", METH_O, execute_script)) {
             WRAP_METHOD("Cursor", "executescript", METH_VARARGS, execute_script);
         }
-        can_buffer_rows =
+        bool can_buffer_rows = // Every method that reads or replaces rows is wrapped.
             picket_prepare_row_buffers() &&
             WRAP_METHOD("Cursor", "fetchone", METH_NOARGS, fetch_one) &&
             WRAP_METHOD("Cursor", "fetchall", METH_NOARGS, fetch_all) &&
@@ -340,6 +282,8 @@ static int wrap_methods(void *unused) {
              WRAP_METHOD("Cursor", "executemany", METH_VARARGS, execute_many_with_tuple)) &&
             (WRAP_METHOD("Cursor", "execute", METH_FASTCALL, execute_on_cursor) ||
              WRAP_METHOD("Cursor", "execute", METH_VARARGS, execute_with_tuple));
+        static const cursor_methods original_methods = {fetch_all_original, execute_original};
+        picket_set_cursor_methods(can_buffer_rows ? &original_methods : NULL);
         is_wrapped = true;
     }
     is_wrapping_pending = false;

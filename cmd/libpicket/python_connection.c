@@ -6,10 +6,9 @@
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
-#include <string.h>
-#include <strings.h>
 #include <unistd.h>
 
+#include "caller.h"
 #include "connector.h"
 #include "python_object.h"
 
@@ -62,7 +61,9 @@ static bool add_address(address_set *set, const void *address) {
 // Handles
 
 enum { OFFSET_UNKNOWN = -1, OFFSET_NOT_FOUND = 0 };
-static _Atomic ptrdiff_t handle_offset = OFFSET_UNKNOWN;
+static _Atomic ptrdiff_t handle_offset = OFFSET_UNKNOWN, cursor_connection_offset;
+// Of the Statement object in a Cursor, and of the prepared statement in that.
+static _Atomic ptrdiff_t statement_object_offset, statement_offset;
 
 void picket_record_new_handle(sqlite3 *handle, const abi_function *slots) {
     remove_address(&handles_with_unreported_failure,
@@ -77,6 +78,28 @@ void picket_repeat_handle_search(void) {
     atomic_compare_exchange_strong(&handle_offset, &(ptrdiff_t){OFFSET_NOT_FOUND}, OFFSET_UNKNOWN);
 }
 
+// Returns a new reference to a cursor with unread rows, or NULL with an exception.
+static void *start_query(void *connection) {
+    return CALL_HOST(void *, "PyObject_CallMethod", (void *, const char *, const char *, ...))(
+        connection, "execute", "s", "VALUES (1), (2)");
+}
+
+// A cursor's close clears its Statement object. Both queries get the same one from the cache.
+static void find_statement_offsets(void *probe, sqlite3 *handle) {
+    void *cursor = start_query(probe);
+    ptrdiff_t object_offset = cursor == NULL ? 0 : picket_find_field_cleared_by_close(cursor);
+    release_object(cursor);
+    cursor = object_offset == 0 ? NULL : start_query(probe);
+    void *object = get_field(cursor, object_offset);
+    void *statement = CALL_SQLITE(void *, next_stmt, (sqlite3 *, void *))(handle, NULL);
+    if (object != NULL && statement != NULL) {
+        statement_object_offset = object_offset;
+        statement_offset = picket_find_field(object, statement);
+    }
+    clear_exception();
+    release_object(cursor);
+}
+
 // The layout of a Connection is private. This opens one, and searches it for the handle that the
 // automatic extension has received. It releases the GIL, so it must not run within the load.
 static void find_handle_offset(void) {
@@ -88,9 +111,11 @@ static void find_handle_offset(void) {
                                             (void *, const char *, ...))(class, "s", ":memory:");
     if (probe != NULL) {
         sqlite3 *handle = current_call.handle;
+        if (handle != NULL) {
+            find_statement_offsets(probe, handle);
+        }
         handle_offset = handle == NULL ? OFFSET_NOT_FOUND : picket_find_field(probe, handle);
-        release_object(CALL_HOST(void *, "PyObject_CallMethod",
-                                 (void *, const char *, const char *, ...))(probe, "close", NULL));
+        release_object(call_method(probe, "close"));
     }
     clear_exception();
     release_object(probe);
@@ -102,8 +127,55 @@ sqlite3 *picket_get_handle(void *connection) {
     if (handle_offset == OFFSET_UNKNOWN && !current_call.is_probe) {
         find_handle_offset();
     }
-    ptrdiff_t offset = handle_offset;
-    return connection == NULL || offset <= 0 ? NULL : *(sqlite3 **)((char *)connection + offset);
+    return get_field(connection, handle_offset);
+}
+
+// Cursors
+
+bool picket_find_cursor_layout(void) {
+    const member_definition *member = picket_find_cursor_member("connection");
+    cursor_connection_offset = member == NULL ? 0 : member->offset;
+    return member != NULL;
+}
+
+void *picket_get_cursor_connection(void *cursor) {
+    return get_field(cursor, cursor_connection_offset);
+}
+
+bool picket_can_find_statements(void) { return statement_offset > 0; }
+
+static void *get_unfinished_statement(void *cursor) {
+    void *statement = get_field(get_field(cursor, statement_object_offset), statement_offset);
+    return statement != NULL && CALL_SQLITE(int, stmt_busy, (void *))(statement) ? statement : NULL;
+}
+
+static bool is_write(void *statement) {
+    return !CALL_SQLITE(int, stmt_readonly, (void *))(statement);
+}
+
+const char *picket_get_unfinished_sql(void *cursor, bool *is_unfinished_write) {
+    void *statement = get_unfinished_statement(cursor);
+    *is_unfinished_write = statement != NULL && is_write(statement);
+    return statement == NULL ? NULL : CALL_SQLITE(const char *, sql, (void *))(statement);
+}
+
+// SQLite keeps a closed connection until its last statement is finalized. Python refuses to fetch
+// from the cursor, which would repeat the write.
+int picket_end_write_if_closed(void *connection, void *cursor) {
+    bool is_closing = has_address(&closing_connections, connection);
+    void *statement = is_closing || picket_get_handle(connection) == NULL
+                          ? get_unfinished_statement(cursor)
+                          : NULL;
+    if (statement == NULL || !is_write(statement)) {
+        return ABI_OK;
+    }
+    if (is_closing) {
+        return ABI_IOERR; // The close can still fail, so the outcome is unknown.
+    }
+    void *thread_state = release_gil();
+    int code = CALL_SQLITE(int, reset, (void *))(statement);
+    restore_gil(thread_state);
+    return code & 0xff;
 }
 
 // Closes
@@ -118,10 +190,6 @@ static close_counters *get_close_counters(const sqlite3 *handle) {
     static close_counters table[4093];
     return &table[(uintptr_t)handle % COUNT(table)];
 }
-
-static void *release_gil(void) { return CALL_HOST(void *, "PyEval_SaveThread", (void))(); }
-
-static void restore_gil(void *state) { CALL_HOST(void, "PyEval_RestoreThread", (void *))(state); }
 
 sqlite3 *picket_begin_close(void *connection) {
     sqlite3 *handle = picket_get_handle(connection);
@@ -142,28 +210,23 @@ void picket_end_close(void *connection, sqlite3 *handle) {
 
 // Failed commits
 
-typedef bool statement_filter(void *statement, const char *sql);
-
-static bool is_blob(void *statement, const char *unused) {
+static bool is_blob(void *statement) {
     return CALL_SQLITE(const char *, sql, (void *))(statement) == NULL;
 }
 
-static bool is_prepared_from(void *statement, const char *sql) {
-    const char *text = CALL_SQLITE(const char *, sql, (void *))(statement);
-    return text != NULL && strncmp(text, sql, strlen(text)) == 0;
-}
+static bool has_sql(void *statement) { return !is_blob(statement); }
 
-static bool has_unread_row(void *statement, const char *unused) {
+static bool has_unread_row(void *statement) {
     return CALL_SQLITE(int, data_count, (void *))(statement) > 0;
 }
 
-// Reports whether handle has an unfinished write for which matches(statement, sql) is true. It
-// visits every prepared statement. The caller holds the mutex of handle.
-static bool has_pending_write(sqlite3 *handle, statement_filter *matches, const char *sql) {
+// Reports whether handle has an unfinished write for which matches is true. It visits every
+// prepared statement. The caller holds the mutex of handle.
+static bool has_pending_write(sqlite3 *handle, bool (*matches)(void *statement)) {
     void *statement = NULL;
     while ((statement = CALL_SQLITE(void *, next_stmt, (sqlite3 *, void *))(handle, statement))) {
-        if (CALL_SQLITE(int, stmt_busy, (void *))(statement) &&
-            !CALL_SQLITE(int, stmt_readonly, (void *))(statement) && matches(statement, sql)) {
+        if (CALL_SQLITE(int, stmt_busy, (void *))(statement) && is_write(statement) &&
+            matches(statement)) {
             return true;
         }
     }
@@ -178,102 +241,120 @@ static bool has_write_transaction(sqlite3 *handle) {
     return CALL_SQLITE(int, txn_state, (sqlite3 *, const char *))(handle, NULL) == ABI_TXN_WRITE;
 }
 
-// Returns the first keyword of the valid statement sql, with the text after it.
-static const char *find_first_keyword(const char *sql) {
-    while (*sql != '\0' && !((*sql >= 'A' && *sql <= 'Z') || (*sql >= 'a' && *sql <= 'z'))) {
-        const char *terminator = strncmp(sql, "--", 2) == 0   ? "\n"
-                                 : strncmp(sql, "/*", 2) == 0 ? "*/"
-                                                              : NULL;
-        const char *end = terminator == NULL ? NULL : strstr(sql + 2, terminator);
-        sql = end == NULL ? sql + 1 : end + strlen(terminator);
-    }
-    return sql;
+static bool is_expired(void *statement) {
+    return module_slots[SLOT_expired] == NULL || CALL_SQLITE(int, expired, (void *))(statement);
 }
 
-// Only a PRAGMA, such as journal_mode, and the EXPLAIN of a write can return a row as an unfinished
-// write without a write transaction. They delay the commits of other statements all the same.
-static bool is_pragma_or_explain(const char *sql) {
-    const char *keyword = find_first_keyword(sql);
-    return strncasecmp(keyword, "PRAGMA", strlen("PRAGMA")) == 0 ||
-           strncasecmp(keyword, "EXPLAIN", strlen("EXPLAIN")) == 0;
+// After another connection has changed the schema, sqlite3_step rolls back, and then repeats the
+// statement without an error. Its other rollbacks count as failures, because Python raises nothing
+// for them if another thread has meanwhile cleared the connection's result code.
+static bool is_schema_retry(sqlite3 *handle) {
+    return picket_find_caller(module_slots[SLOT_step]) != NULL &&
+           picket_find_caller(module_slots[SLOT_reset]) == NULL &&
+           has_pending_write(handle, is_expired);
 }
 
-// A write with unread rows can outlast the rollback of its transaction. Later writes in autocommit
-// mode then commit when its cursor is dropped or reused, where Python ignores the result.
+// Records a failed commit whose result Python ignores, for the current call or a later one.
 static void handle_rollback(void *handle) {
     if (!is_autocommit(handle)) {
         return;
     }
     bool is_in_blob_method = current_call.is_active && current_call.handle == NULL;
     bool is_in_call = current_call.is_active && current_call.handle == handle;
-    if (!is_in_blob_method && (has_pending_write(handle, is_blob, NULL) ||
-                               (!is_in_call && has_pending_write(handle, has_unread_row, NULL)))) {
+    if (!is_in_blob_method && (has_pending_write(handle, is_blob) ||
+                               (!is_in_call && has_pending_write(handle, has_unread_row)))) {
         if (!has_address(&handles_with_unreported_failure, handle)) {
             add_address(&handles_with_unreported_failure, handle);
         }
-    } else if (is_in_blob_method || is_in_call) {
+    } else if (is_in_blob_method || (is_in_call && !is_schema_retry(handle))) {
         current_call.handle = handle;
         current_call.finished_close_count = get_close_counters(handle)->finished_count;
         current_call.has_failed = true;
     }
 }
 
-// The caller holds the mutex of handle. sql may be NULL.
-static bool inspect_locked_handle(sqlite3 *handle, const char *sql) {
+// Inspections
+
+static int watch_handle(sqlite3 *handle) {
     if (!picket_has_database(handle, module_slots)) {
-        return false;
+        return CONNECTION_UNWATCHED;
     }
     // The module has no interface to this hook, so no other code has set it.
     CALL_SQLITE(void *, rollback_hook, (sqlite3 *, void (*)(void *), void *))
     (handle, handle_rollback, handle);
-    return is_autocommit(handle) &&
-           (sql == NULL || ((has_write_transaction(handle) || is_pragma_or_explain(sql)) &&
-                            has_pending_write(handle, is_prepared_from, sql)));
+    if (!is_autocommit(handle)) {
+        return CONNECTION_IN_TRANSACTION;
+    }
+    return has_write_transaction(handle) && has_pending_write(handle, has_sql)
+               ? CONNECTION_COMMIT_DEFERRED
+               : CONNECTION_AUTOCOMMIT;
 }
 
-// The holder of the mutex may need the GIL for a callback, so this waits without the GIL. It then
-// sets *thread_state, and the caller must restore the GIL.
-static bool inspect_handle(sqlite3 *handle, const char *sql, void **thread_state) {
-    void *mutex = CALL_SQLITE(void *, db_mutex, (sqlite3 *))(handle);
-    if (mutex != NULL && CALL_SQLITE(int, mutex_try, (void *))(mutex) != ABI_OK) {
-        *thread_state = release_gil();
-        CALL_SQLITE(void, mutex_enter, (void *))(mutex);
+// After a rollback, the close of a blob would succeed without its writes.
+static int roll_back_handle(sqlite3 *handle) {
+    if (watch_handle(handle) != CONNECTION_COMMIT_DEFERRED || has_pending_write(handle, is_blob)) {
+        return ABI_OK;
     }
-    bool result = inspect_locked_handle(handle, sql);
-    if (mutex != NULL) {
-        CALL_SQLITE(void, mutex_leave, (void *))(mutex);
-    }
-    return result;
+    int code = CALL_SQLITE(int, exec, (sqlite3 *, const char *, void *, void *, char **))(
+        handle, "BEGIN; ROLLBACK", NULL, NULL, NULL);
+    return code == ABI_OK ? ABI_BUSY : ABI_IOERR;
 }
 
-// This and picket_begin_close each add to one set before they read the other, so they exclude
-// each other.
-static sqlite3 *inspect_connection(void *connection, const char *sql) {
+typedef enum {
+    INSPECT_IF_IDLE,
+    INSPECT_WITH_GIL, // Unless it has to wait: the mutex's holder may need the GIL for a callback.
+    INSPECT_WITHOUT_GIL,
+} inspection_mode;
+
+enum { RESULT_NOT_IDLE = -1 };
+
+// Returns inspect(handle), which runs under the handle's mutex, or 0 if connection is closed. This
+// and picket_begin_close each add to one set before they read the other, so they exclude each
+// other.
+static int inspect_connection(void *connection, int (*inspect)(sqlite3 *), inspection_mode mode) {
     if (picket_get_handle(connection) == NULL || !add_address(&inspected_connections, connection)) {
-        return NULL;
+        return 0;
     }
     sqlite3 *handle =
         has_address(&closing_connections, connection) ? NULL : picket_get_handle(connection);
     void *thread_state = NULL;
-    bool is_match = handle != NULL && inspect_handle(handle, sql, &thread_state);
+    int result = 0;
+    if (handle != NULL) {
+        void *mutex = CALL_SQLITE(void *, db_mutex, (sqlite3 *))(handle); // It may be NULL.
+        bool is_locked = mode != INSPECT_WITHOUT_GIL &&
+                         (mutex == NULL || CALL_SQLITE(int, mutex_try, (void *))(mutex) == ABI_OK);
+        if (!is_locked && mode != INSPECT_IF_IDLE) {
+            thread_state = release_gil();
+            is_locked = true;
+            if (mutex != NULL) {
+                CALL_SQLITE(void, mutex_enter, (void *))(mutex);
+            }
+        }
+        result = is_locked ? inspect(handle) : RESULT_NOT_IDLE;
+        if (is_locked && mutex != NULL) {
+            CALL_SQLITE(void, mutex_leave, (void *))(mutex);
+        }
+    }
     remove_address(&inspected_connections, connection);
     if (thread_state != NULL) {
-        restore_gil(thread_state); // In a daemon thread, this never returns once Python is exiting.
+        restore_gil(thread_state);
     }
-    return is_match ? handle : NULL;
+    return result;
 }
 
-sqlite3 *picket_watch_connection(void *connection) { return inspect_connection(connection, NULL); }
-
-sqlite3 *picket_find_pending_write(void *connection, void *sql) {
-    const char *text =
-        sql == NULL ? NULL : CALL_HOST(const char *, "PyUnicode_AsUTF8", (void *))(sql);
-    if (text == NULL) {
-        clear_exception();
-        return NULL;
-    }
-    return inspect_connection(connection, text);
+connection_state picket_watch_connection(void *connection) {
+    return inspect_connection(connection, watch_handle, INSPECT_WITH_GIL);
 }
+
+bool picket_is_connection_idle(void *connection) {
+    return inspect_connection(connection, watch_handle, INSPECT_IF_IDLE) != RESULT_NOT_IDLE;
+}
+
+int picket_roll_back_deferred_commit(void *connection) {
+    return inspect_connection(connection, roll_back_handle, INSPECT_WITHOUT_GIL);
+}
+
+// Calls
 
 python_call picket_suspend_call(void) {
     python_call call = current_call;
@@ -287,6 +368,8 @@ python_call picket_begin_call(sqlite3 *handle) {
     current_call.is_active = true;
     return outer_call;
 }
+
+sqlite3 *picket_get_call_handle(void) { return current_call.handle; }
 
 int picket_get_failure_code(void) {
     sqlite3 *handle = current_call.handle;

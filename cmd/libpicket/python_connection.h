@@ -15,6 +15,14 @@ typedef struct {
     bool is_active, has_failed, is_probe;
 } python_call;
 
+typedef enum {
+    CONNECTION_UNWATCHED, // It is closed, or has no Picket database.
+    CONNECTION_IN_TRANSACTION,
+    CONNECTION_AUTOCOMMIT,
+    // In autocommit mode, a statement other than a blob holds a write transaction open.
+    CONNECTION_COMMIT_DEFERRED,
+} connection_state;
+
 #pragma GCC visibility push(hidden)
 
 // The automatic extension calls this for each new connection. It needs no GIL.
@@ -26,13 +34,31 @@ void picket_repeat_handle_search(void);
 // Returns the handle of connection, or NULL. Another thread can free it, so only compare it.
 sqlite3 *picket_get_handle(void *connection);
 
-// Sets the rollback hook, and returns the handle if connection is in autocommit mode. For a
-// connection without a Picket database it only returns NULL.
-sqlite3 *picket_watch_connection(void *connection);
+// Returns false if Cursor has no member "connection". It precedes the wrapping of any method.
+bool picket_find_cursor_layout(void);
 
-// As picket_watch_connection, but it returns the handle only if a statement whose text is the
-// string sql is an unfinished write.
-sqlite3 *picket_find_pending_write(void *connection, void *sql);
+// Returns a borrowed reference, or NULL if cursor is not initialized.
+void *picket_get_cursor_connection(void *cursor);
+
+// Reports whether picket_get_unfinished_sql works in this version of Python.
+bool picket_can_find_statements(void);
+
+// Returns the text of the statement of cursor and sets *is_write, or returns NULL if it has ended.
+const char *picket_get_unfinished_sql(void *cursor, bool *is_write);
+
+// If connection has been closed beside an unfinished write of cursor, this ends that write and
+// returns the primary result code of its commit. Otherwise it returns ABI_OK.
+int picket_end_write_if_closed(void *connection, void *cursor);
+
+// Returns the state of connection, and sets its rollback hook if it has a Picket database.
+connection_state picket_watch_connection(void *connection);
+
+// Reports whether connection is closed, or no other thread is within SQLite on it.
+bool picket_is_connection_idle(void *connection);
+
+// Rolls back a deferred commit, unless a blob is open. Returns ABI_BUSY if it has, ABI_IOERR if
+// that has failed, and otherwise ABI_OK.
+int picket_roll_back_deferred_commit(void *connection);
 
 // These enclose Connection.close, which frees the handle without the GIL.
 sqlite3 *picket_begin_close(void *connection);
@@ -43,6 +69,9 @@ python_call picket_begin_call(sqlite3 *handle);
 
 // Stops the recording until picket_end_call. Returns the current call.
 python_call picket_suspend_call(void);
+
+// Returns the handle of the current call, or NULL.
+sqlite3 *picket_get_call_handle(void);
 
 // Returns the primary result code of the current call's failed commit, or ABI_OK.
 int picket_get_failure_code(void);

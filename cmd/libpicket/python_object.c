@@ -1,6 +1,7 @@
 #define _GNU_SOURCE
 #include "python_object.h"
 
+#include <stdint.h>
 #include <string.h>
 
 enum { PY_TP_METHODS = 64, PY_TP_MEMBERS = 72 };
@@ -44,13 +45,37 @@ void **picket_get_type_field(void *class, int field_index) {
     return (void **)((char *)class + get_header_size()) + field_index;
 }
 
-ptrdiff_t picket_find_field(void *object, const void *pointer) {
+static ptrdiff_t get_last_field_offset(void *object) {
     void *class = CALL_HOST(void *, "PyObject_Type", (void *))(object);
-    ptrdiff_t last_offset = get_instance_size(class) - (ptrdiff_t)sizeof pointer;
+    ptrdiff_t offset = get_instance_size(class) - (ptrdiff_t)sizeof(void *);
     release_object(class);
+    return offset;
+}
+
+ptrdiff_t picket_find_field(void *object, const void *pointer) {
+    ptrdiff_t last_offset = get_last_field_offset(object);
     for (ptrdiff_t offset = get_header_size(); offset <= last_offset; offset += sizeof pointer) {
         if (memcmp((char *)object + offset, &pointer, sizeof pointer) == 0) {
             return offset;
+        }
+    }
+    return 0;
+}
+
+ptrdiff_t picket_find_field_cleared_by_close(void *object) {
+    enum { MAX_FIELD_COUNT = 64, MIN_ADDRESS = 1 << 16 };
+    uintptr_t old_fields[MAX_FIELD_COUNT], *fields = object;
+    ptrdiff_t field_size = sizeof *fields, count = get_last_field_offset(object) / field_size + 1;
+    if (count <= 0 || count > MAX_FIELD_COUNT) {
+        return 0;
+    }
+    memcpy(old_fields, fields, count * field_size);
+    release_object(call_method(object, "close"));
+    for (ptrdiff_t index = get_header_size() / field_size; index < count; index++) {
+        // Two flags of type int are no pointer.
+        if (fields[index] == 0 && (uint32_t)old_fields[index] >= 2 &&
+            old_fields[index] >= MIN_ADDRESS && old_fields[index] % field_size == 0) {
+            return index * field_size;
         }
     }
     return 0;

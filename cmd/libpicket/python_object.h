@@ -37,11 +37,51 @@ static inline bool has_exception(void) {
     return CALL_HOST(void *, "PyErr_Occurred", (void))() != NULL;
 }
 
+// Returns a new reference.
+static inline void *get_none(void) {
+    return CALL_HOST(void *, "Py_BuildValue", (const char *, ...))("");
+}
+
+// Returns the pointer at offset in object, or NULL if object is NULL or offset is not positive.
+static inline void *get_field(void *object, ptrdiff_t offset) {
+    return object == NULL || offset <= 0 ? NULL : *(void **)((char *)object + offset);
+}
+
+typedef struct {
+    void *class, *value, *traceback;
+} saved_exception;
+
+// Takes and clears the current exception, if there is one.
+static inline saved_exception save_exception(void) {
+    saved_exception saved;
+    CALL_HOST(void, "PyErr_Fetch", (void **, void **, void **))
+    (&saved.class, &saved.value, &saved.traceback);
+    return saved;
+}
+
+static inline void restore_exception(saved_exception saved) {
+    CALL_HOST(void, "PyErr_Restore", (void *, void *, void *))
+    (saved.class, saved.value, saved.traceback);
+}
+
+static inline void *release_gil(void) { return CALL_HOST(void *, "PyEval_SaveThread", (void))(); }
+
+// In a daemon thread, this never returns once Python is exiting.
+static inline void restore_gil(void *thread_state) {
+    CALL_HOST(void, "PyEval_RestoreThread", (void *))(thread_state);
+}
+
 // Returns a new reference, or NULL with an exception. It passes on an object that is NULL.
 static inline void *get_attribute(void *object, const char *name) {
     return object == NULL
                ? NULL
                : CALL_HOST(void *, "PyObject_GetAttrString", (void *, const char *))(object, name);
+}
+
+// Calls a method without arguments. Returns a new reference, or NULL with an exception.
+static inline void *call_method(void *object, const char *name) {
+    return CALL_HOST(void *, "PyObject_CallMethod",
+                     (void *, const char *, const char *, ...))(object, name, NULL);
 }
 
 #pragma GCC visibility push(hidden)
@@ -58,6 +98,9 @@ void **picket_get_type_field(void *class, int field_index);
 
 // Returns the offset of the first field of object that equals pointer, or 0.
 ptrdiff_t picket_find_field(void *object, const void *pointer);
+
+// Closes object, and returns the offset of the first pointer that this has cleared, or 0.
+ptrdiff_t picket_find_field_cleared_by_close(void *object);
 
 // Raises the module's exception for a primary result code. message may be NULL.
 void picket_raise_sqlite_error(int code, const char *message);

@@ -34,8 +34,6 @@ static void *create_key(void *cursor) {
     return CALL_HOST(void *, "PyUnicode_FromFormat", (const char *, ...))("picket.rows.%p", cursor);
 }
 
-static void *get_none(void) { return CALL_HOST(void *, "Py_BuildValue", (const char *, ...))(""); }
-
 // It is also the callback of the weak reference. key may be NULL.
 static void *delete_buffer(void *key, void *unused) {
     if (CALL_HOST(int, "PyObject_DelItem", (void *, void *))(get_buffers(), key) == 0) {
@@ -109,16 +107,36 @@ static void *get_class(void *object) {
     return CALL_HOST(void *, "PyObject_Type", (void *))(object);
 }
 
+static bool is_cursor_class(void *class) {
+    return class != NULL && *picket_get_type_field(class, METHODS_FIELD_INDEX) == cursor_methods;
+}
+
+// It takes the reference to class, which may be NULL.
+static bool check_cursor_class(void *class) {
+    bool is_cursor = is_cursor_class(class);
+    release_object(class);
+    return is_cursor;
+}
+
+bool picket_is_base_cursor(void *object) { return check_cursor_class(get_class(object)); }
+
+bool picket_is_cursor(void *object) {
+    bool is_cursor =
+        picket_is_base_cursor(object) || check_cursor_class(find_root_class(get_class(object)));
+    clear_exception();
+    return is_cursor;
+}
+
 // Returns the result of the method __get__, or of __set__ if value is not NULL, of the descriptor
 // Cursor.row_factory. An attribute of a subclass can hide that, but the module would not use it.
 static void *access_row_factory(void *cursor, void *value) {
-    void *(*call_method)(void *, const char *, const char *, ...) =
+    void *(*call_descriptor)(void *, const char *, const char *, ...) =
         CALL_HOST(void *, "PyObject_CallMethod", (void *, const char *, const char *, ...));
     void *root_class = find_root_class(get_class(cursor));
     void *descriptor = get_attribute(root_class, "row_factory");
     void *result = descriptor == NULL ? NULL
-                   : value == NULL    ? call_method(descriptor, "__get__", "(O)", cursor)
-                                      : call_method(descriptor, "__set__", "OO", cursor, value);
+                   : value == NULL    ? call_descriptor(descriptor, "__get__", "(O)", cursor)
+                                      : call_descriptor(descriptor, "__set__", "OO", cursor, value);
     release_object(descriptor);
     release_object(root_class);
     return result;
@@ -126,11 +144,10 @@ static void *access_row_factory(void *cursor, void *value) {
 
 // It keeps the current exception, and raises none.
 static bool set_row_factory(void *cursor, void *factory) {
-    void *class, *value, *traceback;
-    CALL_HOST(void, "PyErr_Fetch", (void **, void **, void **))(&class, &value, &traceback);
+    saved_exception exception = save_exception();
     void *result = access_row_factory(cursor, factory);
     release_object(result);
-    CALL_HOST(void, "PyErr_Restore", (void *, void *, void *))(class, value, traceback);
+    restore_exception(exception);
     return result != NULL;
 }
 
@@ -217,7 +234,7 @@ void *picket_fetch_buffered_rows(void *cursor, void *result, void *size) {
 // it, and into the slots of root_class and class. The stable ABI has no setter for these, so this
 // overwrites only a field that holds the original function.
 static bool replace_iteration(void *root_class, void *class) {
-    if (*picket_get_type_field(root_class, METHODS_FIELD_INDEX) != cursor_methods) {
+    if (!is_cursor_class(root_class)) {
         return false;
     }
     void **root_slot = picket_get_type_field(root_class, ITERNEXT_FIELD_INDEX);

@@ -9,6 +9,10 @@
 // Returns false if the module is not as expected. The other functions must not be called then.
 bool picket_prepare_row_buffers(void);
 
+// These report whether object is a Cursor, with or without its subclasses. They raise nothing.
+bool picket_is_cursor(void *object);
+bool picket_is_base_cursor(void *object);
+
 // Moves the remaining rows of cursor to a buffer, with the original fetchall method. It leaves an
 // object alone whose iteration it cannot replace. Returns false with an exception.
 bool picket_buffer_rows(void *cursor, void *(*fetch_all)(void *cursor, void *unused));

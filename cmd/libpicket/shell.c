@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/queue.h>
 
 #include "caller.h"
 #include "connector.h"
@@ -46,50 +47,146 @@ static bool is_running_commit(sqlite3 *connection, const abi_function *slots) {
     return false;
 }
 
+static bool has_reported_failure;
+
 // .import and .clone ignore the result of their COMMIT, so only an exit can stop a script. They
 // run it with sqlite3_exec, which the shell does not use for the statements of its input.
 static void exit_if_in_command(sqlite3 *connection, const abi_function *slots, const char *cause) {
     if (picket_find_caller(slots[SLOT_exec]) != NULL && picket_has_database(connection, slots)) {
         fprintf(stderr, "Error: picket: the commit of the command has failed: %s\n", cause);
+        has_reported_failure = true;
         exit(EXIT_FAILURE);
     }
 }
 
-// The connection of the last rollback, until it begins another transaction.
-static sqlite3 *_Atomic rolled_back_connection;
+// It outlives its connection, for check_transactions_at_exit. The shell has one thread.
+typedef struct connection_record {
+    sqlite3 *connection; // It is NULL after the close.
+    const abi_function *slots;
+    bool is_rolled_back; // Until the next transaction begins.
+    bool is_in_transaction;
+    bool is_begun_by_input; // The transaction is known to be from a statement, not a dot-command.
+    bool has_uncommitted_write;
+    SLIST_ENTRY(connection_record) link;
+} connection_record;
 
-static void handle_rollback(void *connection) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    rolled_back_connection = connection;
-    if (is_running_commit(connection, slots)) {
+static SLIST_HEAD(, connection_record) records;
+
+static bool is_in_transaction(const connection_record *record) {
+    return !((int (*)(sqlite3 *))record->slots[SLOT_get_autocommit])(record->connection);
+}
+
+// .trace and .auth together can disable the callbacks that see a transaction begin and write.
+static void record_unseen_transaction(connection_record *record) {
+    if (record->connection != NULL && !record->is_in_transaction && is_in_transaction(record)) {
+        record->is_begun_by_input = false;
+        record->has_uncommitted_write =
+            picket_has_writable_database(record->connection, record->slots);
+    }
+}
+
+static void record_close(void *record) { ((connection_record *)record)->connection = NULL; }
+
+// The close of a connection, or the exit itself, rolls back its transaction without a message.
+static void check_transactions_at_exit(int status, void *unused) {
+    connection_record *record;
+    SLIST_FOREACH(record, &records, link) {
+        record_unseen_transaction(record);
+        if (record->has_uncommitted_write && !record->is_begun_by_input && !has_reported_failure) {
+            fputs("Error: picket: writes are not stored, because they have joined an earlier "
+                  "transaction that was never committed, such as that of a blocked .import\n",
+                  stderr);
+            // glibc continues with the remaining handlers, which release the leases.
+            exit(status == EXIT_SUCCESS ? EXIT_FAILURE : status);
+        }
+    }
+}
+
+static void set_profile_callback(connection_record *record);
+
+static void handle_rollback(void *argument) {
+    connection_record *record = argument;
+    record->is_rolled_back = true;
+    if (picket_find_caller(record->slots[SLOT_step]) == NULL) { // The connection is closing.
+        record_unseen_transaction(record);
+    } else {
+        set_profile_callback(record);
+    }
+    if (is_running_commit(record->connection, record->slots)) {
         char *cause = picket_copy_last_error();
-        exit_if_in_command(connection, slots, cause);
+        exit_if_in_command(record->connection, record->slots, cause);
         free(cause);
     }
 }
 
 // A COMMIT also fails, without a rollback, if it leaves its transaction open or has none.
-static void handle_statement_end(void *connection, const char *sql, uint64_t nanoseconds) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    bool is_in_transaction = !((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection);
-    if (connection == rolled_back_connection && is_in_transaction) {
-        rolled_back_connection = NULL;
+static void handle_statement_end(void *argument, const char *sql, uint64_t nanoseconds) {
+    connection_record *record = argument;
+    sqlite3 *connection = record->connection;
+    const abi_function *slots = record->slots;
+    bool is_open = is_in_transaction(record);
+    if (is_open && !record->is_in_transaction) {
+        record->is_begun_by_input = picket_find_caller(slots[SLOT_exec]) == NULL;
     }
+    record->is_in_transaction = is_open;
+    record->is_rolled_back &= !is_open;
     // Later writes would join the open transaction, which the exit of the shell rolls back.
-    if (is_commit(sql) && is_in_transaction && picket_has_writable_database(connection, slots)) {
+    if (is_commit(sql) && is_open && picket_has_writable_database(connection, slots)) {
         exit_if_in_command(connection, slots,
                            "the database is locked, or a foreign key is violated");
-    } else if (is_commit(sql) && connection == rolled_back_connection) {
+    } else if (is_commit(sql) && record->is_rolled_back) {
         exit_if_in_command(connection, slots, "an earlier error has rolled back its transaction");
+    }
+    record->has_uncommitted_write = is_open && picket_has_uncommitted_write(connection, slots);
+}
+
+// Unlike sqlite3_trace_v2, this keeps the callback of .trace. SQLite can be built without it.
+static void set_profile_callback(connection_record *record) {
+    if (record->slots[SLOT_profile] != NULL) {
+        ((void *(*)(sqlite3 *, void (*)(void *, const char *, uint64_t),
+                    void *))record->slots[SLOT_profile])(record->connection, handle_statement_end,
+                                                         record);
     }
 }
 
+// .trace disables the profile callback, so these two set it again. .auth replaces the authorizer,
+// and a WITHOUT ROWID table calls no update hook.
+static int authorize_action(void *record, int action, const char *first, const char *second,
+                            const char *schema, const char *trigger) {
+    set_profile_callback(record);
+    return ABI_OK;
+}
+
+static void handle_update(void *record, int action, const char *schema, const char *table,
+                          abi_int64 row_id) {
+    set_profile_callback(record);
+}
+
 void picket_watch_shell_commits(sqlite3 *connection, const abi_function *slots) {
-    ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(
-        connection, handle_rollback, connection);
-    // Unlike sqlite3_trace_v2, this keeps the callback of .trace. SQLite can be built without it.
-    if (slots[SLOT_profile] != NULL) {
-        ((void *(*)(sqlite3 *, void (*)(void *, const char *, uint64_t),
-                    void *))slots[SLOT_profile])(connection, handle_statement_end, connection);
+    void *(*set_rollback_hook)(sqlite3 *, void (*)(void *), void *) =
+        (void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook];
+    // The shell sets no such hook, so an earlier argument is the record of this connection.
+    connection_record *record = set_rollback_hook(connection, NULL, NULL);
+    if (record == NULL) {
+        record = malloc(sizeof *record);
+        if (record == NULL ||
+            (SLIST_EMPTY(&records) && on_exit(check_transactions_at_exit, NULL) != 0)) {
+            fputs("Error: picket: out of memory\n", stderr);
+            exit(EXIT_FAILURE);
+        }
+        *record = (connection_record){.connection = connection, .slots = slots};
+        record->is_in_transaction = is_in_transaction(record);
+        SLIST_INSERT_HEAD(&records, record, link);
+        // Without a callback, this only registers a destructor.
+        ((int (*)(sqlite3 *, void *, void *, void (*)(void *)))slots[SLOT_autovacuum_pages])(
+            connection, NULL, record, record_close);
+        if (slots[SLOT_set_authorizer] != NULL) {
+            ((int (*)(sqlite3 *, typeof(authorize_action) *, void *))slots[SLOT_set_authorizer])(
+                connection, authorize_action, record);
+        }
+        ((void *(*)(sqlite3 *, typeof(handle_update) *, void *))slots[SLOT_update_hook])(
+            connection, handle_update, record);
     }
+    set_rollback_hook(connection, handle_rollback, record);
+    set_profile_callback(record);
 }

@@ -16,7 +16,8 @@ void picket_watch_shell_errors(void);
 // Reports, once, whether that line is the failure to open a URI with vfs=picket.
 bool picket_take_failed_open(void);
 
-// Makes the shell exit with 1 if a COMMIT fails that a dot-command runs on connection.
+// Makes the shell exit with 1 if a COMMIT fails that a dot-command runs on connection, or if
+// writes to a Picket database have joined the transaction that this has left open.
 void picket_watch_shell_commits(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop

@@ -23,15 +23,6 @@ func findHiddenFailure(t *testing.T, code string) error {
 	return nil
 }
 
-// findFalseFailure returns an error if code is SQLITE_IOERR, and fails the test unless it is that or SQLITE_OK.
-func findFalseFailure(t *testing.T, code string) error {
-	t.Helper()
-	if findHiddenFailure(t, code) == nil {
-		return errors.New("result code 10, expected SQLITE_OK")
-	}
-	return nil
-}
-
 // Each script writes to the database "refused", whose commits fail as in an outage.
 func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 	t.Parallel()
@@ -52,10 +43,6 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 				for line := range strings.SplitSeq(strings.TrimSpace(output), "\n") {
 					name, code, _ := strings.Cut(line, " ")
 					t.Run(name, func(t *testing.T) {
-						if name == "commit_after_conflict" {
-							knownbug.ExpectFailure(t, "Python reports a failed commit although no write is lost", findFalseFailure(t, code))
-							return
-						}
 						knownbug.ExpectFailure(t, "Python hides a failed commit", findHiddenFailure(t, code))
 					})
 				}
@@ -102,11 +89,19 @@ func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 	})
 }
 
+func TestPythonRefusesAWriteThatAConverterWaitsFor(t *testing.T) {
+	t.Parallel()
+	command := startCluster(t).NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/lock_timeout.py"), harness.BuildExtension(t))
+	require.Equal(t, "SQLITE_BUSY [(1,)]", strings.TrimSpace(runCommand(t, command)))
+}
+
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {
 	t.Parallel()
 	command := harness.NewCommand(t, harness.RequirePython(t), getSourcePath("test/sqlite/testdata/close_at_exit.py"), harness.BuildExtension(t), filepath.Join(t.TempDir(), "local.db"))
 	require.Equal(t, "closed", strings.TrimSpace(runCommand(t, command)))
 }
+
+const deferConstraint = "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE item(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);"
 
 func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 	t.Parallel()
@@ -121,16 +116,29 @@ func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 		return string(output), err
 	}
 	const blockCommit = "CREATE TABLE item(id);\n.connection 1\n.open file:NAME?vfs=picket\nBEGIN; SELECT * FROM item;\n.connection 0"
-	const deferConstraint = "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE item(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);"
 	for name, setup := range map[string]string{
 		"busy":       blockCommit,
 		"rollback":   "CREATE TABLE item(id UNIQUE ON CONFLICT ROLLBACK);",
 		"constraint": deferConstraint,
+
+		"traced-busy":       blockCommit + "\n.trace off",
+		"traced-rollback":   "CREATE TABLE item(id PRIMARY KEY ON CONFLICT ROLLBACK) WITHOUT ROWID;\n.trace off",
+		"traced-constraint": deferConstraint + "\n.trace off\n.auth off",
 	} {
 		output, err := runImport(name, setup)
 		require.Error(t, err, name)
 		require.Empty(t, output, name)
 	}
+
+	// No callback sees this import, so only the exit can report it.
+	const disableCallbacks = "\n.trace off\n.auth off"
+	_, err := runImport("unseen-constraint", "PRAGMA foreign_keys=ON; CREATE TABLE parent(id PRIMARY KEY);"+
+		"CREATE TABLE item(id PRIMARY KEY ON CONFLICT IGNORE REFERENCES parent DEFERRABLE INITIALLY DEFERRED) WITHOUT ROWID;"+disableCallbacks)
+	require.Error(t, err)
+	_, err = runImport("unseen-rollback", "CREATE TABLE item(id PRIMARY KEY ON CONFLICT ROLLBACK) WITHOUT ROWID;"+disableCallbacks)
+	require.Error(t, err)
+	_, err = runImport("unseen-success", "CREATE TABLE item(id PRIMARY KEY ON CONFLICT IGNORE) WITHOUT ROWID;"+disableCallbacks)
+	require.NoError(t, err)
 
 	output, err := runImport("earlier", "CREATE TABLE item(id); BEGIN; DELETE FROM item; ROLLBACK;")
 	require.NoError(t, err)
@@ -145,22 +153,42 @@ func TestShellExitsIfAnImportIsNotCommitted(t *testing.T) {
 	output, err = runImport("attached", ".open :memory:\nATTACH 'file:earlier?vfs=picket&mode=ro' AS source;\n"+deferConstraint)
 	require.NoError(t, err)
 	require.Equal(t, "continued\n", output)
+}
 
-	shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
-	shell.Stdin = strings.NewReader(".load " + harness.BuildExtension(t) + "\n.open :memory:\n" + deferConstraint + "\n.import --csv " + csvPath +
-		" item\nATTACH 'file:earlier?vfs=picket' AS target;\nDELETE FROM target.item;\n")
-	var lostWrite error
-	if shell.Run() == nil && strings.TrimSpace(runCommand(t, cluster.NewCommand(harness.RequireTool(t, "sqlite3"), "-cmd", ".load "+harness.BuildExtension(t),
-		"-cmd", ".open file:earlier?vfs=picket", ":memory:", "SELECT count(*) FROM item"))) != "0" {
-		lostWrite = errors.New("exit status 0, but the DELETE is not stored")
+// The COMMIT of an import into a local database fails before the connection has a Picket database.
+func TestShellFailsIfWritesJoinABlockedImport(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	csvPath := filepath.Join(t.TempDir(), "items.csv")
+	require.NoError(t, os.WriteFile(csvPath, []byte("1\n"), 0o600))
+	load, importItems := ".load "+harness.BuildExtension(t), ".import --csv "+csvPath+" item"
+	const attach, insert = "ATTACH 'file:NAME?vfs=picket' AS target;", "INSERT INTO target.item VALUES (1, 'new');"
+	for name, test := range map[string]struct {
+		lines      []string
+		shouldFail bool
+		rowCount   string
+	}{
+		"exit":      {[]string{load, importItems, attach, insert}, true, "0"},
+		"quit":      {[]string{load, importItems, attach, insert, ".quit"}, true, "0"},
+		"reopen":    {[]string{load, importItems, attach, insert, ".open :memory:", "SELECT 1;"}, true, "0"},
+		"traced":    {[]string{load, ".trace off", importItems, attach, ".trace off", insert}, true, "0"},
+		"late-load": {[]string{importItems, load, attach, insert}, true, "0"},
+		"repaired":  {[]string{load, importItems, attach, insert, "DELETE FROM main.item; COMMIT;"}, false, "1"},
+		"discarded": {[]string{load, importItems, attach, insert, "ROLLBACK;"}, false, "0"},
+		"read":      {[]string{load, importItems, attach, "SELECT * FROM target.item;"}, false, "0"},
+		"explicit":  {[]string{load, ".trace off", "BEGIN;", importItems, attach, insert}, false, "0"},
+	} {
+		creator := openConnection(t, cluster, name)
+		creator.executeStatements(createItems)
+		creator.close()
+		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+		shell.Stdin = strings.NewReader(deferConstraint + "\n" + strings.ReplaceAll(strings.Join(test.lines, "\n"), "NAME", name) + "\n")
+		var message strings.Builder
+		shell.Stderr = &message
+		require.Equal(t, test.shouldFail, shell.Run() != nil, "%s: %s", name, &message)
+		require.Equal(t, test.shouldFail, strings.Contains(message.String(), "writes are not stored"), name)
+		expectStored(cluster, name, "SELECT count(*) FROM item", test.rowCount)
 	}
-	knownbug.ExpectFailure(t, "a write after a later ATTACH joins the transaction of a blocked import", lostWrite)
-
-	var hiddenFailure error
-	if _, err = runImport("traced", blockCommit+"\n.trace off"); err == nil {
-		hiddenFailure = errors.New("exit status 0, expected 1")
-	}
-	knownbug.ExpectFailure(t, ".trace disables the check of a blocked import", hiddenFailure)
 }
 
 func TestLoadInAProgramThatLinksPythonStatically(t *testing.T) {

@@ -9,6 +9,8 @@ For each known issue, it prints a line with a name and the result code of its co
 """
 
 import faulthandler
+import gc
+import itertools
 import sqlite3
 import sys
 import threading
@@ -22,6 +24,8 @@ from typing import Any
 
 EXTENSION_PATH, SUFFIX, LOAD_METHOD = sys.argv[1:]
 INSERT = "INSERT INTO item(value) VALUES ('new'), ('new') RETURNING id"
+PLAIN_INSERT = "INSERT INTO item(value) VALUES ('new')"
+COUNTER = itertools.count()
 
 
 class OldCursor(sqlite3.Cursor):
@@ -51,6 +55,14 @@ def leave_blob(connection: sqlite3.Connection) -> None:
 
 def drop_blob(connection: sqlite3.Connection) -> None:
     connection.blobopen("item", "value", 1).write(b"one")
+
+
+def write_beside_blob(connection: sqlite3.Connection) -> None:
+    blob = connection.blobopen("item", "value", 1)
+    connection.execute(PLAIN_INSERT)
+    connection.commit()
+    with suppress(sqlite3.Error):
+        blob.close()
 
 
 def drop_blob_and_commit(connection: sqlite3.Connection) -> None:
@@ -86,59 +98,102 @@ def reuse_cursor(connection: sqlite3.Connection) -> None:
     connection.cursor().execute(INSERT).execute("SELECT 1")
 
 
-def delay_commit(connection: sqlite3.Connection) -> list[sqlite3.Cursor]:
-    """Returns cursors whose unfinished writes have outlasted a rollback, and delay the commit of a later INSERT."""
+def start_writes_and_roll_back(connection: sqlite3.Connection) -> list[sqlite3.Cursor]:
+    """Returns cursors whose unfinished writes have outlasted a rollback, and would defer every later commit."""
     connection.execute("BEGIN")
     cursors = [connection.execute(INSERT), connection.executemany(INSERT, [()])]
     connection.rollback()
-    connection.execute("INSERT INTO item(value) VALUES ('new')")
     return cursors
 
 
+def check_unread_rows(cursor: sqlite3.Cursor, expected_count: int) -> None:
+    """Raises no sqlite3.Error, which the caller would take for that of its write."""
+    rows = None
+    with suppress(sqlite3.Error):
+        rows = cursor.fetchall()
+    assert rows is not None and len(rows) == expected_count, f"fetched {rows}, expected {expected_count} rows"
+
+
 def write_after_rollback(connection: sqlite3.Connection) -> None:
-    delay_commit(connection)
+    cursors = start_writes_and_roll_back(connection)
+    connection.execute(PLAIN_INSERT)
+    check_unread_rows(cursors[0], 2)
+
+
+def execute_many_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = start_writes_and_roll_back(connection)
+    connection.executemany(PLAIN_INSERT, [(), ()])
+    del cursors
+
+
+def execute_script_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = start_writes_and_roll_back(connection)
+    connection.executescript(PLAIN_INSERT)
+    del cursors
+
+
+def fail_script_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = start_writes_and_roll_back(connection)
+    with suppress(sqlite3.IntegrityError):  # This error implies that the first statement is committed.
+        connection.executescript(PLAIN_INSERT + "; INSERT INTO item(id) VALUES (1)")
+    del cursors
+
+
+def close_blob_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = start_writes_and_roll_back(connection)
+    with connection.blobopen("item", "value", 1) as blob:
+        blob.write(f"{next(COUNTER):03}".encode())
+    del cursors
+
+
+def drop_blob_after_rollback(connection: sqlite3.Connection) -> list[sqlite3.Cursor]:
+    """Returns a cursor that defers the commit of a blob, which no wrapped call has seen."""
+    cursor, other_cursor = start_writes_and_roll_back(connection)
+    other_cursor.close()
+    connection.blobopen("item", "value", 1).write(f"{next(COUNTER):03}".encode())
+    return [cursor]
+
+
+def close_cursor_after_rollback(connection: sqlite3.Connection) -> None:
+    drop_blob_after_rollback(connection)[0].close()
+
+
+def drop_cursor_after_rollback(connection: sqlite3.Connection) -> None:
+    drop_blob_after_rollback(connection)
     connection.commit()
 
 
 def reuse_cursor_after_rollback(connection: sqlite3.Connection) -> None:
-    cursors = [cursor.execute("SELECT 1 WHERE 0") for cursor in delay_commit(connection)]
+    cursor = drop_blob_after_rollback(connection)[0].execute("SELECT 1 WHERE 0")
+    connection.close()
+    del cursor
+
+
+def commit_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = drop_blob_after_rollback(connection)
+    connection.commit()
+    del cursors
+
+
+def close_after_rollback(connection: sqlite3.Connection) -> None:
+    cursors = drop_blob_after_rollback(connection)
     connection.close()
     del cursors
 
 
 def keep_cursor_of_pragma_table(connection: sqlite3.Connection) -> None:
     cursor = connection.execute("SELECT * FROM pragma_journal_mode")
-    connection.execute("INSERT INTO item(value) VALUES ('new')")
-    connection.commit()
-    del cursor
+    connection.execute(PLAIN_INSERT)
+    check_unread_rows(cursor, 1)
 
 
-def keep_cursor_before_attach(_: sqlite3.Connection) -> None:
+def keep_cursor_before_attach(connection: sqlite3.Connection) -> None:
+    name = connection.execute("PRAGMA database_list").fetchone()[2]
     local = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
     cursor = local.execute("PRAGMA journal_mode")
-    local.execute(f"ATTACH 'file:refused{SUFFIX}?vfs=picket' AS refused")
-    local.execute("INSERT INTO item(value) VALUES ('new')")
-    local.commit()
-    del cursor
-
-
-def keep_cursor_after_rollback(connection: sqlite3.Connection) -> None:
-    cursors = delay_commit(connection)
-    connection.commit()
-    connection.close()
-    del cursors
-
-
-def commit_after_conflict(connection: sqlite3.Connection, is_write_delayed: bool = False) -> None:
-    """Runs a conflict's rollback beside a cursor that has outlasted a rollback. Only a delayed write is lost."""
-    connection.execute("BEGIN")
-    with closing(connection.execute(INSERT)):
-        connection.rollback()
-        if is_write_delayed:
-            connection.execute("INSERT INTO item(value) VALUES ('new')")
-        with suppress(sqlite3.IntegrityError):
-            connection.execute("INSERT OR ROLLBACK INTO item(id) VALUES (1)")
-    connection.commit()
+    local.execute(f"ATTACH 'file:{name}?vfs=picket' AS other")
+    local.execute(PLAIN_INSERT)
+    check_unread_rows(cursor, 1)
 
 
 def write_after_conversion_error(connection: sqlite3.Connection) -> None:
@@ -203,7 +258,10 @@ def run_writes(name: str, expected_code: int) -> None:
     for write in [
         close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
         close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
-        write_after_rollback, reuse_cursor_after_rollback, write_after_conversion_error,
+        write_after_rollback, execute_many_after_rollback, execute_script_after_rollback, fail_script_after_rollback,
+        close_blob_after_rollback, close_cursor_after_rollback, drop_cursor_after_rollback, reuse_cursor_after_rollback,
+        commit_after_rollback, close_after_rollback, write_after_conversion_error,
+        keep_cursor_of_pragma_table, keep_cursor_before_attach, close_during_executemany, write_during_another_write,
     ]:
         with closing(open_database(name)) as connection:
             code = get_result_code(write, connection)
@@ -245,6 +303,40 @@ def check_shared_connection() -> None:
         query.join()
         # The query may have replaced the connection's result code.
         assert code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR), f"a shared connection gave result code {code}"
+
+
+def check_cleared_error() -> None:
+    """Another thread's query can clear a write's result code before Python reads it. No callback can order the two."""
+    def run_queries() -> None:
+        while not has_finished.is_set():
+            with suppress(sqlite3.Error):
+                shared.execute("SELECT ?", (1,)).fetchall()
+
+    has_finished = threading.Event()
+    with closing(open_database("accepted")) as shared, closing(open_database("accepted")) as other:
+        shared.execute("PRAGMA busy_timeout=1")
+        writes: list[tuple[str, Callable[[], sqlite3.Cursor]]] = [
+            ("BEGIN; SELECT * FROM item", lambda: shared.execute(INSERT)),
+            ("BEGIN; SELECT * FROM item", lambda: shared.execute("CREATE TABLE blocked(id)")),
+            ("BEGIN IMMEDIATE", lambda: shared.cursor().execute(PLAIN_INSERT)),
+            ("BEGIN IMMEDIATE", lambda: shared.executemany(PLAIN_INSERT, [(), ()])),
+        ]
+        reader = threading.Thread(target=run_queries)
+        reader.start()
+        false_successes = []
+        for script, write in writes:
+            other.executescript(script)
+            for _ in range(50):
+                with suppress(sqlite3.Error):
+                    write()
+                    false_successes.append(script)
+            other.rollback()
+        has_finished.set()
+        reader.join()
+        assert not false_successes, f"writes have succeeded beside {false_successes}"
+        cursor = shared.execute(PLAIN_INSERT)
+        row_id = cursor.lastrowid
+        assert cursor.execute("-- no statement").lastrowid == row_id, "an empty statement has changed lastrowid"
 
 
 def executemany_resets_statement() -> bool:
@@ -300,21 +392,83 @@ def close_during_executemany(shared: sqlite3.Connection) -> None:
 
 def write_during_another_write(shared: sqlite3.Connection) -> None:
     """Inserts a row while another thread is between the rows of a write, and ignores that thread's result."""
-    barrier = threading.Barrier(2)
+    is_between_rows, has_inserted = threading.Event(), threading.Event()
 
     def wait_for_insert(value: bytes) -> None:
-        barrier.wait()
-        barrier.wait()
+        is_between_rows.set()
+        has_inserted.wait(0.3)  # It expires if the insert waits for this write, as it must.
 
     shared.text_factory = wait_for_insert
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(shared.execute, "INSERT INTO item(value) VALUES ('new') RETURNING value")
-        barrier.wait()
-        try:
-            shared.execute("INSERT INTO item(value) VALUES ('new')")
-        finally:
-            barrier.wait()
-    shared.commit()
+        executor.submit(shared.execute, PLAIN_INSERT + " RETURNING value")
+        is_between_rows.wait()
+        shared.execute(PLAIN_INSERT)
+        has_inserted.set()
+
+
+def check_callbacks_can_wait_for_threads() -> None:
+    with closing(open_database("accepted")) as shared, ThreadPoolExecutor(1) as executor:
+        def execute_in_thread(sql: str) -> list[Any]:
+            return executor.submit(lambda: shared.execute(sql).fetchall()).result(20)
+
+        shared.executemany(PLAIN_INSERT, (execute_in_thread(PLAIN_INSERT) for _ in range(2)))
+        shared.text_factory = lambda _: execute_in_thread("SELECT 7")
+        assert shared.execute(PLAIN_INSERT + " RETURNING value").fetchall() == [([(7,)],)]
+
+
+def count_items(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("SELECT count(*) FROM item").fetchone()[0])
+
+
+def check_enclosing_write_commits() -> None:
+    """A write within a function, a converter or an open blob shares the commit of the enclosing write."""
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+        old_count = count_items(reader)
+        writer.create_function("insert_item", 0, lambda: writer.execute(PLAIN_INSERT).rowcount)
+        writer.execute("INSERT INTO item(value) VALUES (insert_item())")
+        with writer.blobopen("item", "value", 1):
+            writer.execute(PLAIN_INSERT)
+            writer.commit()
+        writer.text_factory = lambda _: writer.execute(PLAIN_INSERT)
+        writer.execute(PLAIN_INSERT + " RETURNING value")
+        assert count_items(reader) == old_count + 5, f"5 inserts have stored {count_items(reader) - old_count} rows"
+
+
+def check_conflict_after_rollback() -> None:
+    """A conflict's rollback beside a cursor that has outlasted a rollback loses no earlier write."""
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+        for insert_count in [0, 1]:
+            old_count = count_items(reader)
+            cursors = start_writes_and_roll_back(writer)
+            for _ in range(insert_count):
+                writer.execute(PLAIN_INSERT)
+            with suppress(sqlite3.IntegrityError):
+                writer.execute("INSERT OR ROLLBACK INTO item(id) VALUES (1)")
+            del cursors
+            writer.commit()
+            assert count_items(reader) == old_count + insert_count, "the conflict has discarded an earlier write"
+
+
+def check_write_is_refused_beside_unknown_cursor() -> None:
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+        old_count = count_items(reader)
+        cursors = start_writes_and_roll_back(writer)
+        gc.freeze()  # It hides the cursors from gc.get_referrers.
+        code = get_result_code(execute_with_counts, writer)
+        gc.unfreeze()
+        del cursors
+        writer.commit()
+        assert (code, count_items(reader)) == (sqlite3.SQLITE_BUSY, old_count), f"the write gave result code {code}"
+
+
+def check_schema_change_is_no_failure() -> None:
+    """SQLite rolls back and repeats a cached statement after another connection has changed the schema."""
+    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as other:
+        for _ in range(2):
+            other.executescript("CREATE TABLE added(id); DROP TABLE added")
+            writer.executemany(PLAIN_INSERT, [(), ()])
+            other.executescript("CREATE TABLE added(id); DROP TABLE added")
+            writer.execute(INSERT)
 
 
 def check_blob_failure_is_reported_once() -> None:
@@ -471,14 +625,11 @@ def run_checks() -> None:
         executor.submit(run_writes, "refused", sqlite3.SQLITE_IOERR).result()
     if SUFFIX != "wal":  # In WAL mode, a reader blocks no commit.
         check_shared_connection()
+        check_cleared_error()
         check_lock_conflict()
     check_deferred_constraint()
-    code = get_result_code(close_during_executemany, open_database("refused"))
     if executemany_resets_statement():
-        assert code == sqlite3.SQLITE_IOERR, f"a closed connection gave result code {code}"
         check_executemany_stops()
-    else:
-        print(close_during_executemany.__name__, code)
     check_unrelated_fetch()
     check_blob_failure_is_reported_once()
     check_buffered_rows()
@@ -486,11 +637,12 @@ def run_checks() -> None:
     check_unread_rows_delay_no_commit()
     check_execute_ignores_cached_statements()
     check_commit_precedes_rows()
-    code = get_result_code(lambda connection: commit_after_conflict(connection, True), open_database("accepted"))
-    assert code == sqlite3.SQLITE_IOERR, f"the rollback of a delayed write gave result code {code}"
-    print(commit_after_conflict.__name__, get_result_code(commit_after_conflict, open_database("accepted")))
-    for write in [drop_blob, write_during_another_write, keep_cursor_after_rollback, keep_cursor_of_pragma_table,
-                  keep_cursor_before_attach]:
+    check_callbacks_can_wait_for_threads()
+    check_enclosing_write_commits()
+    check_conflict_after_rollback()
+    check_write_is_refused_beside_unknown_cursor()
+    check_schema_change_is_no_failure()
+    for write in [drop_blob, write_beside_blob]:
         print(write.__name__, get_result_code(write, open_database("refused")))
 
 

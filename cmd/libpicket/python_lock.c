@@ -1,0 +1,137 @@
+// SQLite's own mutex cannot serve: Python waits for it with the GIL held.
+#define _GNU_SOURCE
+#include "python_lock.h"
+
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/queue.h>
+#include <time.h>
+
+#include "python_connection.h"
+#include "python_object.h"
+
+typedef struct lock_request {
+    void *connection;
+    pthread_t thread;
+    uint64_t sequence_number;
+    sem_t wakeup;
+    TAILQ_ENTRY(lock_request) link;
+} lock_request;
+
+// The first request for a connection holds its lock.
+static TAILQ_HEAD(request_queue, lock_request) requests = TAILQ_HEAD_INITIALIZER(requests);
+static uint64_t request_count;
+static pthread_mutex_t queue_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static void clear_queue(void) {
+    TAILQ_INIT(&requests);
+    pthread_mutex_init(&queue_mutex, NULL);
+}
+
+__attribute__((constructor)) static void clear_queue_at_fork(void) {
+    pthread_atfork(NULL, NULL, clear_queue);
+}
+
+// These two need queue_mutex, and return NULL if there is no such request.
+static lock_request *find_owner(void *connection) {
+    lock_request *request = TAILQ_FIRST(&requests);
+    while (request != NULL && request->connection != connection) {
+        request = TAILQ_NEXT(request, link);
+    }
+    return request;
+}
+
+static lock_request *find_latest_request(void *connection) {
+    lock_request *request = TAILQ_LAST(&requests, request_queue);
+    while (request != NULL &&
+           !(request->connection == connection && pthread_equal(request->thread, pthread_self()))) {
+        request = TAILQ_PREV(request, request_queue, link);
+    }
+    return request;
+}
+
+// Returns the sequence number of the request with which another thread holds the lock, or 0.
+static uint64_t find_conflict(void *connection) {
+    pthread_mutex_lock(&queue_mutex);
+    lock_request *owner = find_owner(connection);
+    uint64_t sequence_number =
+        owner == NULL || pthread_equal(owner->thread, pthread_self()) ? 0 : owner->sequence_number;
+    pthread_mutex_unlock(&queue_mutex);
+    return sequence_number;
+}
+
+enum { POLL_NANOSECONDS = 100000000, NANOSECONDS_PER_SECOND = 1000000000, MAX_POLL_COUNT = 300 };
+
+// Returns false after POLL_NANOSECONDS without a wakeup.
+static bool wait_for_wakeup(lock_request *request) {
+    struct timespec deadline;
+    clock_gettime(CLOCK_REALTIME, &deadline);
+    deadline.tv_nsec += POLL_NANOSECONDS;
+    deadline.tv_sec += deadline.tv_nsec / NANOSECONDS_PER_SECOND;
+    deadline.tv_nsec %= NANOSECONDS_PER_SECOND;
+    void *thread_state = release_gil();
+    bool is_woken = sem_timedwait(&request->wakeup, &deadline) == 0;
+    restore_gil(thread_state);
+    return is_woken;
+}
+
+// The owner's converter or adapter may be waiting for this thread, so the time that one owner
+// spends outside SQLite is limited. A long statement or commit does not count.
+static bool wait_for_lock(lock_request *request) {
+    uint64_t owner, previous_owner = 0;
+    int poll_count = 0;
+    while ((owner = find_conflict(request->connection)) != 0) {
+        poll_count = owner == previous_owner ? poll_count : 0;
+        previous_owner = owner;
+        if (poll_count == MAX_POLL_COUNT) {
+            picket_raise_sqlite_error(ABI_BUSY, "database is locked: another thread's statement on "
+                                                "this connection has spent 30 s in Python code");
+            return false;
+        }
+        poll_count += !wait_for_wakeup(request) && picket_is_connection_idle(request->connection);
+    }
+    return true;
+}
+
+bool picket_lock_connection(void *connection, bool should_wait) {
+    lock_request *request = malloc(sizeof *request);
+    if (request == NULL) {
+        CALL_HOST(void *, "PyErr_NoMemory", (void))();
+        return false;
+    }
+    *request = (lock_request){.connection = connection, .thread = pthread_self()};
+    sem_init(&request->wakeup, 0, 0);
+    pthread_mutex_lock(&queue_mutex);
+    request->sequence_number = ++request_count;
+    TAILQ_INSERT_TAIL(&requests, request, link);
+    bool is_owner = pthread_equal(find_owner(connection)->thread, request->thread);
+    pthread_mutex_unlock(&queue_mutex);
+    // Once Python is exiting, a daemon thread never releases its lock.
+    return is_owner || !should_wait || !CALL_HOST(int, "Py_IsInitialized", (void))() ||
+           picket_watch_connection(connection) == CONNECTION_UNWATCHED || wait_for_lock(request);
+}
+
+void picket_unlock_connection(void *connection) {
+    pthread_mutex_lock(&queue_mutex);
+    lock_request *request = find_latest_request(connection);
+    if (request != NULL) {
+        TAILQ_REMOVE(&requests, request, link);
+        sem_destroy(&request->wakeup);
+    }
+    lock_request *owner = find_owner(connection);
+    if (owner != NULL && !pthread_equal(owner->thread, pthread_self())) {
+        sem_post(&owner->wakeup);
+    }
+    pthread_mutex_unlock(&queue_mutex);
+    free(request);
+}
+
+bool picket_is_outermost_owner(void *connection) {
+    pthread_mutex_lock(&queue_mutex);
+    lock_request *owner = find_owner(connection);
+    bool is_outermost = owner != NULL && owner == find_latest_request(connection);
+    pthread_mutex_unlock(&queue_mutex);
+    return is_outermost;
+}
