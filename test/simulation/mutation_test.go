@@ -89,6 +89,18 @@ func listMutations() []mutation {
 		{"retention of hints", harness.Patch{
 			Path: "internal/node/hintstore/store.go", Function: "DropHints", Statement: "getObsoleteVersion = func(shardstore.Key) uint64 { return 1 << 60 }",
 		}, "TestPromiseHintsSurviveLossOfCurrentReplicas", "damaged databases"},
+		{"checkpoint of an idle owner", harness.Patch{
+			Path: "internal/client/volume/checkpointer.go", Function: "startTimer", Statement: "return nil",
+		}, "TestNextOpenFreesChunksOfKilledOwner", "bytes of chunks"},
+		{"trim of chunks", harness.Patch{
+			Path: "internal/node/logstore/chunks.go", Function: "trimChunksLocked", Statement: "lastLSN = 0",
+		}, "TestNextOpenFreesChunksOfKilledOwner", "bytes of chunks"},
+		{"state check of a delete without a lease", harness.Patch{
+			Path: "internal/admin/catalog/catalog.go", Function: "checkState", Statement: "return nil",
+		}, "TestPausedDeleteOfBrokenLogKeepsLaterSnapshot", "number of snapshots"},
+		{"state check of the open that deletes a broken log", harness.Patch{
+			Path: "internal/client/quorum/takeover.go", Function: "recoverDatabase", Statement: "options.BrokenLogEnd = 1 << 63",
+		}, "TestPausedDeleteOfBrokenLogKeepsLaterSnapshot", "describe the snapshot's database"},
 		{"check of the prefetched log", harness.Patch{
 			Path: "internal/client/logreader/reader.go", Function: "reuseLog", Statement: "return prefetched, nil",
 		}, "TestRuleGrantsConfirmPrefetchedLog", "does not see exactly the acknowledged commits"},

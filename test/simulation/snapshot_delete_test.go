@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -206,26 +208,72 @@ func TestFencedDeleteKeepsLaterSnapshot(t *testing.T) {
 				if exists {
 					s.commitAsNewOwner(other, "a")
 				}
-				var isCutOff atomic.Bool
-				reconnect := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-					if _, isList := message.Request.(*wire.ListLocks); message.Client != deleter.name || !isList && !isCutOff.Load() {
-						return simnet.Deliver
-					}
-					isCutOff.Store(true)
-					return simnet.Reset
-				})
-				waitForDelete := startOperation(func() error {
-					return catalog.New(deleter.quorumClient, deleter.manager).DeleteDatabase(deleter.ctx, survivorDatabaseName, true)
-				})
-				s.requireSuccess("wait for the list", s.waitUntil(func() error { return checkEqual(isCutOff.Load(), true) }))
+				waitForDelete := s.startDeleteUntil(deleter, survivorDatabaseName, &wire.ListLocks{})
 				s.commitAsNewOwner(other, "b")
 				s.requireSuccess("create the snapshot", createSnapshot(s, other))
-				reconnect()
 				s.requireEqual("the delete has failed", waitForDelete() != nil, true)
-				snapshots, err := other.ListSnapshots(s.ctx, survivorDatabaseName)
-				s.requireSuccess("list the snapshots", err)
-				s.requireEqual("snapshots", len(snapshots), 1)
+				s.requireSnapshotCount(other, survivorDatabaseName, 1)
 			})
 		})
 	}
+}
+
+// The deleter has found the log broken, and is cut off before or after it lists the snapshots. Another delete replaces the log meanwhile.
+func TestPausedDeleteOfBrokenLogKeepsLaterSnapshot(t *testing.T) {
+	for name, nextRequest := range map[string]wire.Message{"before the list": &wire.ListLocks{}, "after the list": &wire.Probe{}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				s.loseLastCommits()
+				s.waitForDamage()
+				s.databases = nil
+				deleter, other := s.startLimitedClient(memberLetters), s.startOperator()
+				defer other.Close()
+				waitForDelete := s.startDeleteUntil(deleter, s.model.name, nextRequest)
+				s.requireSuccess("other delete", other.DeleteDatabase(s.ctx, s.model.name, false))
+				owner := s.requireOpen(other, s.model.name)
+				s.requireSuccess("commit to the new database", errors.Join(commitBlock(owner, 'n'), owner.Close(s.ctx)))
+				_, err := other.CreateSnapshot(s.ctx, s.model.name, "nightly")
+				s.requireSuccess("create the snapshot", err)
+				deleteErr := waitForDelete()
+				s.requireSnapshotCount(other, s.model.name, 1)
+				_, err = other.client.DescribeDatabase(s.ctx, s.model.name)
+				s.requireSuccess("describe the snapshot's database", err)
+				s.requireEqual("the delete has noticed the change", strings.Contains(fmt.Sprint(deleteErr), "another process has"), true)
+			})
+		})
+	}
+}
+
+// startDeleteUntil starts a delete with snapshots. It cuts deleter off at the first request of the type of
+// nextRequest, from the list of the snapshots on. finish reconnects it, and returns the result.
+func (s *scenario) startDeleteUntil(deleter *client, name string, nextRequest wire.Message) (finish func() error) {
+	var hasListed, isCutOff atomic.Bool
+	reconnect := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if message.Client != deleter.name {
+			return simnet.Deliver
+		}
+		if _, isList := message.Request.(*wire.ListLocks); isList {
+			hasListed.Store(true)
+		}
+		if isNext := hasListed.Load() && message.Request.GetType() == nextRequest.GetType(); !isNext && !isCutOff.Load() {
+			return simnet.Deliver
+		}
+		isCutOff.Store(true)
+		return simnet.Reset
+	})
+	wait := startOperation(func() error {
+		return catalog.New(deleter.quorumClient, deleter.manager).DeleteDatabase(deleter.ctx, name, true)
+	})
+	s.requireSuccess("wait for the request", s.waitUntil(func() error { return checkEqual(isCutOff.Load(), true) }))
+	return func() error {
+		reconnect()
+		return wait()
+	}
+}
+
+func (s *scenario) requireSnapshotCount(databases operator, name string, expected int) {
+	snapshots, err := databases.ListSnapshots(s.ctx, name)
+	s.requireSuccess("list the snapshots", err)
+	s.requireEqual("number of snapshots", len(snapshots), expected)
 }

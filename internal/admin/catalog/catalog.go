@@ -89,7 +89,7 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func(chec
 	if err := prepare(func() error { return c.checkState(ctx, name, isStillBroken) }); err != nil {
 		return err
 	}
-	options.DeletesBrokenLog = true
+	options.DeletesBrokenLog, options.BrokenLogEnd = true, max(state.Last.LSN, state.Checkpoint.LSN)
 	return c.runWithVolume(ctx, name, options, func(database *volume.Volume) error { return database.Delete(ctx) })
 }
 

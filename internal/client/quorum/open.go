@@ -22,6 +22,8 @@ type OpenOptions struct {
 	DefersCreation bool
 	// DeletesBrokenLog, with Creates, makes Open delete a database whose log has a gap, instead of failing.
 	DeletesBrokenLog bool
+	// BrokenLogEnd is the last LSN of that log. Open wraps ErrNotFound if another delete has replaced it, which stores a later checkpoint.
+	BrokenLogEnd uint64
 	// AnnouncesDeletion makes Client.FindDeleter report the owner.
 	AnnouncesDeletion bool
 	// HasLostCommits makes Open treat the log as one with a gap; see Client.VerifyLogEnd.

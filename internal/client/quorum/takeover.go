@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 // recoverDatabase settles the end of the log and fences the shards. grant is the result of the session's
 // Acquire, and progress holds what was read of the log before it.
 func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progress *logreader.Progress, options OpenOptions) (*Recovery, error) {
+	if options.DeletesBrokenLog && lease.MergeStates(lease.ListStates(grant.Responses)).Checkpoint.LSN > options.BrokenLogEnd {
+		return nil, fmt.Errorf("%w: another process has deleted it during this delete", ErrNotFound)
+	}
 	s.lease.StartRenewals()
 	recovery, err := logreader.SealLog(ctx, s.lease, grant, progress)
 	if err == nil && options.HasLostCommits {
