@@ -1,6 +1,6 @@
 # Tests that checked less than they once did
 
-Found by models that read the history. No restored check has shown a bug in the product.
+Found by models that read the history. One added check has shown [a bug in the product](bug-fenced-delete-destroys-snapshots.md#fix).
 
 ## The rule for P5
 
@@ -28,6 +28,12 @@ A mutation in *italics* was applied once, and is not part of `TestMutations`.
 | The watermark's position | One mutation had removed two rules. A node that is behind its watermark also calls its disk old, so `TestRuleWatermarkBeyondTheDiskProvesNothing` calls the function directly | Each of the two rules |
 | The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. `TestRuleMembersRefuseEpochsFromBeforeALoss` is new | That floor |
 | The nodes' checks before a registration | The simulated transport refuses an unregistered process's replies, as the real one does. Five of eleven seeds now run without that, and `TestRuleUnregisteredProcessRefusesByItself` is new | Each of two checks |
+| The same checks in scenarios | A scenario in which the transport has refused a reply runs again without that refusal, unless a node has had two processes | *The nodes' check of their vote*, which four tests noticed only in the second run |
+| `db check` of a broken log | It runs before the failed opens too, which create a missing lock object | *The names without a lock object* |
+| `TestHandoverReservesLease`, `TestRepeatedRequestProlongsReservation` | Every member has released the lock before the competing open | The reservation |
+| `TestPinLimitRefusesOnlyNewPins` | New | *The limit on pins* |
+| `TestNextOpenFreesChunksOfKilledOwner` | Two mutations | An idle owner's checkpoint, and the trim of chunks |
+| `TestStatusNamesAMonitorOutsideTheQuorum` | One monitor is cut off beside a quorum of two. It had stopped the other two, which lowers the health by itself | *The monitor's report in the health* |
 | `TestRuleNewMemberOmitsNoRecord` | The order in which only A and B are sources | The copy |
 | Forks | `checkBatchCopies` requires three copies | The third copy of a fork |
 | The status check | A corrupted node's copy needs its version, and commits are checked beside a corrupt disk. `drained` needs a copy without lost blocks | *That last condition*, in `TestRegressionFormerHolderKeepsLastIntactCopy` |
@@ -59,4 +65,5 @@ The last one failed at first, also on 0.2.0. It lost a fixed node, which no proc
 | `TestFailureAtEveryCall` takes every 23rd call, `TestLargeTransactions` needs a flag, and the histories omit the Go driver | None has ever been stricter |
 | `TestPlanVerifiesEveryDatabaseAcrossFaults` has 12 s for its set-up | The set-up is not what it checks |
 
-`TestGapIsListedBesideAnAssumedLease` passes with its own seed. With `-first-seed` 15 or 21 its set-up finds no database to describe.
+`TestGapIsListedBesideAnAssumedLease` failed in its set-up with `-first-seed` 15 or 21. A record goes to three members, and with those seeds the open's barrier went to exactly the three disks that the test then abandons.
+The home group so had no record of the database. The barrier now always reaches the other two, and seeds 1 to 40 pass.

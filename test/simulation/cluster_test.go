@@ -82,6 +82,8 @@ type cluster struct {
 	processes   sync.WaitGroup
 	lastInstant atomic.Uint64
 	commitCount atomic.Uint64
+	// hasDetachedProcess says that a node may have had two processes at a time.
+	hasDetachedProcess atomic.Bool
 
 	mutex     sync.Mutex
 	databases []*database

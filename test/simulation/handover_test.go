@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
@@ -27,6 +28,20 @@ func (s *scenario) requestHandover(lockTimeout *time.Duration) (requester *clien
 
 func (s *scenario) awaitHandoverRequest(owner *session) {
 	s.requireSuccess("learn of the request", s.waitUntil(func() error { return checkEqual(owner.isHandoverRequested.Load(), true) }))
+}
+
+// requireRelease waits until every member has released the lock. Only a reservation can then refuse an open.
+func (s *scenario) requireRelease() {
+	s.requireSuccess("wait for the release", s.waitUntil(func() error {
+		_, probes := s.queryMembers(s.model.name, placement.HomeGroup, buildProbe)
+		releaseCount := 0
+		for _, probe := range probes.Successes {
+			if probe.Reply.Body.(*wire.LockState).Lock.IsReleased {
+				releaseCount++
+			}
+		}
+		return checkEqual(releaseCount, len(memberLetters))
+	}))
 }
 
 // The owner gets no answer to a renewal, so only the group of its moved log can tell it.
@@ -56,6 +71,7 @@ func TestHandoverReservesLease(t *testing.T) {
 		s.awaitHandoverRequest(owner)
 		unblock := s.blockMessages(selector{client: requester.name})
 		waitForOwner := startOperation(func() error { return checkEqual(owner.tryHandover(), true) })
+		s.requireRelease()
 		_, err := owner.client.openSession(s.model, quorum.OpenOptions{LockTimeout: new(wire.HandoverLifetime / 2)})
 		s.requireError("the old owner's next open", err, quorum.ErrLocked)
 		unblock()
@@ -201,7 +217,7 @@ func TestRepeatedRequestProlongsReservation(t *testing.T) {
 			}), true)
 		})
 		<-releasing
-		time.Sleep(10 * time.Millisecond)
+		s.requireRelease()
 		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
 		s.requireError("another process's open", err, quorum.ErrLocked)
 		unblock()

@@ -82,6 +82,12 @@ func (s *scenario) requireDamageUntilDelete(deletesSnapshots bool) {
 	s.waitForDamage()
 	databases := s.startOperator()
 	defer databases.Close()
+	requireListedDamage := func(description string) {
+		damages, err := databases.FindDamage(s.ctx)
+		s.requireSuccess(description, err)
+		s.requireEqual(description+" lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
+	}
+	requireListedDamage("the check before the opens")
 	for range 40 {
 		_, err := databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{Creates: true})
 		s.requireError("open", err, commitlog.ErrBrokenChain)
@@ -93,15 +99,13 @@ func (s *scenario) requireDamageUntilDelete(deletesSnapshots bool) {
 	}
 	s.requireEqual("a read fails", err != nil, true)
 	s.requireEqual("damaged databases after the opens", s.requireStatus().DamagedDatabaseCount, 1)
-	damages, err := databases.FindDamage(s.ctx)
-	s.requireSuccess("check", err)
-	s.requireEqual("the check lists a broken log", len(damages) == 1 && damages[0].HasBrokenLog, true)
+	requireListedDamage("the check after the opens")
 	s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, deletesSnapshots))
 	summaries, _, err := databases.ListDatabases(s.ctx, "")
 	s.requireSuccess("list", err)
 	s.requireEqual("number of databases after the delete", len(summaries), 0)
 	s.waitForHealth(status.Healthy)
-	damages, err = databases.FindDamage(s.ctx)
+	damages, err := databases.FindDamage(s.ctx)
 	s.requireSuccess("check after the delete", err)
 	s.requireEqual("damaged databases after the delete", len(damages), 0)
 }

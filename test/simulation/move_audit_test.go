@@ -91,7 +91,10 @@ func TestGapInMovedLogIsListedAndCanBeDeleted(t *testing.T) {
 func TestGapIsListedBesideAnAssumedLease(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
 		unblockCheckpoints, unblockAntiEntropy := s.blockCheckpoints(), s.blockAntiEntropy()
+		// A record goes to only three members. Without the barrier on D and E, the home group would have no database to describe.
+		unblockRecords := s.blockMessages(selectTypes("AB", &wire.Append{}))
 		owner := s.openOn(memberLetters)
+		unblockRecords()
 		for _, missedMembers := range []string{"DE", "AB", "AB", "AB"} {
 			s.commitWithout(owner, missedMembers, firstOffset)
 		}

@@ -23,6 +23,7 @@ type detachedNode struct {
 
 // detachProcess leaves the node stopped, with an empty disk and empty memory.
 func (h *nodeHost) detachProcess() detachedNode {
+	h.cluster.hasDetachedProcess.Store(true)
 	bootID := h.getReport().BootID
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -39,6 +39,8 @@ func runScenario(t *testing.T, run func(*scenario)) { runScenarioWith(t, func(*s
 func useThreeNodes(changed *settings) { changed.NodeCount = placement.ReplicaCount }
 func useLongLease(changed *settings)  { changed.Lease = 10 * time.Second }
 
+// runScenarioWith calls run a second time, without the transport's check of registrations, if that check has refused a reply.
+// It could hide a missing check of the nodes, whose own must suffice while each has one process at a time.
 func runScenarioWith(t *testing.T, changeSettings func(*settings), run func(*scenario)) {
 	createSettings := func(generator) settings {
 		created := settings{
@@ -49,7 +51,17 @@ func runScenarioWith(t *testing.T, changeSettings func(*settings), run func(*sce
 		changeSettings(&created)
 		return created
 	}
+	needsSecondRun := false
 	runCluster(t, *firstSeedFlag, createSettings, func(c *cluster, random generator) {
+		run(&scenario{cluster: c, random: random, model: c.addDatabase("db")})
+		needsSecondRun = c.network.HasRefusedReply() && !c.hasDetachedProcess.Load()
+	})
+	if !needsSecondRun || t.Failed() {
+		return
+	}
+	runCluster(t, *firstSeedFlag, createSettings, func(c *cluster, random generator) {
+		c.t.Log("second run, without the transport's check of registrations")
+		c.network.IgnoreRegistrations()
 		run(&scenario{cluster: c, random: random, model: c.addDatabase("db")})
 	})
 }

@@ -41,3 +41,5 @@ func (s *Store) SaveHeader(key Key) (restore func() error) {
 		return s.modifyShard(key, func(shard *shard) error { return s.commitChange(shard, saved, nil) })
 	}
 }
+
+const MaxPinCount = maxPinCount

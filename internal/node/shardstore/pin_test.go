@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -77,6 +78,25 @@ func TestPinEndsWithDistinctError(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPinLimitRefusesOnlyNewPins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, 48)
+		createPin := func(id uint64) error {
+			_, err := r.CreatePin(testKey, id, pinTimeout)
+			return err
+		}
+		for id := range uint64(shardstore.MaxPinCount) {
+			require.NoError(t, createPin(id))
+		}
+		require.ErrorIs(t, createPin(shardstore.MaxPinCount), wire.StatusOverloaded)
+		require.ErrorIs(t, r.RenewPin(testKey, shardstore.MaxPinCount, pinTimeout), wire.StatusPinLost)
+		require.NoError(t, createPin(1), "repeat an existing pin")
+		require.NoError(t, history.VerifyPin(r.Store, 1, 1))
+		r.ReleasePin(testKey, 0)
+		require.NoError(t, createPin(shardstore.MaxPinCount))
+	})
 }
 
 func TestSavedBlockLimitEndsOnlyLargestPin(t *testing.T) {

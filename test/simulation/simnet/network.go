@@ -85,6 +85,7 @@ type Network struct {
 	callCount  int
 	// ignoresRegistrations is set by IgnoreRegistrations.
 	ignoresRegistrations atomic.Bool
+	hasRefusedReply      atomic.Bool
 }
 
 // New returns a network without faults.
@@ -101,6 +102,9 @@ func (n *Network) SetConditions(conditions Conditions) {
 
 // IgnoreRegistrations makes every later call accept the reply of any process, as release 0.2.0 does. Only the nodes' own checks then remain.
 func (n *Network) IgnoreRegistrations() { n.ignoresRegistrations.Store(true) }
+
+// HasRefusedReply reports whether the check that IgnoreRegistrations omits has changed the status of any reply.
+func (n *Network) HasRefusedReply() bool { return n.hasRefusedReply.Load() }
 
 // AddFilter installs filter after the existing ones. removeFilter also sends the messages that filter held.
 func (n *Network) AddFilter(filter Filter) (removeFilter func()) {

@@ -148,14 +148,24 @@ func (c *call) completeCall(reply *wire.Reply, err error) {
 	if !c.client.WaitUntilResumed() {
 		reply, err = nil, ErrReset
 	}
-	if reply != nil && !c.client.network.ignoresRegistrations.Load() && transport.EnforceRegistration(c.registration, reply) != nil {
-		c.client.KeepConnection(nil)
+	if reply != nil && !c.client.network.ignoresRegistrations.Load() {
+		c.enforceRegistration(reply)
 	}
 	if !c.isCompleted.Swap(true) {
 		c.completion.Complete(reply, err)
 	}
 	if reply != nil {
 		*reply = wire.Reply{Status: wire.StatusInternal, Detail: "reply was used after Complete returned"}
+	}
+}
+
+func (c *call) enforceRegistration(reply *wire.Reply) {
+	nodeStatus := reply.Status
+	if transport.EnforceRegistration(c.registration, reply) != nil {
+		c.client.KeepConnection(nil)
+	}
+	if reply.Status != nodeStatus {
+		c.client.network.hasRefusedReply.Store(true)
 	}
 }
 
