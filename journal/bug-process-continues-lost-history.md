@@ -58,7 +58,8 @@ A model then showed both in the simulation.
 An owner reads without a request while its lease runs. The restored nodes may have a released lock, or none, so they do not wait for that lease, and the owner could read lost commits beside a new owner.
 
 It now stops reading as soon as a majority of the home group has answered a renewal with unverified processes. They answer before they vote, and an owner whose renewal has failed repeats it every 250 ms.
-After any restart of a majority, reads therefore wait until the members vote again, and fail after 3 s. They used to continue until the end of the lease.
+After any restart of a majority, reads therefore wait until the members vote again. They used to continue until the end of the lease.
+At first they failed after 3 s, as for any lapsed lease, and a model that tested the fix hit that in 4 of 4 restarts whose monitors were 2.5 s late. They now wait for 10 s from the end of the term, as a request does (`TestReadWaitsForRestartedNodesAsLongAsARequest`). Those restarts then delay a read by 3.3 to 3.8 s.
 
 Watching the connections was rejected. A machine that loses power closes none, and the renewals already repeat 3 to 4.4 s after an outage begins.
 

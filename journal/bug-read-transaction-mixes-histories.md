@@ -13,14 +13,22 @@ After such a replacement the reader probes the home group. The history is the sa
 Otherwise the log must still contain the reader's last record.
 
 The first version also checked the pins at the start of a transaction, for a restore between the read of the log and the pins. Its test passed without it, because that attempt times out first and reads the log again, so it was removed.
-A model that tested the fix showed that it failed a transaction across a rolling restart, once any open had moved the checkpoint. Each renewal of the pins under a new map now probes for a known process, and then accepts that map's processes.
-A second test showed that this probe needs a retry, because each restart outdates the client's map. Restarts at 1 and 2 s per node now pass, and at 0.5 s the transaction still fails.
+A model that tested the fix showed that it failed a transaction across a rolling restart, once any open had moved the checkpoint. Each renewal of the pins now probes for a known process, and then accepts that map's processes.
+A second test showed that this probe needs a retry, because each restart outdates the client's map.
+Restarts at 0.5 s per node still failed, for two reasons. The probe was sent only once the client had a new map, which it often learned from that very renewal. And the verification looked for a known process only in the first majority that answered.
+With both corrected, real nodes pass at 0.5 s (3 of 3 runs).
 Requiring the last record always would have failed every reader beside a busy owner whose checkpoint has passed it.
 
 ## Cost
 
-One more round trip when a pin is replaced, and one probe for each new map during a transaction. After a restart of the whole home group between two renewals, a transaction whose pins are lost fails if a checkpoint has passed its last record, also on a shard that has not changed.
+One more round trip when a pin is replaced, and one probe at each renewal during a transaction.
+
+## What remains
+
+After a restart of the whole home group between two renewals, a transaction whose pins are lost fails if a checkpoint has passed its last record, also on a shard that has not changed. Real nodes show it at 0.2 s per node.
+The reader then has no known process, and the log no longer has its last record, exactly as after a restore and a new owner's commits. More frequent probes would only shorten the interval.
 
 ## Tests
 
-`TestReadTransactionMixesNoTwoHistories`, and `TestReadTransactionContinuesAfterARestartOfAllNodes` and `TestReadTransactionContinuesAfterARollingRestart` for the cases without a loss.
+`TestReadTransactionMixesNoTwoHistories`, and `TestReadTransactionContinuesAfterARestartOfAllNodes`, `TestReadTransactionContinuesAfterARestartOfTheReplicas` and `TestReadTransactionContinuesAfterARollingRestart` for the cases without a loss.
+`TestKnownBugRestartsBetweenTwoRenewalsFailAReadTransaction` shows what remains.

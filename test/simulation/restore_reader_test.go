@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // commitSecondBlock opens the database, commits value to block 1, and closes it, which stores a checkpoint.
@@ -92,26 +95,66 @@ func TestReadTransactionContinuesAfterARestartOfAllNodes(t *testing.T) {
 	})
 }
 
-// Another open's barrier and checkpoint have passed the reader's last record. A node restarts between any two renewals.
-func TestReadTransactionContinuesAfterARollingRestart(t *testing.T) {
-	runScenarioWith(t, useLongLease, func(s *scenario) {
-		process := s.startOperator()
-		defer process.Close()
-		s.commitSecondBlock(process, 'a')
-		reader, err := process.volumes.OpenReader(s.ctx, survivorDatabaseName)
-		s.requireSuccess("open a reader", err)
-		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
-		_, err = reader.BeginRead(s.ctx)
-		s.requireSuccess("begin a read", err)
-		s.commitAsNewOwner(process, "")
-		s.applyToMembers(memberLetters, func(host *nodeHost) {
-			host.killProcess()
-			host.startProcess()
-			time.Sleep(registrationDelay)
-			s.requireHealth()
-		})
-		value, err := readSecondBlock(reader)
-		s.requireSuccess("read", err)
+// readAcrossRestarts returns the error of a transaction's read after restartNodes. Another open's barrier and checkpoint have passed its last record.
+func (s *scenario) readAcrossRestarts(restartNodes func()) error {
+	process, writer := s.startOperator(), s.startOperator()
+	defer process.Close()
+	defer writer.Close()
+	s.commitSecondBlock(writer, 'a')
+	reader, err := process.volumes.OpenReader(s.ctx, survivorDatabaseName)
+	s.requireSuccess("open a reader", err)
+	defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
+	_, err = reader.BeginRead(s.ctx)
+	s.requireSuccess("begin a read", err)
+	s.commitAsNewOwner(writer, "")
+	restartNodes()
+	s.requireHealth()
+	value, err := readSecondBlock(reader)
+	if err == nil {
 		s.requireEqual("second block", value, "a")
+	}
+	return err
+}
+
+func (s *scenario) restartEachMember(interval time.Duration) {
+	s.applyToMembers(memberLetters, func(host *nodeHost) {
+		host.killProcess()
+		host.startProcess()
+		time.Sleep(interval)
+	})
+}
+
+// The restarts start at each phase of the pins' renewals, which are 2 s apart.
+func TestReadTransactionContinuesAfterARollingRestart(t *testing.T) {
+	for _, interval := range []time.Duration{600 * time.Millisecond, registrationDelay} {
+		for delay := time.Duration(0); delay < 2*time.Second; delay += 250 * time.Millisecond {
+			runScenarioWith(t, useLongLease, func(s *scenario) {
+				s.requireSuccess(fmt.Sprintf("read after restarts from %v on, %v apart", delay, interval), s.readAcrossRestarts(func() {
+					time.Sleep(delay)
+					s.restartEachMember(interval)
+				}))
+			})
+		}
+	}
+}
+
+// Only D and E, which answer last, are processes from the start of the transaction.
+func TestReadTransactionContinuesAfterARestartOfTheReplicas(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.requireSuccess("read", s.readAcrossRestarts(func() {
+			s.delayMessages(selector{client: "admin", members: "DE", isReply: true, types: []wire.Message{&wire.Probe{}}}, 50*time.Millisecond)
+			s.applyToMembers("ABC", (*nodeHost).killProcess)
+			s.applyToMembers("ABC", (*nodeHost).startProcess)
+		}))
+	})
+}
+
+func TestKnownBugRestartsBetweenTwoRenewalsFailAReadTransaction(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		err := s.readAcrossRestarts(func() { s.restartEachMember(200 * time.Millisecond) })
+		if err != nil {
+			s.requireError("read", err, quorum.ErrPinLost)
+		}
+		knownbug.ExpectFailure(t, "a quick restart of all members fails a read transaction on an unchanged database", err)
 	})
 }

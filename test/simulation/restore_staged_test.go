@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -124,4 +126,25 @@ func TestSurvivingOwnerStopsReadingBeforeRestoredNodesVote(t *testing.T) {
 		s.requireError("read before the nodes vote", readErr, quorum.ErrUnavailable)
 		s.requireLostOwnership(owner, lease.ErrHistoryLost)
 	})
+}
+
+// The restarted nodes answer renewals, and cannot vote before the monitors return.
+func TestReadWaitsForRestartedNodesAsLongAsARequest(t *testing.T) {
+	for monitorDelay, expected := range map[time.Duration]error{timing.OperationTimeout - 3*time.Second: nil, 2 * timing.OperationTimeout: quorum.ErrUnavailable} {
+		runScenarioWith(t, useLongLease, func(s *scenario) {
+			owner := s.openOn(memberLetters)
+			startMonitors := s.cutPower(nil)
+			s.restartEachMember(0)
+			start := time.Now()
+			time.AfterFunc(monitorDelay, startMonitors)
+			var err error
+			for ; err == nil && time.Since(start) < monitorDelay; time.Sleep(10 * time.Millisecond) {
+				err = owner.volume.CheckLease()
+			}
+			s.requireEqual(fmt.Sprintf("the read's result %v is %v", err, expected), errors.Is(err, expected), true)
+			s.requireEqual("the read has ended in time", time.Since(start) < timing.OperationTimeout+3*time.Second, true)
+			time.Sleep(monitorDelay)
+			owner.requireCommit(0, "after the restart")
+		})
+	}
 }

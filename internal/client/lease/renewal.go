@@ -182,7 +182,12 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 func (b *renewalBatch) countRestarts(bootID uint64, term Term) {
 	for _, attempt := range b.renewals {
 		if bootID != 0 && !attempt.lease.isProcessVerified(b.node, bootID) && attempt.restartAllowance.Add(-1) < 0 {
-			attempt.lease.updateState(func(s *state) { s.suspendTerm(term) })
+			attempt.lease.updateState(func(s *state) {
+				previousDeadline := s.term.deadline
+				if s.suspendTerm(term); s.term.deadline < previousDeadline {
+					s.restartWaitEnd = time.Now().Add(timing.OperationTimeout)
+				}
+			})
 		}
 	}
 }

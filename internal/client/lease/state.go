@@ -32,6 +32,8 @@ type state struct {
 	needsRenewal bool
 	// foreignGrantEnd is when the contender's grant that last prevented a reacquisition expires, or zero.
 	foreignGrantEnd time.Time
+	// restartWaitEnd is until when operations wait for the restarted members that have ended the term, or zero.
+	restartWaitEnd time.Time
 }
 
 // Term is what the sender of a lease request gains if a majority of the home group grants it.
@@ -70,7 +72,7 @@ func (s *state) getToken(epoch uint64) uint64 {
 // extendTerm records that a majority has granted the request of term.
 func (s *state) extendTerm(term Term) {
 	if !s.isReleased() {
-		s.term, s.needsRenewal = term, false
+		s.term, s.needsRenewal, s.restartWaitEnd = term, false, time.Time{}
 	}
 }
 

@@ -56,7 +56,7 @@ func (p *pinnedLog) extendProof(proof *historyProof) {
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.proof == proof {
+		if p.proof == proof && proof.processMap != view.Map {
 			p.proof = &historyProof{processMap: view.Map, lossCount: proof.lossCount, isExtended: true}
 		}
 		return nil
@@ -70,13 +70,17 @@ func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log R
 	if err := probes.AwaitSuccesses(ctx, view.GetLockGroup(p.name).CountMajority()); err != nil {
 		return err
 	}
-	if proof.hasKnownProcess(probes.Successes) && lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch < placement.GetLossRank(proof.lossCount+1) {
+	isProven := func() bool {
+		return proof.hasKnownProcess(probes.Successes) && lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch < placement.GetLossRank(proof.lossCount+1)
+	}
+	if isProven() {
 		return nil
 	}
 	last := log.GetLast()
 	log.Records = slices.Clip(log.Records) // FollowLog appends.
 	current, err := logreader.FollowLog(ctx, p.lease, log, p.loader.NewProgress(p.name))
-	if position, _ := current.FindPosition(last.LSN); err == nil && position != last {
+	// The only known processes may be outside the first majority.
+	if position, _ := current.FindPosition(last.LSN); err == nil && position != last && !probes.AwaitCondition(ctx, isProven) {
 		return errUnverifiedHistory
 	}
 	return err

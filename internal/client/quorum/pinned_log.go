@@ -197,7 +197,8 @@ func (p *pinnedLog) renewPins() {
 		}
 	}
 	p.sendChunkPins(&p.log, 0)
-	if p.isInUse && p.proof != nil && p.proof.processMap != p.client.GetView().Map {
+	// The client may learn of a restart only from the probe, and the next renewal could find no known process.
+	if p.isInUse && p.proof != nil {
 		go p.extendProof(p.proof)
 	}
 	p.scheduleRenewalLocked()
