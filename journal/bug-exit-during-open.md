@@ -11,10 +11,12 @@ Found by a model that tested the extension's hosts. No commit was lost.
 Canceling an open in flight was rejected, because its grants could arrive after their release.
 Two tests passed without their fix at first. Timers rarely hit the start, so the host now raises the signal from the start's `sigaction`. And the runtime raises a low soft limit on descriptors, so the test lowers the hard one.
 
+A model that tested the fix showed that it also refused the open of a library whose destructor runs after the extension's, which 0.2.0 allowed. The thread that runs the exit may now open a database, because the process cannot end during that open.
+As in 0.2.0, the lease outlasts the exit unless the destructor closes its connection.
+
 ## Cost
 
-An exit takes 2 s longer while an open waits for another owner or for the cluster. A model that tested the fix showed that a library whose destructor runs after the extension's now gets `SQLITE_IOERR` for a new connection too,
-as it did for an open one. In 0.2.0 that open kept its lease beyond the exit.
+An exit takes 2 s longer while an open waits for another owner or for the cluster.
 
 ## What remains
 
@@ -23,4 +25,4 @@ The Go runtime aborts if it cannot create a thread. It creates them on demand, s
 
 ## Tests
 
-`TestCHostExitsDuringOpen`, and `start_with_few_descriptors` in `TestHostAtItsLimits`.
+`TestCHostExitsDuringOpen`, `TestLaterDestructorOpensADatabase`, and `start_with_few_descriptors` in `TestHostAtItsLimits`.

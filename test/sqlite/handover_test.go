@@ -114,6 +114,37 @@ func TestTakeoverWithZeroLockTimeoutRequestsHandover(t *testing.T) {
 	first.expectCode(t, sqlclient.CodeBusy, countItems)
 }
 
+// The first process has the lease, and its open still waits for the database header.
+func TestHandoverDuringOpenIsNamedAsCause(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	proxies, configPath := cluster.StartMessageProxies()
+	isReading := make(chan struct{})
+	notifyRead := sync.OnceFunc(func() { close(isReading) })
+	for _, proxy := range proxies {
+		proxy.Hold(func(message wire.Message) bool {
+			_, isRead := message.(*wire.ReadBlocks)
+			if isRead {
+				notifyRead()
+			}
+			return isRead
+		})
+	}
+	second := cluster.StartClient(harness.Driver, "orders?takeover=1")
+	pool, result := openPoolWithConfig(t, configPath, "orders?takeover=1"), make(chan error, 1)
+	go func() { result <- pool.Ping() }()
+	select {
+	case <-isReading:
+	case err := <-result:
+		t.Fatalf("the open returned %v before any read", err)
+	}
+	second.MustExecute(insertItem)
+	require.ErrorContains(t, <-result, "handed over")
+}
+
 // The nodes grant the requester nothing, as if it had died after its request.
 func TestHandoverToFailedRequester(t *testing.T) {
 	t.Parallel()

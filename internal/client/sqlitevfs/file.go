@@ -164,6 +164,10 @@ func (f *file) finishRead(err error) error {
 	}
 	if err != nil && !isShortRead(err) {
 		f.readFailureCount++
+		// No lock protects the read of the header during an open. A handover cancels it, which looks like an outage.
+		if failure := f.database.checkHandover(); errors.Is(failure, quorum.ErrHandedOver) {
+			return failure
+		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@
 // ATTACH and VACUUM INTO inherit their connection's VFS, and call xOpen as sqlite3_open_v2 does.
 // If OP_OPEN needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
 // SQLITE_FCNTL_PDB names the connection, which is still part of SQLite's open.
+#include <pthread.h>
 #include <string.h>
 
 #include "glue.h"
@@ -11,6 +12,12 @@
 static void ignore_open(void) {}
 
 void (*picket_notify_open)(void) = ignore_open;
+
+static _Atomic pthread_t exiting_thread;
+
+__attribute__((destructor)) static void record_exiting_thread(void) {
+    exiting_thread = pthread_self();
+}
 
 typedef struct {
     abi_file base;
@@ -90,6 +97,7 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
     picket_remove_lookup_suffix(name);
     picket_reserve_standard_descriptors();
     picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};
+    request.is_in_destructor = pthread_equal(pthread_self(), exiting_thread);
     int code = picket_open_database(vfs, &request, (picket_file *)file);
     if (code != ABI_NOTFOUND) {
         return code;

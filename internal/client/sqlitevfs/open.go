@@ -40,7 +40,7 @@ func addSpellings(err error, name string) error {
 func convertRequest(source *C.picket_open_request) OpenRequest {
 	name, _, _ := strings.Cut(C.GoString(source.name), string(rune(C.NAME_SUFFIX_SEPARATOR)))
 	request := OpenRequest{Name: name, Parameters: url.Values{}, Creates: source.flags&C.ABI_OPEN_CREATE != 0}
-	request.IsReadOnly = source.flags&C.ABI_OPEN_READWRITE == 0
+	request.IsReadOnly, request.isInDestructor = source.flags&C.ABI_OPEN_READWRITE == 0, bool(source.is_in_destructor)
 	for index := C.int(0); ; index++ {
 		key := C.get_uri_key(source, index)
 		if key == nil {

@@ -2,6 +2,7 @@
 #ifndef PICKET_OPEN_H
 #define PICKET_OPEN_H
 
+#include <stdbool.h>
 #include <stdint.h>
 
 #include "abi.h"
@@ -18,6 +19,7 @@ typedef struct {
     const char *name; // The argument of xOpen, which also holds the URI parameters.
     int flags;
     picket_role role;
+    bool is_in_destructor; // The caller runs exit, which has passed this library's destructors.
     const uintptr_t *main_handle; // Of the connection's main database for ROLE_ATTACHED, or NULL.
 } picket_open_request;
 

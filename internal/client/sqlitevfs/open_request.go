@@ -46,6 +46,8 @@ type OpenRequest struct {
 	Parameters url.Values
 	Creates    bool
 	IsReadOnly bool
+	// isInDestructor marks an open that may follow the exit's release of the leases, because the exit waits for its caller.
+	isInDestructor bool
 }
 
 func (request OpenRequest) isReader() bool {

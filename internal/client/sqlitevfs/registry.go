@@ -125,7 +125,7 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		if isNew {
 			options.NotifyHandoverRequest = database.notifyHandoverRequest
 			database.openVolume(ctx, func() (*volume.Volume, error) {
-				if r.isExiting.Load() { // Otherwise closeDatabases finds database.
+				if r.isExiting.Load() && !request.isInDestructor { // Otherwise closeDatabases finds database.
 					return nil, errExiting
 				}
 				return manager.Open(ctx, key.name, options)
