@@ -15,10 +15,11 @@ The manifests were already allocated at each start. The other files reserve no s
 
 One system call for each segment at a start.
 
-## Limit
+## What remains
 
 A model that tested the fix started nodes with only 20 MiB free, and they still exited once the disk had filled. Refusing such a start would keep a cluster with full disks from deleting anything.
+A log accepts an append before it writes, and a failed flush ends the node. Without the reserved space it could only refuse every append, deletes included, until an allocation succeeds. That was not built.
 
 ## Tests
 
-`TestSparseCopyKeepsItsReservedSpace`.
+`TestSparseCopyKeepsItsReservedSpace`. `TestKnownBugSparseCopyOnFullDiskFailsItsFlush` shows what remains.

@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"database/sql"
+	"errors"
 	"net/http"
 	"net/url"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestHostAtItsLimits(t *testing.T) {
@@ -22,6 +24,29 @@ func TestHostAtItsLimits(t *testing.T) {
 	runForEach(t, scenarios, func(t *testing.T, scenario string) {
 		runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/limits.py"), harness.BuildExtension(t), scenario))
 	})
+}
+
+func TestKnownBugForkedChildExceedsAddressLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	scriptPath := getSourcePath("test/sqlite/testdata/limits.py")
+	cause := harness.MustRunCommand(t, cluster.NewCommand(harness.RequirePython(t), scriptPath, harness.BuildExtension(t), "open_in_parent_and_child_under_address_limit"))
+	var violation error
+	if cause != "" {
+		require.Contains(t, cause, "RLIMIT_AS")
+		violation = errors.New(cause)
+	}
+	knownbug.ExpectFailure(t, "the child of a process that has opened a database needs twice the address space", violation)
+}
+
+func TestLaterDestructorOpensADatabase(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	sourcePath, libraryPath := getSourcePath("test/sqlite/testdata/destructor.c"), filepath.Join(t.TempDir(), "library.so")
+	programPath := compileC(t, sourcePath)
+	runCommand(t, harness.NewCommand(t, "cc", "-DLIBRARY", "-shared", "-fPIC", "-o", libraryPath, sourcePath, "-lsqlite3"))
+	runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), libraryPath))
+	expectStored(cluster, "destructor?lock_timeout=0s", countItems, "2")
 }
 
 func TestCHostEndsWithItsLastThread(t *testing.T) {

@@ -7,7 +7,8 @@
 
 const char picket_fork_message[] =
     "a connection does not survive fork: open a new one in the child, which needs free file "
-    "descriptors, memfd_create and /proc, or else load libpicket after forking";
+    "descriptors, 1500 MiB of free address space (RLIMIT_AS), memfd_create and /proc, or else load "
+    "libpicket after forking";
 
 picket_restart_routine *_Atomic picket_restart_runtime;
 

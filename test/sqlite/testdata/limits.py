@@ -102,4 +102,15 @@ def open_readers_until_refused() -> None:
     assert readers[0].execute("SELECT count(*) FROM item").fetchall() == [(3,)]
 
 
+def open_in_parent_and_child_under_address_limit() -> None:
+    resource.setrlimit(resource.RLIMIT_AS, (2_000_000_000, 2_000_000_000))
+    loader = load_extension()
+    sqlite3.connect(URI, uri=True).close()
+    continue_in_child()
+    try:
+        sqlite3.connect(URI, uri=True).close()
+    except sqlite3.OperationalError:
+        print(loader.execute("SELECT picket_last_error()").fetchone()[0])
+
+
 globals()[SCENARIO]()
