@@ -28,8 +28,11 @@ func replaceFile(fileSystem disk.FileSystem, path string, content []byte) error 
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(content, 0)
-	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
+	// The write would have to read the page that an interrupted call has left, which may be a bad sector.
+	if err = file.Truncate(0); err == nil {
+		_, err = file.WriteAt(content, 0)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", temporaryPath, err)
 	}
 	if err := fileSystem.RenameFile(temporaryPath, path); err != nil {

@@ -9,8 +9,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
-// copyParts moves the shard's live entries up to segment to the end of the log. It replaces a fold for
-// which the disk has no space, so that the shard does not keep the log from reusing all later segments.
+// copyParts moves the shard's live entries up to segment to the end of the log. It replaces a fold that
+// has failed, so that the shard does not keep the log from reusing all later segments.
 //
 // The copies change no state, so it does not wait for their flush. It keeps the order of the entries, on which trackDeltas relies.
 func (s *Store) copyParts(shard *shard, segment uint64) error {

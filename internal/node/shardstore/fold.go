@@ -31,6 +31,11 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 		mode = fullDiskMode
 	}
 	err := s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
+	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && mode != FoldInPlace && shard.getHeader().RunFiles[olderLevel].ID != 0 {
+		// A bad table page needs all of its blocks written, and a delta in a run file that stays keeps its block from that.
+		mode = foldAllRunFiles
+		err = s.foldShardLocked(ctx, shard, mode, false)
+	}
 	if errors.Is(err, errNotRetained) || mode != fullDiskMode && errors.Is(err, wire.StatusDiskFull) {
 		return s.foldShardLocked(ctx, shard, fullDiskMode, false)
 	}
@@ -46,7 +51,7 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 	}
 	var retained slotSet
 	plan := planFold(mode, &folded, runs, extent)
-	if isNewFork := folded.Image != nil && folded.FoldedVersion == 0; isNewFork && plan.writesRunFile && folded.RunFiles.getEnd() <= extent {
+	if isNewFork := folded.Image != nil && folded.FoldedVersion == 0; isNewFork && mode != foldAllRunFiles && plan.writesRunFile && folded.RunFiles.getEnd() <= extent {
 		plan.firstLevel = newerLevel // A snapshot never folds again, so its older run file can stay shared.
 	}
 	if retainsSmallDeltas && plan.firstLevel == levelCount {
@@ -194,6 +199,7 @@ func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
 // executePlan writes the deltas of w below end, and replaces the files of plan in state.RunFiles.
 func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, pace *pacer) error {
 	w.excludeLevels(plan.firstLevel)
+	w.writesWholeTables = !plan.isAppend
 	for level := range w.runReaders {
 		w.runReaders[level].minReadSize = sequentialIOSize
 	}
@@ -266,6 +272,9 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 
 // writeWindow writes the blocks with a delta in w.deltas.
 func (s *Store) writeWindow(w *window, pace *pacer) error {
+	if w.writesWholeTables {
+		w.first -= w.first % windowSize
+	}
 	w.selectBlocks(func(block *windowBlock) bool { return block.isOverlaid })
 	if w.frozen == nil {
 		w.addPadding()

@@ -13,6 +13,8 @@ const (
 	FoldInPlace
 	// FoldToRunFiles uses run files even for shards that are too small to gain from them. Tests set it.
 	FoldToRunFiles
+	// foldAllRunFiles is FoldToRunFiles that always replaces both run files.
+	foldAllRunFiles
 )
 
 const (
@@ -34,6 +36,8 @@ type foldPlan struct {
 	firstLevel int
 	// writesRunFile permits a new file at firstLevel. Otherwise all deltas go to the shard file.
 	writesRunFile bool
+	// isAppend says that the shard may have blocks beyond the written ones, whose table entries must stay.
+	isAppend bool
 }
 
 // planFold chooses the plan for a fold of runs into a shard that has state and extent.
@@ -49,7 +53,7 @@ func planFold(mode FoldMode, state *header, runs []*run, extent slot) foldPlan {
 		return foldPlan{firstLevel: levelCount}
 	case mode == FoldInPlace:
 		return foldPlan{firstLevel: olderLevel}
-	case files.getEnd() > extent:
+	case files.getEnd() > extent || mode == foldAllRunFiles:
 		return foldPlan{firstLevel: olderLevel, writesRunFile: true}
 	case len(runs) == 0:
 		return foldPlan{firstLevel: levelCount}

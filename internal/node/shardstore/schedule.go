@@ -3,6 +3,7 @@ package shardstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -173,10 +174,14 @@ func (p *foldPool) foldLargestShards(ctx context.Context) {
 func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
 	isInSegment := func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment }
 	return s.visitSelectedShards(ctx, isInSegment, func(shard *shard) error {
-		if err := s.foldShard(ctx, shard, false); !wire.IsDiskFullError(err) {
+		switch err := s.foldShard(ctx, shard, false); {
+		case err == nil || ctx.Err() != nil:
 			return err
+		case wire.IsDiskFullError(err):
+			return s.copyParts(shard, segment)
+		default:
+			return errors.Join(err, s.copyParts(shard, segment))
 		}
-		return s.copyParts(shard, segment)
 	})
 }
 

@@ -17,6 +17,12 @@ import (
 // errUnreadableFile reports a file that cannot be opened or identified, for another reason than a shortage.
 var errUnreadableFile = errors.New("shard file is unreadable")
 
+// errUnreadableBlock reports a block whose content or table entry a failed read has left unknown.
+var errUnreadableBlock = errors.New("cannot read block")
+
+// errTableWrite reports a failed write of table entries, which may share a bad sector with others.
+var errTableWrite = errors.New("cannot write the table")
+
 // isShortage reports whether err concerns the resources of the process, and not a file.
 func isShortage(err error) bool {
 	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN},
@@ -109,5 +115,5 @@ func (w *window) findUnreadableBlock() (slot, error) {
 }
 
 func (w *window) wrapReadError(index slot) error {
-	return fmt.Errorf("read block %d of %v: %w", w.shard.getBlockIndex(index), w.shard.key, w.readErr)
+	return fmt.Errorf("%w %d of %v: %w", errUnreadableBlock, w.shard.getBlockIndex(index), w.shard.key, w.readErr)
 }

@@ -122,7 +122,7 @@ func TestUnremovableFileBlocksNeitherDropNorNextReplica(t *testing.T) {
 	require.NoError(t, history.VerifyCurrent(r.Store))
 }
 
-// badSectorDisk fails the reads of one byte of a file until that byte is written.
+// badSectorDisk fails the reads of one page of a file until all of it is written. The page cache reads a page before it changes a part.
 type badSectorDisk struct {
 	disk.FileSystem
 	path       string
@@ -143,8 +143,11 @@ func (d *badSectorDisk) OpenFile(path string, flags disk.OpenFlags) (disk.File, 
 	return file, err
 }
 
+func (f badSectorFile) getPageStart() int64 { return f.parent.offset - f.parent.offset%disk.Alignment }
+
 func (f badSectorFile) hasBadSector(size int, offset int64) bool {
-	return !f.parent.isRemapped.Load() && offset <= f.parent.offset && f.parent.offset < offset+int64(size)
+	start := f.getPageStart()
+	return !f.parent.isRemapped.Load() && offset < start+disk.Alignment && start < offset+int64(size)
 }
 
 func (f badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
@@ -156,6 +159,9 @@ func (f badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
 
 func (f badSectorFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.hasBadSector(len(data), offset) {
+		if start := f.getPageStart(); offset > start || offset+int64(len(data)) < start+disk.Alignment {
+			return 0, syscall.EIO
+		}
 		f.parent.isRemapped.Store(true)
 	}
 	return f.File.WriteAt(data, offset)

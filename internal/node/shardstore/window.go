@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"math/big"
 	"slices"
@@ -39,6 +40,8 @@ type window struct {
 	runReaders [levelCount]runReader
 	// reportsDamage is false if a block that fails its checksum may be intact on disk.
 	reportsDamage bool
+	// writesWholeTables makes a write load its window from the first slot, and clear the table entries beyond the span.
+	writesWholeTables bool
 
 	// copiedWindows has the frozen windows that a fold has written to the shard file.
 	copiedWindows big.Int
@@ -242,7 +245,16 @@ func (w *window) storeContent(write func(data []byte, offset int64) error) error
 			block.encodeEntry(w.table[index*tableEntrySize:])
 		}
 	}
-	return write(w.table[:w.getSize()*tableEntrySize], getTableOffset(w.first))
+	table := w.table[:w.getSize()*tableEntrySize]
+	if w.writesWholeTables {
+		// The kernel reads a page before it changes a part of it, so only a whole page replaces a bad sector.
+		clear(w.table[len(table):])
+		table = w.table[:]
+	}
+	if err := write(table, getTableOffset(w.first)); err != nil {
+		return fmt.Errorf("%w of window %d: %w", errTableWrite, w.first/windowSize, err)
+	}
+	return nil
 }
 
 func isSelected(block *windowBlock) bool { return block.isSelected }

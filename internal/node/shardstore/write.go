@@ -3,6 +3,7 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
@@ -132,13 +133,17 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
 	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
 		defer shard.fileLock.release()
-		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), foldPlan{firstLevel: levelCount}, nil)
-		if errors.Is(err, errInvalidFile) {
+		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), foldPlan{firstLevel: levelCount, isAppend: true}, nil)
+		switch {
+		case err == nil:
+			added = logged
+		case errors.Is(err, errInvalidFile):
 			return errors.Join(fmt.Errorf("%w: %w", wire.StatusShardBehind, err), s.resetShard(shard, err))
-		} else if err != nil {
+		case errors.Is(err, syscall.EIO) && (errors.Is(err, errTableWrite) || errors.Is(err, errUnreadableBlock)):
+			// Only a fold can replace a bad table page, so all blocks go to the log.
+		default:
 			return err
 		}
-		added = logged
 	}
 	return s.commitChange(shard, next, added)
 }
