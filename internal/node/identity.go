@@ -51,14 +51,14 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 	if err != nil {
 		return err
 	}
+	markerName := expected.getMarkerName()
 	actual, err := readIdentity(fileSystem)
-	if err != nil {
+	if err != nil && !slices.Contains(names, markerName) {
 		return err
 	}
 	if actual != nil && *actual != expected {
 		return fmt.Errorf("the data directory's %s says %+v, expected %+v", identityPath, *actual, expected)
 	}
-	markerName := expected.getMarkerName()
 	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix) && name != markerName }); index >= 0 {
 		return fmt.Errorf("the data directory belongs to another node or cluster: it has the entry %s, expected %s", names[index], markerName)
 	}
@@ -73,7 +73,7 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 	case dataIndex < 0:
 		logger.Info("starting with an empty data directory")
 	case slices.Contains(names, markerName):
-		logger.Error("file is missing or corrupt, and is written again", "path", identityPath)
+		logger.Error("file is missing, corrupt or unreadable, and is written again", "path", identityPath, "error", err)
 	default:
 		return fmt.Errorf("the data directory has %q but no valid %s, so its data may be another cluster's: start the node on an empty directory",
 			names[dataIndex], identityPath)

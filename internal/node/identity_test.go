@@ -54,3 +54,24 @@ func TestDirectoryWithoutValidIdentityStaysWithItsOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadableIdentityIsReplacedOnlyBesideItsMarker(t *testing.T) {
+	owner, logger := identity{diskFormatVersion, "cluster", 1}, slog.New(slog.DiscardHandler)
+	fileSystem := memdisk.New(memdisk.Options{})
+	var isReplaced bool
+	failReads := func(operation memdisk.Operation) error {
+		if isReplaced = isReplaced || operation.Kind == memdisk.OperationRename; operation.Kind == memdisk.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.NoError(t, writeIdentity(fileSystem, owner))
+	fileSystem.SetFaultHook(failReads)
+	require.ErrorIs(t, claimDisk(fileSystem, owner, logger), syscall.EIO)
+
+	require.NoError(t, errors.Join(fileSystem.CreateDirectory(owner.getMarkerName()), fileSystem.CreateDirectory("locks")))
+	require.Error(t, claimDisk(fileSystem, identity{diskFormatVersion, "other", 1}, logger))
+	require.False(t, isReplaced)
+	require.NoError(t, claimDisk(fileSystem, owner, logger))
+	require.True(t, isReplaced)
+}

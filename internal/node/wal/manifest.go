@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"path"
 
 	"github.com/zeebo/xxh3"
@@ -110,8 +110,10 @@ type manifestFiles struct {
 }
 
 // loadLatest opens the copies and returns the latest valid manifest, or nil if there is none.
-func (f *manifestFiles) loadLatest(fileSystem disk.FileSystem, directory string) (*manifest, error) {
+// An unreadable copy may be valid, so the other one then has to be.
+func (f *manifestFiles) loadLatest(fileSystem disk.FileSystem, directory string, logger *slog.Logger) (*manifest, error) {
 	var latest *manifest
+	var readErr error
 	var latestIndex int
 	for index, name := range []string{"manifest-a", "manifest-b"} {
 		file, err := fileSystem.OpenFile(path.Join(directory, name), disk.OpenCreate|disk.OpenDirect)
@@ -119,7 +121,12 @@ func (f *manifestFiles) loadLatest(fileSystem disk.FileSystem, directory string)
 			return nil, err
 		}
 		f.files = append(f.files, file)
-		m, err := readManifest(file)
+		data, err := readManifest(file)
+		if err != nil {
+			readErr = fmt.Errorf("read %s: %w", name, err)
+			continue
+		}
+		m, err := decodeManifest(data)
 		switch {
 		case errors.Is(err, errInvalidManifest):
 		case err != nil:
@@ -128,21 +135,33 @@ func (f *manifestFiles) loadLatest(fileSystem disk.FileSystem, directory string)
 			latest, latestIndex, f.revision = m, index, m.revision
 		}
 	}
+	if readErr != nil {
+		if latest == nil {
+			return nil, readErr
+		}
+		logger.Warn("replacing an unreadable copy of the manifest", "error", readErr)
+	}
 	f.files[1], f.files[latestIndex] = f.files[latestIndex], f.files[1]
 	// A process that was killed while it wrote the latest copy may not have made it durable.
 	return latest, errors.Join(f.files[1].Sync(), fileSystem.SyncDirectory(directory))
 }
 
-func readManifest(file disk.File) (*manifest, error) {
-	size, err := file.GetSize()
-	if err != nil {
+// readManifest reads only the pages that the header claims: no write would replace a bad sector in a later one.
+func readManifest(file disk.File) ([]byte, error) {
+	fileSize, err := file.GetSize()
+	if err != nil || fileSize < disk.Alignment {
 		return nil, err
 	}
-	data := disk.AllocateAligned(int(alignDown(uint64(size), disk.Alignment)))
-	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	data := disk.AllocateAligned(disk.Alignment)
+	if err := readExtents([]extent{{file, 0, data}}); err != nil {
 		return nil, err
 	}
-	return decodeManifest(data)
+	size := alignUp(manifestHeaderSize+uint64(binary.LittleEndian.Uint32(data[12:])), disk.Alignment)
+	if size == disk.Alignment || size > uint64(fileSize) {
+		return data, nil
+	}
+	data = disk.AllocateAligned(int(size))
+	return data, readExtents([]extent{{file, 0, data}})
 }
 
 // reserveSpace ensures that a manifest of fileCount files can be saved on a full disk.

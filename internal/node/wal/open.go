@@ -61,10 +61,14 @@ func (l *Log) recoverState(replay func(Location, []byte) error) error {
 	if err := l.loadManifest(len(existingNumbers) > 0); err != nil {
 		return err
 	}
-	if err := l.replayRuns(replay); err != nil {
+	reader := &scanner{log: l}
+	if err := l.replayRuns(reader, replay); err != nil {
 		return err
 	}
 	if err := l.beginRun(); err != nil {
+		return err
+	}
+	if err := l.overwriteBadPages(reader.badPages); err != nil {
 		return err
 	}
 	if err := l.removeUnlistedFiles(existingNumbers); err != nil {
@@ -75,7 +79,7 @@ func (l *Log) recoverState(replay func(Location, []byte) error) error {
 }
 
 func (l *Log) loadManifest(hasSegmentFiles bool) error {
-	m, err := l.manifests.loadLatest(l.pool.fileSystem, l.pool.directory)
+	m, err := l.manifests.loadLatest(l.pool.fileSystem, l.pool.directory, l.options.Logger)
 	if err != nil {
 		return err
 	}

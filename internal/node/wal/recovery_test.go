@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -221,7 +222,7 @@ func TestOneManifestCopySurvivesTwoInterruptedSaves(t *testing.T) {
 			faultIndexes := []int{operationCount, seed % operationCount, seed / operationCount % operationCount, 0}
 			for step, stop := range []func(*memdisk.FileSystem) *memdisk.FileSystem{crash, firstStop, crash, crash} {
 				var files manifestFiles
-				if previous, err := files.loadLatest(fileSystem, "."); err != nil || previous == nil && step > 0 {
+				if previous, err := files.loadLatest(fileSystem, ".", slog.Default()); err != nil || previous == nil && step > 0 {
 					t.Fatalf("seed %d, step %d: no valid manifest, error %v", seed, step, err)
 				}
 				fileSystem, _ = memdisk.Injector{Stop: stop}.RunWithFault(fileSystem, faultIndexes[step], func() {

@@ -15,6 +15,9 @@ type scanner struct {
 	windowStart uint64
 	// durableEnd is that of the current run in the manifest.
 	durableEnd uint64
+	badPages   []badPage
+	// skippedErr is the failure of a read that the scanner has taken to be beyond the end of the log.
+	skippedErr error
 }
 
 // readBytes returns size bytes at position, which are valid until the next call.
@@ -27,27 +30,40 @@ func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
 			s.window = disk.AllocateAligned(windowSize)
 		}
 		s.window = s.window[:windowSize]
-		if err := readExtents(s.log.appendExtentsLocked(nil, s.windowStart, s.window)); err != nil {
-			return nil, err
+		if readExtents(s.log.appendExtentsLocked(nil, s.windowStart, s.window)) != nil {
+			if err := s.readWindowByPages(); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return s.window[position-s.windowStart:][:size], nil
+	return s.window[position-s.windowStart:][:size], s.findBadPage(position, size)
+}
+
+// readEntry returns the unverified entry at position with its header, or nil unless that is plausible and the entry ends by limit.
+func (s *scanner) readEntry(runNumber, position, limit uint64) (h header, data []byte, err error) {
+	if data, err = s.readBytes(position, headerSize); err != nil {
+		return header{}, nil, err
+	}
+	h, isPlausible := decodeHeader(data, runNumber, position)
+	if !isPlausible || position+headerSize+uint64(h.size) > limit {
+		return header{}, nil, nil
+	}
+	data, err = s.readBytes(position, headerSize+uint64(h.size))
+	return h, data, err
 }
 
 // findEntry returns the first valid entry that ends by limit and starts at
 // position or at a later sector boundary. payload is nil if there is none.
 func (s *scanner) findEntry(runNumber, position, limit uint64) (entryPosition uint64, h header, payload []byte, err error) {
 	for ; position+headerSize <= limit; position = alignUp(position+1, disk.MinSectorSize) {
-		data, err := s.readBytes(position, headerSize)
+		h, data, err := s.readEntry(runNumber, position, limit)
 		if err != nil {
-			return 0, header{}, nil, err
-		}
-		h, isPlausible := decodeHeader(data, runNumber, position)
-		if !isPlausible || position+headerSize+uint64(h.size) > limit {
+			if err := s.skipUnreadableEntry(position, err); err != nil {
+				return 0, header{}, nil, err
+			}
 			continue
-		}
-		if data, err = s.readBytes(position, headerSize+uint64(h.size)); err != nil {
-			return 0, header{}, nil, err
+		} else if data == nil {
+			continue
 		}
 		payload := data[headerSize:]
 		if h.matchesPayload(payload) {
@@ -77,8 +93,7 @@ func hasZeroedSector(payload []byte, position uint64) bool {
 }
 
 // replayRuns replays all runs and leaves l.end after the last valid entry.
-func (l *Log) replayRuns(replay func(Location, []byte) error) error {
-	reader := &scanner{log: l}
+func (l *Log) replayRuns(reader *scanner, replay func(Location, []byte) error) error {
 	for index := range l.runs {
 		current := &l.runs[index]
 		limit := current.durableEnd
@@ -113,6 +128,9 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 				continue
 			}
 			l.reportDamage("entries are missing", "start", l.end, "end", position)
+		}
+		if reader.skippedErr != nil {
+			return reader.skippedErr
 		}
 		l.end = searchStart
 		location := l.addEntryLocked(position, h.size)
