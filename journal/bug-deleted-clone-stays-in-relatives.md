@@ -23,6 +23,12 @@ If the first database cannot be copied before its clones, the node stores one mo
 If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
 which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
 
+### An attempt that was discarded
+
+A model made a copy that starts from another clone end like a replacement, which writes back every window with a difference and erases the logged deltas. The deleted clone's rows were then gone in that test.
+But ten clones of a deleted source of 4 MiB, each with 100 bytes changed in every MiB, took 40.2 MiB on the repaired node instead of 4.1. A disk replacement could so fill the new disk, which is worse than the bug.
+Writing back only when the first clone is deleted would postpone the same cost. The receiver cannot limit it to that clone's own rows, because a difference does not show which of the two has changed.
+
 ## Tests
 
 `TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`.

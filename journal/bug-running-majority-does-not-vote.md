@@ -26,6 +26,13 @@ So a restarted member needs a fourth member even with such a rule, and it would 
 - The predecessor may have refused a generation for another member's catch-up, and the backup of the map can be older than that. The successor could then complete a quorum that the catch-up has missed.
 - Clients take an unchanged boot ID as proof that a node has lost nothing, such as the chunks of a running transaction.
 
+### One restart beside two voters
+
+A still narrower rule would admit a single restarted member whose disk has reached the watermark in memory, if two members that have never restarted confirm its map. That is unsafe too.
+A and B are cut off. C stops in order, starts on another machine, resumes beside D and E, and acknowledges commits with them. Those three and the monitors stop, and C returns to its first machine
+on a snapshot from before the stop. Its disk matches that machine's watermark, and A and B have the old map, exactly as after a plain crash of C. A vote would lose the commits with one restored disk.
+`TestRuleProvenDiskAndTwoVotersReplaceNoRegistration` runs this history, and requires that the open fails.
+
 ## Four members on three hosts
 
 A group has four members on three hosts only if two of the hosts have one node each. Without the third host, two nodes remain. A commit needs three copies outside a cluster of three nodes, so failing is the only correct result.

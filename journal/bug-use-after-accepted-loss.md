@@ -48,7 +48,7 @@ A model that tried to break the first version found three faults in it.
 ## Costs
 
 - Connections to the databases of those groups must be reopened, even if none of their commits is lost.
-- The first open of each such database needs an answer from every node that has not been drained, and a running majority in every group. So does each reader until then, except that of a snapshot.
+- The first open of each such database needs an answer from every node that has not been drained, and a running majority in every group, until [the monitors have searched its group](bug-first-open-after-loss-needs-every-node.md#a-new-loss). So does each reader until then, except that of a snapshot.
   A model that tested the fix found that snapshots, which no owner opens, failed for good whenever any node was down. Their readers now ask only the nodes that run (`TestSnapshotIsReadAfterALossBesideAStoppedNode`).
 - Creating a database in such a group asks every node, and waits up to 1 s for a silent one. Audits list the shards once more.
 

@@ -19,6 +19,8 @@ func explainHealth(cluster *status.Cluster) string {
 	switch {
 	case cluster.DamagedDatabaseCount > 0:
 		return fmt.Sprintf("%d databases have data of which no reachable node has a copy", cluster.DamagedDatabaseCount)
+	case groups.Unavailable > 0 && groups.Unavailable == groups.FirstOpenBlocked:
+		return fmt.Sprintf("%d of %d groups have had a loss, and the first open of each of their databases fails while a node is down", groups.Unavailable, groups.Total)
 	case groups.Unavailable > 0:
 		return fmt.Sprintf("%d of %d groups lack a majority or a current replica, and operations on their databases fail", groups.Unavailable, groups.Total)
 	case !cluster.IsAudited:
@@ -31,6 +33,8 @@ func explainHealth(cluster *status.Cluster) string {
 		return fmt.Sprintf("%d of %d groups could lose data with one host; every database is available", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
 		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
+	case groups.Degraded > 0 && groups.Degraded == groups.Unsearched:
+		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:
 		return fmt.Sprintf("%d of %d groups lack a member or a copy; every database is available", groups.Degraded, groups.Total)
 	case cluster.Health == status.Degraded:
@@ -82,6 +86,10 @@ func formatSummary(cluster *status.Cluster) string {
 	for _, node := range cluster.Nodes {
 		if node.AwaitedByCount > 0 {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
+		}
+		if node.BlocksFirstOpens {
+			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s; start it, or drain it if it is gone for good",
+				groups.Unsearched, describeNode(node.ID), node.Address)
 		}
 		if node.IsReachable && node.HasMissedAudit {
 			addLine("Warning", "the leading monitor cannot reach %s at %s", describeNode(node.ID), node.Address)

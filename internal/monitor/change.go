@@ -43,6 +43,8 @@ type change struct {
 	isMapObsolete bool
 	// audit is the report of the latest audit, or nil.
 	audit *wire.AuditReport
+	// lossSearch is zero unless a search has ended since the previous change.
+	lossSearch lossSearch
 	// isMoveAwaitingAudit is set by buildMap if only a further audit can finish a move.
 	isMoveAwaitingAudit bool
 }
@@ -98,6 +100,7 @@ func (c *change) buildMap() *placement.Map {
 			command.result = c.abandonDisks(editor, request)
 		}
 	}
+	c.updateLossState(editor)
 	editor.RaiseGenerations(bootedNodes)
 	placement.Plan(editor, c)
 	return editor.GetMap()

@@ -37,6 +37,7 @@ type leader struct {
 	auditRequests       []*command
 	auditSignal         chan struct{}
 	isMoveAwaitingAudit bool
+	lossSearch          lossSearch
 }
 
 func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Options) *leader {
@@ -131,8 +132,8 @@ func (l *leader) startChange(now time.Time) *change {
 	}
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
-		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit,
+		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit, lossSearch: l.lossSearch,
 	}
-	l.commands, l.needsPlan, l.planTime = nil, false, now
+	l.commands, l.needsPlan, l.planTime, l.lossSearch = nil, false, now, lossSearch{}
 	return next
 }

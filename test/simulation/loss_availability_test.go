@@ -1,18 +1,22 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-// openBesideStoppedNode stops a member of a healthy cluster, and then reads and opens the database of commitAsNewOwner.
+// openBesideStoppedNode stops a member, and then reads and opens the database of commitAsNewOwner.
 func (s *scenario) openBesideStoppedNode() error {
-	s.requireHealth()
 	s.getMember('E').killProcess()
 	time.Sleep(10 * time.Second)
 	process := s.startOperator()
@@ -46,17 +50,104 @@ func TestLossOfEarlierReleaseNeedsNoStoppedNode(t *testing.T) {
 		s.requireSuccess("store the loss as release 0.2.0 does", s.monitors.store.SaveMap(s.ctx, stored, editor.GetMap()))
 		s.monitors.mapsByVersion.Store(editor.GetMap().Version, editor.GetMap())
 		s.monitors.startProcesses()
+		s.requireHealth()
 		s.requireSuccess("open", s.openBesideStoppedNode())
 	})
 }
 
-func TestKnownBugFirstOpenAfterALossNeedsStoppedNode(t *testing.T) {
+// No command asks for an audit.
+func TestRegressionFirstOpenAfterASearchedLossNeedsNoStoppedNode(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		process := s.startOperator()
 		s.commitAsNewOwner(process, "a")
 		process.Close()
 		s.acceptRestoredDisks(memberLetters, s.copyDisksBeforeOtherCommit())
-		knownbug.ExpectFailure(t, "the first open after a loss needs a stopped node", s.openBesideStoppedNode())
+		time.Sleep(10 * time.Second)
+		s.requireSuccess("open", s.openBesideStoppedNode())
+	})
+}
+
+// The model's database has the same home group, and has lost commits.
+func TestKnownBugFirstOpenBesideLostCommitsNeedsStoppedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		s.commitAsNewOwner(process, "a")
+		process.Close()
+		s.createStripes()
+		s.loseLastCommits()
+		s.waitForDamage()
+		knownbug.ExpectFailure(t, "the first open of an intact database beside a damaged one needs a stopped node", s.openBesideStoppedNode())
+	})
+}
+
+// blockLossSearch keeps the monitors from listing the shards of member E.
+func (s *scenario) blockLossSearch() (unblock func()) {
+	return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if _, isList := message.Request.(*wire.ListShards); isList && strings.HasPrefix(message.Client, "monitor") && message.Server == s.getMember('E').name {
+			return simnet.Reset
+		}
+		return simnet.Deliver
+	})
+}
+
+func TestStatusShowsThatFirstOpensNeedAStoppedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		s.commitAsNewOwner(process, "a")
+		process.Close()
+		unblock := s.blockLossSearch()
+		s.acceptRestoredDisks(memberLetters, s.copyDisksBeforeOtherCommit())
+		s.waitForHealth(status.Degraded)
+		s.requireLastingHealth(status.Degraded)
+		s.requireError("open", s.openBesideStoppedNode(), quorum.ErrUnavailable)
+		unblock()
+		s.requireLastingHealth(status.Unavailable)
+		current := s.requireStatus()
+		s.requireEqual("groups with blocked first opens", current.Groups.FirstOpenBlocked, current.Groups.Total)
+		s.requireEqual("E blocks first opens", current.GetNode(s.getMember('E').id).BlocksFirstOpens, true)
+
+		s.getMember('E').startProcess()
+		s.waitForHealth(status.Healthy)
+		s.requireSuccess("open after the search", s.openBesideStoppedNode())
+	})
+}
+
+// abandonDisks restarts members on empty disks, and then accepts the loss.
+func (s *scenario) abandonDisks(members string) {
+	request := &wire.AbandonDisks{IsForced: true}
+	var hosts []*nodeHost
+	s.applyToMembers(members, func(host *nodeHost) { hosts, request.Nodes = append(hosts, host), append(request.Nodes, host.id) })
+	s.wipeDisks(hosts)
+	time.Sleep(registrationDelay)
+	s.requireMonitorCommand("abandon the disks", request)
+}
+
+// An owner with an older map could otherwise write lost commits to an unaffected group, after the monitors' search.
+func TestLossRaisesEveryGeneration(t *testing.T) {
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		version := s.monitors.getMap().Version
+		s.abandonDisks("ABC")
+		current := s.monitors.getMap()
+		isUnaffected := func(group *placement.Group) bool { return group.LossCount == 0 }
+		s.requireEqual("a group has had no loss", slices.ContainsFunc(current.Groups, isUnaffected), true)
+		for _, group := range current.Groups {
+			s.requireEqual(fmt.Sprint("generation of group ", group.Index), group.Generation > version && group.Generation == current.Groups[0].Generation, true)
+		}
+	})
+}
+
+// The logs have moved, and grow during the search.
+func TestLossSearchEndsBesideBusyDatabases(t *testing.T) {
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		unblock := s.blockLossSearch()
+		s.abandonDisks("ABC")
+		time.Sleep(2 * s.Lease)
+		sessions := s.openBusyDatabases(20)
+		s.requireEqual("a group needs the search", s.requireStatus().Groups.Unsearched > 0, true)
+		unblock()
+		s.commitPeriodically(sessions, 20*time.Millisecond, 6*time.Second)
+		needsSearch := func(group *placement.Group) bool { return group.NeedsFullSearch }
+		s.requireEqual("a group still needs the search", slices.ContainsFunc(s.monitors.getMap().Groups, needsSearch), false)
 	})
 }
 
@@ -76,12 +167,10 @@ func TestFirstOpenAfterAnAbandonWaitsForStoppedNodes(t *testing.T) {
 		s.commitAsNewOwner(process, "")
 		process.Close()
 		s.requireHealth()
-		request := &wire.AbandonDisks{IsForced: true}
-		var hosts []*nodeHost
-		s.applyToMembers("BCD", func(host *nodeHost) { hosts, request.Nodes = append(hosts, host), append(request.Nodes, host.id) })
-		s.wipeDisks(hosts)
-		time.Sleep(registrationDelay)
-		s.requireMonitorCommand("abandon the disks", request)
+		s.blockLossSearch()
+		s.abandonDisks("BCD")
+		s.waitForHealth(status.Degraded)
+		time.Sleep(10 * time.Second)
 		s.requireError("open", s.openBesideStoppedNode(), quorum.ErrUnavailable)
 	})
 }

@@ -188,8 +188,9 @@ func TestFirstOpenAfterALossNeedsEveryNodeThatIsUp(t *testing.T) {
 		s.model, s.databases = s.addDatabase("lost"), nil
 		s.createStripes()
 		s.databases = nil
+		s.blockLossSearch()
 		s.acceptRestoredDisks(memberLetters, restoreDisks)
-		s.requireHealth()
+		s.waitForHealth(status.Degraded)
 		databases := s.startOperator()
 		defer databases.Close()
 		unblock := s.blockMessages(selectTypes("E", &wire.ListVersions{}))

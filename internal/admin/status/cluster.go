@@ -20,7 +20,8 @@ const (
 	Rebalancing Health = "rebalancing"
 	// Degraded means that every operation works, with less redundancy than configured.
 	Degraded Health = "degraded"
-	// Unavailable means that a group lacks a majority of its members or of its replicas, or every copy of some data.
+	// Unavailable means that a group lacks a majority of its members or of its replicas, every copy of some data,
+	// or a node that the first opens after a loss need.
 	Unavailable Health = "unavailable"
 )
 
@@ -93,6 +94,10 @@ type GroupSummary struct {
 	Unverified int `json:"unverified"`
 	// Verifying counts the groups that are degraded only because a holder has Node.UnverifiedSize.
 	Verifying int `json:"verifying"`
+	// Unsearched counts the groups in which the first open of a database since a loss needs every node that has not been drained.
+	Unsearched int `json:"unsearched"`
+	// FirstOpenBlocked counts those that are unavailable only because a node has Node.BlocksFirstOpens.
+	FirstOpenBlocked int `json:"first_open_blocked"`
 }
 
 // Monitor is the status of one monitor.
@@ -145,6 +150,8 @@ type Node struct {
 	UnverifiedSize uint64 `json:"unverified_bytes"`
 	// IsUnreachableByPeer says that another node could not compare its shards with this one.
 	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
+	// BlocksFirstOpens says that the node does not answer, and that the opens in GroupSummary.Unsearched need it.
+	BlocksFirstOpens bool `json:"blocks_first_opens"`
 	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
 	HasMissedAudit bool `json:"has_missed_audit"`
 	ClientView

@@ -25,6 +25,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	}
 	cluster.addAudit(audit)
 	cluster.addObservations(reports)
+	cluster.addUnsearchedGroups()
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}
@@ -129,7 +130,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	switch {
 	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
-	case hasFinding || isImpaired || isMemberMissing || isColocated || completeCopyCount < placement.ReplicaCount:
+	case group.NeedsFullSearch && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
+		c.Groups.Unavailable++
+		c.Groups.FirstOpenBlocked++
+	case hasFinding || isImpaired || isMemberMissing || isColocated || group.NeedsFullSearch || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
 	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
 		c.Groups.Degraded++

@@ -29,6 +29,18 @@ func (c *Cluster) addFinding(finding wire.Finding) {
 	}
 }
 
+// addUnsearchedGroups counts the groups with placement.Group.NeedsFullSearch, and marks the nodes that they lack. Nodes must be indexed by ID-1.
+func (c *Cluster) addUnsearchedGroups() {
+	for _, group := range c.Map.Groups {
+		if group.NeedsFullSearch {
+			c.Groups.Unsearched++
+		}
+	}
+	for _, id := range c.Map.ListSearchedNodes() {
+		c.Nodes[id-1].BlocksFirstOpens = c.Groups.Unsearched > 0 && !c.Nodes[id-1].IsReachable
+	}
+}
+
 // addImpairedMembers reports whether a member of group cannot keep its copies current:
 // its disk is full, or a replica cannot reach it. Nodes must be indexed by ID-1.
 func (c *Cluster) addImpairedMembers(group *placement.Group, reports Reports) (isImpaired bool) {

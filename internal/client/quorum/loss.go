@@ -25,11 +25,8 @@ func listVersions(ctx context.Context, client *cluster.Client, name string, need
 	request := &wire.ListVersions{Route: wire.Route{Name: name}, HasAnyOrigin: true}
 	err = client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		nodes := listUpNodes(view)
-		for _, node := range view.Nodes {
-			// Its replicas would pass as prefixes of the new history, once that has reused their LSNs.
-			if needsAllNodes && !node.IsUp && node.IsInitialized && node.State != placement.NodeDraining {
-				nodes = append(nodes, node.ID)
-			}
+		if needsAllNodes {
+			nodes = view.ListSearchedNodes()
 		}
 		collector := client.SendToNodes(view, nodes, request)
 		collector.Check = fanout.RequireBody[*wire.VersionList]
@@ -76,7 +73,7 @@ func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progr
 	if !placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
 		// Every new name of the home group gets here, for good. Its creation must not depend on every node.
 		// Nor must a database that release 0.2.0 has kept in use since the loss.
-		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists && clusterMap.HasRankedLoss(s.lease.Name, last.Next))
+		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists && clusterMap.NeedsFullSearch(s.lease.Name, last.Next))
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +135,7 @@ func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
 	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
 		// No owner's open ever verifies a snapshot. It never changes, so its lost commits can only have deleted it.
 		_, _, isSnapshot := placement.SplitSnapshotName(r.name)
-		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot && r.client.GetView().HasRankedLoss(r.name, log.GetLast().Next))
+		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot && r.client.GetView().NeedsFullSearch(r.name, log.GetLast().Next))
 	}
 	if err == nil {
 		r.verifiedLossCount = lossCount

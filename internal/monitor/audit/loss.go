@@ -28,24 +28,33 @@ func listShards(ctx context.Context, network transport.Network, clusterMap *plac
 		}
 	}
 	nodes := listUpNodes(clusterMap)
-	lists, failures := make([][]wire.ShardState, len(nodes)), make([]error, len(nodes))
+	states, failures := fetchAllShards(ctx, network, clusterMap, nodes, groupsByNode)
+	return states, slices.DeleteFunc(nodes, func(node placement.NodeID) bool {
+		return failures[node] == nil || errors.Is(failures[node], wire.StatusDenied) // Release 0.2.0 gives a monitor no list.
+	})
+}
+
+// fetchAllShards returns the shards and hints that nodes have in groupsByNode, and the error of each node that has failed.
+func fetchAllShards(
+	ctx context.Context, network transport.Network, clusterMap *placement.Map, nodes []placement.NodeID, groupsByNode map[placement.NodeID][]placement.GroupIndex,
+) (states []wire.ShardState, failures map[placement.NodeID]error) {
+	lists, errs := make([][]wire.ShardState, len(nodes)), make([]error, len(nodes))
 	var requests errgroup.Group
 	requests.SetLimit(readConcurrency)
 	for index, node := range nodes {
 		requests.Go(func() error {
-			lists[index], failures[index] = fetchShards(ctx, network, clusterMap.GetNode(node), groupsByNode[node])
+			lists[index], errs[index] = fetchShards(ctx, network, clusterMap.GetNode(node), groupsByNode[node])
 			return nil
 		})
 	}
-	_ = requests.Wait() // failures has the errors.
-	for index, err := range failures {
-		if err == nil {
-			states = append(states, lists[index]...)
-		} else if !errors.Is(err, wire.StatusDenied) { // Release 0.2.0 gives a monitor no list.
-			silentNodes = append(silentNodes, nodes[index])
+	_ = requests.Wait() // errs has the errors.
+	failures = map[placement.NodeID]error{}
+	for index, err := range errs {
+		if states = append(states, lists[index]...); err != nil {
+			failures[nodes[index]] = err
 		}
 	}
-	return states, silentNodes
+	return states, failures
 }
 
 // fetchShards asks for one group at a time, because a reply has no pages.

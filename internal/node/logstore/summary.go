@@ -20,10 +20,11 @@ func (d *Database) SummarizeLog(listsCopies bool) wire.LogSummary {
 	summary := wire.LogSummary{Database: wire.HashName(d.name)}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	summary.TrimLSN, summary.LastLSN = d.checkpoint.LSN, d.checkpoint.LSN
+	summary.Last = d.checkpoint.Position
 	if len(d.records) > 0 {
-		summary.LastLSN = d.records[len(d.records)-1].lsn
+		summary.Last = d.records[len(d.records)-1].getHeader().Record.Position
 	}
+	summary.TrimLSN, summary.LastLSN = d.checkpoint.LSN, summary.Last.LSN
 	if listsCopies {
 		summary.Ranges = listIntactRanges(d.records)
 		for _, id := range d.listChunksLocked() {

@@ -53,8 +53,9 @@ type Group struct {
 	LossCount uint32
 	// Demotions has an element for each standby that will regain its replica role.
 	Demotions []Demotion
-	// IsLossRanked is false if release 0.2.0 has accepted the last loss. Its owners have then continued without a rank for it.
-	IsLossRanked bool
+	// NeedsFullSearch says that the first open after the last loss needs all of Map.ListSearchedNodes. The monitors reset it once
+	// they have searched those themselves. Release 0.2.0 never sets it, and its owners have continued without a search.
+	NeedsFullSearch bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -63,7 +64,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		g.codeFormat1Fields(c)
 		codec.CodeInteger(c, &g.LossCount)
 		codec.CodeValues(c, &g.Demotions)
-		codec.CodeBool(c, &g.IsLossRanked)
+		codec.CodeBool(c, &g.NeedsFullSearch)
 	})
 }
 

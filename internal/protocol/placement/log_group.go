@@ -22,5 +22,10 @@ func (l Layout) ResolveLogGroup(name string, group LogGroup) GroupIndex {
 	if group == HomeGroup {
 		return l.GetLockGroup(name)
 	}
+	return l.ResolveMovedGroup(group)
+}
+
+// ResolveMovedGroup is ResolveLogGroup for a group other than HomeGroup.
+func (l Layout) ResolveMovedGroup(group LogGroup) GroupIndex {
 	return GroupIndex(uint32(group-1) % l.GroupCount)
 }

@@ -26,7 +26,7 @@ func (m *Map) CountLosses() (count uint32) {
 }
 
 // RecordLoss notes that the loss with the number lossCount concerns g.
-func (g *Group) RecordLoss(lossCount uint32) { g.LossCount, g.IsLossRanked = lossCount, true }
+func (g *Group) RecordLoss(lossCount uint32) { g.LossCount, g.NeedsFullSearch = lossCount, true }
 
 // GetLossRank returns a rank above every epoch and LSN from before the loss with the number lossCount.
 func GetLossRank(lossCount uint32) uint64 {
@@ -50,9 +50,20 @@ func (m *Map) GetLogLossCount(name string, logGroups ...LogGroup) uint32 {
 	return count
 }
 
-// HasRankedLoss reports whether the home group of name, or logGroup, has Group.IsLossRanked.
-func (m *Map) HasRankedLoss(name string, logGroup LogGroup) bool {
-	return m.Groups[m.Layout.GetLockGroup(name)].IsLossRanked || m.Groups[m.Layout.ResolveLogGroup(name, logGroup)].IsLossRanked
+// NeedsFullSearch reports whether the home group of name, or logGroup, has Group.NeedsFullSearch.
+func (m *Map) NeedsFullSearch(name string, logGroup LogGroup) bool {
+	return m.Groups[m.Layout.GetLockGroup(name)].NeedsFullSearch || m.Groups[m.Layout.ResolveLogGroup(name, logGroup)].NeedsFullSearch
+}
+
+// ListSearchedNodes returns the nodes that may have the only trace of a lost commit: all that are up, or may return with their disks.
+// Such a replica would pass as a prefix of the new history, once that has reused its LSNs.
+func (m *Map) ListSearchedNodes() (nodes []NodeID) {
+	for _, node := range m.Nodes {
+		if node.IsUp || node.IsInitialized && node.State != NodeDraining {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
 }
 
 // HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.

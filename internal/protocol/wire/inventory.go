@@ -100,6 +100,8 @@ type LogSummary struct {
 	// Ranges holds the intact records in ascending order.
 	Ranges                      []RecordRange
 	IntactChunks, CorruptChunks []ChunkID
+	// Last is the position at LastLSN. It is zero from a node of release 0.2.0.
+	Last Position
 }
 
 // CodeFields implements codec.Value.
@@ -112,6 +114,9 @@ func (s *LogSummary) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.Ranges)
 	codec.CodeValues(c, &s.IntactChunks)
 	codec.CodeValues(c, &s.CorruptChunks)
+	if c.HasVersion(version3) {
+		s.Last.CodeFields(c)
+	}
 }
 
 // RecordRange is consecutive records with the same Record.OriginEpoch, which together with an LSN identifies a record.

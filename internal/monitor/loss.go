@@ -1,0 +1,64 @@
+package monitor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// lossSearch is the result of audit.SearchLostCommits after the losses up to lossCount.
+type lossSearch struct {
+	lossCount   uint32
+	cleanGroups []placement.GroupIndex
+}
+
+// canSearchLostCommits reports whether a group needs the search, and every searched node refuses the owners from before the last loss.
+func (l *leader) canSearchLostCommits() bool {
+	if !slices.ContainsFunc(l.current.Groups, func(group *placement.Group) bool { return group.NeedsFullSearch }) {
+		return false
+	}
+	// A loss raises every generation, so the lowest one is not below its map version.
+	minVersion := l.current.Version
+	for _, group := range l.current.Groups {
+		minVersion = min(minVersion, group.Generation)
+	}
+	return !slices.ContainsFunc(l.current.ListSearchedNodes(), func(node placement.NodeID) bool {
+		report, hasReport := l.reports[node]
+		return !l.current.GetNode(node).IsUp || !hasReport || report.MapVersion < minVersion
+	})
+}
+
+// searchLostCommits passes its result to the next change.
+func (m *Monitor) searchLostCommits(ctx context.Context, l *leader) {
+	m.mutex.Lock()
+	current, canSearch := l.current, l.canSearchLostCommits()
+	m.mutex.Unlock()
+	if !canSearch {
+		return
+	}
+	if cleanGroups := audit.SearchLostCommits(ctx, m.options.Network, current); len(cleanGroups) > 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		l.lossSearch, l.needsPlan = lossSearch{current.CountLosses(), cleanGroups}, true
+	}
+}
+
+// updateLossState follows the commands of the change.
+func (c *change) updateLossState(editor *placement.Editor) {
+	switch lossCount := editor.GetMap().CountLosses(); {
+	case lossCount > c.base.CountLosses():
+		// An owner whose log has had the loss must fetch the map, and so fail, before it writes to any other group.
+		for _, group := range editor.GetMap().Groups {
+			editor.SetGroup(*group)
+		}
+	case lossCount == c.lossSearch.lossCount:
+		for _, index := range c.lossSearch.cleanGroups {
+			if group := *editor.GetMap().Groups[index]; group.NeedsFullSearch {
+				group.NeedsFullSearch = false
+				editor.SetGroup(group)
+			}
+		}
+	}
+}
