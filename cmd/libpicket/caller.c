@@ -6,6 +6,7 @@
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unwind.h>
 
 enum { MAX_FRAME_COUNT = 48 };
@@ -32,6 +33,25 @@ const void *picket_find_caller(abi_function function) {
         _Unwind_Backtrace(visit_frame, &search);
     }
     return (const void *)search.caller;
+}
+
+typedef struct {
+    const char *text;
+    bool is_found;
+} name_search;
+
+static _Unwind_Reason_Code visit_frame_name(struct _Unwind_Context *context, void *argument) {
+    name_search *search = argument;
+    Dl_info location;
+    search->is_found = dladdr((const void *)_Unwind_GetIP(context), &location) != 0 &&
+                       location.dli_sname != NULL && strstr(location.dli_sname, search->text);
+    return search->is_found ? _URC_END_OF_STACK : _URC_NO_REASON;
+}
+
+bool picket_has_named_caller(const char *text) {
+    name_search search = {.text = text};
+    _Unwind_Backtrace(visit_frame_name, &search);
+    return search.is_found;
 }
 
 typedef struct sqlite_copy {

@@ -15,6 +15,9 @@ const void *picket_find_caller(abi_function function);
 // object of slots, or NULL.
 const void *picket_find_external_caller(const abi_function *slots);
 
+// Reports whether this thread is within an exported function whose symbol contains text.
+bool picket_has_named_caller(const char *text);
+
 // Records a copy of SQLite for picket_find_copy. It fails without memory.
 bool picket_add_copy(const abi_function *slots);
 

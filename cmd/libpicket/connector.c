@@ -73,6 +73,8 @@ static bool is_node_connector(const abi_function *slots) {
 static void set_rollback_hook(sqlite3 *connection, const abi_function *slots) {
     if (is_node_connector(slots)) {
         picket_watch_node_connection(connection, slots);
+    } else if (is_node_host) {
+        picket_watch_builtin_connection(connection, slots);
     } else if (picket_is_shell()) {
         picket_watch_shell_commits(connection, slots);
     }

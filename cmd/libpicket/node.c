@@ -1,10 +1,10 @@
-// Throws an exception for a commit that fails in the sqlite3_reset of better-sqlite3, which ignores
-// that result. A rollback within that call is a failed commit. The connector does not use the hook.
+// Throws an exception for a commit that fails in a sqlite3_reset or sqlite3_finalize whose result
+// better-sqlite3 or node:sqlite ignores. A rollback within such a call is a failed commit. Neither
+// connector uses the hook.
 #define _GNU_SOURCE
 #include "node.h"
 
 #include <errno.h>
-#include <string.h>
 
 #include "caller.h"
 #include "connector.h"
@@ -19,6 +19,8 @@
 #define COMPILE_SCRIPT                                                                             \
     "_ZN2v86Script7CompileENS_5LocalINS_7ContextEEENS1_INS_6StringEEEPNS_12ScriptOriginE"
 #define RUN_SCRIPT "_ZN2v86Script3RunENS_5LocalINS_7ContextEEE"
+
+#define BUILTIN_NAMESPACE "_ZN4node6sqlite" // Of node:sqlite.
 
 #define FAILURE_MESSAGE "the commit of the statement has failed"
 #define STATE_KEY "Symbol.for('picket.iterators')"
@@ -85,31 +87,58 @@ static void throw_error(void *isolate) {
     CALL_HOST(void *, THROW_EXCEPTION, (void *, void *))(isolate, error);
 }
 
-static void handle_rollback(void *connection) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    void *isolate = get_isolate();
-    Dl_info caller;
+// Reports whether a rollback is that of a failed commit in the function of slot_index.
+static bool is_failed_commit(sqlite3 *connection, const abi_function *slots, int slot_index) {
     // The reset after a step with SQLITE_BUSY rolls back too, and the connector reports that.
-    if (isolate == NULL || !((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) ||
-        ((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) == ABI_BUSY ||
-        !dladdr(picket_find_caller(slots[SLOT_reset]), &caller) || caller.dli_sname == NULL ||
-        !picket_has_database(connection, slots)) {
+    return get_isolate() != NULL && ((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) &&
+           ((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) != ABI_BUSY &&
+           picket_find_caller(slots[slot_index]) != NULL && picket_has_database(connection, slots);
+}
+
+// The methods other than Statement.get and an iterator's early end report the error.
+static void handle_addon_rollback(void *connection) {
+    if (!is_failed_commit(connection, picket_find_copy(__builtin_return_address(0)), SLOT_reset)) {
         return;
     }
-    // The methods other than Statement.get and an iterator's early end report the error.
-    if (strstr(caller.dli_sname, "17StatementIterator")) {
-        run_script(isolate, record_failure_script);
-        throw_error(isolate);
-    } else if (strstr(caller.dli_sname, "9Statement6JS_get")) {
-        throw_error(isolate);
+    if (picket_has_named_caller("17StatementIterator")) {
+        run_script(get_isolate(), record_failure_script);
+        throw_error(get_isolate());
+    } else if (picket_has_named_caller("9Statement6JS_get")) {
+        throw_error(get_isolate());
     }
+}
+
+// node:sqlite also ignores the commit of an unfinished statement in close(). The get() of Node.js
+// 22 resets its statement in a tail call, which leaves no frame. A destructor must not throw.
+static void handle_builtin_rollback(void *connection) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    bool is_ignored = is_failed_commit(connection, slots, SLOT_reset)
+                          ? !picket_has_named_caller(BUILTIN_NAMESPACE) ||
+                                picket_has_named_caller("3GetERKN2v8") ||
+                                picket_has_named_caller("21StatementSyncIterator6Return")
+                          : is_failed_commit(connection, slots, SLOT_finalize) &&
+                                picket_has_named_caller("Sync5CloseERKN2v8");
+    if (is_ignored) {
+        throw_error(get_isolate());
+    }
+}
+
+static void set_rollback_hook(sqlite3 *connection, const abi_function *slots,
+                              void (*hook)(void *)) {
+    ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(connection, hook,
+                                                                                connection);
 }
 
 void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots) {
     void *isolate = get_isolate();
     if (isolate != NULL) {
-        ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(
-            connection, handle_rollback, connection);
+        set_rollback_hook(connection, slots, handle_addon_rollback);
         run_script(isolate, wrap_iterators_script);
+    }
+}
+
+void picket_watch_builtin_connection(sqlite3 *connection, const abi_function *slots) {
+    if (picket_has_named_caller(BUILTIN_NAMESPACE)) {
+        set_rollback_hook(connection, slots, handle_builtin_rollback);
     }
 }

@@ -27,10 +27,7 @@ func findHiddenFailure(t *testing.T, code string) error {
 func TestConnectorsReportEveryFailedCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{
-		Path: "internal/client/volume/transaction.go", Function: "Commit",
-		Statement: `if name := t.committer.name; name[0] == 'r' { return fmt.Errorf("commit to %q: %w", name, quorum.ErrUnavailable) }`,
-	})
+	extensionPath := buildRefusingExtension(t)
 	runForEach(t, journalModes, func(t *testing.T, mode string) {
 		for _, name := range []string{"refused", "accepted"} {
 			creator := openConnection(t, cluster, name+mode+"?_journal_mode="+mode)
@@ -244,4 +241,13 @@ func TestShellStoresNothingAfterAFailedOpen(t *testing.T) {
 func TestLastErrorWithTwoCopiesOfSQLite(t *testing.T) {
 	t.Parallel()
 	runCommand(t, harness.NewCommand(t, compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/copies.c")), harness.BuildExtension(t)))
+}
+
+// buildRefusingExtension returns an extension whose commits to a name that starts with r fail as in an outage.
+func buildRefusingExtension(t *testing.T) string {
+	t.Helper()
+	return harness.BuildPatchedExtension(t, harness.Patch{
+		Path: "internal/client/volume/transaction.go", Function: "Commit",
+		Statement: `if name := t.committer.name; name[0] == 'r' { return fmt.Errorf("commit to %q: %w", name, quorum.ErrUnavailable) }`,
+	})
 }

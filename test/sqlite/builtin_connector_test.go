@@ -1,0 +1,61 @@
+package sqlite_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// requireNodeWithSQLite returns the path of a Node.js that has node:sqlite. .ci/run installs the first candidate.
+func requireNodeWithSQLite(t *testing.T) string {
+	t.Helper()
+	for _, path := range []string{getSourcePath("bin/node/bin/node"), "node"} {
+		if harness.NewCommand(t, path, "-e", "require('node:sqlite').StatementSync.prototype.iterate.name").Run() == nil {
+			return path
+		}
+	}
+	harness.SkipUnlessCI(t, "the test needs Node.js 22.13 or later")
+	return ""
+}
+
+// Each script prints the name and the result code of each write to the database "refused".
+func TestOtherConnectorsReportFailedCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := buildRefusingExtension(t)
+	for _, name := range []string{"refused", "accepted"} {
+		creator := openConnection(t, cluster, name)
+		creator.executeStatements(createItems)
+		creator.close()
+	}
+	runScript := func(t *testing.T, interpreterPath, name string) map[string]string {
+		t.Helper()
+		codes := map[string]string{}
+		for line := range strings.Lines(runCommand(t, cluster.NewCommand(interpreterPath, getSourcePath("test/sqlite/testdata/"+name), extensionPath))) {
+			method, code, _ := strings.Cut(strings.TrimSpace(line), " ")
+			codes[method] = code
+		}
+		return codes
+	}
+	t.Run("node:sqlite", func(t *testing.T) {
+		codes := runScript(t, requireNodeWithSQLite(t), "builtin_commits.js")
+		for _, method := range []string{"get", "all", "run", "iterate", "return", "close"} {
+			require.Contains(t, []string{"EIO", "10"}, codes[method], method)
+		}
+		knownbug.ExpectFailure(t, "an abandoned iterator delays the commit of a later write", findHiddenFailure(t, codes["laterWrite"]))
+	})
+	t.Run("APSW", func(t *testing.T) {
+		pythonPath := harness.RequirePython(t)
+		if err := harness.NewCommand(t, pythonPath, "-c", "import apsw").Run(); err != nil {
+			harness.SkipUnlessCI(t, "the test needs python3-apsw: %v", err)
+		}
+		codes := runScript(t, pythonPath, "apsw_commits.py")
+		require.Equal(t, "10", codes["fetchall"])
+		knownbug.ExpectFailure(t, "APSW drops the result of an unfinished write", findHiddenFailure(t, codes["fetchone"]))
+	})
+	expectStored(cluster, "refused", countItems, "0")
+}

@@ -1,0 +1,54 @@
+// Commits through each method of node:sqlite, and prints its name with the code of the refused commit.
+// Usage: builtin_commits.js EXTENSION_PATH
+// Commits to the database "refused" fail, and those to "accepted" succeed.
+"use strict";
+
+const assert = require("node:assert");
+const { DatabaseSync } = require("node:sqlite");
+
+const INSERT = "INSERT INTO item(value) VALUES ('new') RETURNING id";
+const writers = {
+  get: (database) => database.prepare(INSERT).get(),
+  all: (database) => database.prepare(INSERT).all(),
+  run: (database) => database.prepare(INSERT).run(),
+  iterate: (database) => database.prepare(INSERT).iterate().toArray(),
+  return: (database) => {
+    const [firstRow] = database.prepare(INSERT).iterate();
+    return firstRow;
+  },
+  close: (database) => {
+    const iterator = database.prepare(INSERT).iterate();
+    iterator.next();
+    database.close();
+    return iterator;
+  },
+  laterWrite: (database) => {
+    const iterator = database.prepare(INSERT).iterate();
+    iterator.next();
+    iterators.push(iterator);
+    return database.prepare("DELETE FROM item WHERE id = 0").run();
+  },
+};
+const iterators = [];
+
+function writeOnce(name, method) {
+  const database = new DatabaseSync(`file:${name}?vfs=picket`);
+  try {
+    assert.ok(writers[method](database));
+    return 0;
+  } catch (error) {
+    return error.errcode === undefined ? error.code : error.errcode & 0xff;
+  } finally {
+    try {
+      database.close();
+    } catch {
+      // The method has closed the database, or has left its commit to this call.
+    }
+  }
+}
+
+new DatabaseSync(":memory:", { allowExtension: true }).loadExtension(process.argv[2]);
+for (const method of Object.keys(writers)) {
+  assert.strictEqual(writeOnce("accepted", method), 0, method);
+  console.log(method, writeOnce("refused", method));
+}
