@@ -1,10 +1,9 @@
 package node
 
 import (
-	"errors"
-
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -28,7 +27,7 @@ const (
 // With too few sources or too little space, a node whose disk is proven complete resumes as the voter that its previous process was.
 func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) error {
 	generation, knowsLeases, err := n.copySources(clusterMap, row, false)
-	if errors.Is(err, wire.StatusCorrupt) {
+	if commitlog.IsBadCopy(err) {
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
 		generation, knowsLeases, err = n.copySources(clusterMap, row, true)
 	}

@@ -67,7 +67,7 @@ type Lease struct {
 
 	manager *Manager
 	log     Log
-	// awaitsAllStates lets recovery read more than the first majority, of which one member is corrupt.
+	// awaitsAllStates lets recovery read more than the first majority, of which one member has a bad copy.
 	awaitsAllStates bool
 	// handoverToken is that of the open's request for a handover, or 0.
 	handoverToken uint64

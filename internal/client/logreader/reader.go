@@ -181,6 +181,7 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 		union.EndTime = time.Now().Add(time.Until(r.endTime) / 4)
 	}
 	r.progress.restorePayloads(union.Entries)
+	union.ExcludesUnreadable = true
 	err = union.FetchPayloads(ctx, func(indexes []int) bool { return sourceCount-len(indexes) >= group.CountMajority() })
 	r.progress.savePayloads(union.Entries)
 	if count := len(union.Entries); count > 0 && union.Entries[count-1].Record.LSN > r.lastEntry.Record.LSN {

@@ -109,7 +109,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			}
 			session.lease.Close()
 			session.lease.ReleaseGrants(ctx)
-			hasSeenCorruption = hasSeenCorruption || errors.Is(err, wire.StatusCorrupt)
+			hasSeenCorruption = hasSeenCorruption || commitlog.IsBadCopy(err)
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
 				return nil, nil, err
 			}

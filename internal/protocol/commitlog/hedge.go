@@ -58,6 +58,8 @@ func ReadHedgedUnion(ctx context.Context, sources []Source, requiredCount int, f
 	for index, page := range headers {
 		if page != nil {
 			union.sources, union.headers = append(union.sources, sources[index]), append(union.headers, *page)
+		} else {
+			union.spareSources = append(union.spareSources, sources[index])
 		}
 	}
 	union.selectEntries()

@@ -35,8 +35,12 @@ type Union struct {
 	RivalCopyCount int
 	// EndTime, if it is in the future, makes FetchPayloads space its requests evenly until then.
 	EndTime time.Time
+	// ExcludesUnreadable makes FetchPayloads treat an unreadable copy as a corrupt one. It is safe if any sufficient sources would have done.
+	ExcludesUnreadable bool
 
 	sources []Source
+	// spareSources have no headers, and only replace bad copies.
+	spareSources []Source
 	// headers holds all pages of each source as one.
 	headers []wire.LogPage
 }
@@ -130,7 +134,7 @@ func (u *Union) FetchPayloads(ctx context.Context, isSufficientWithout func(sour
 	return err
 }
 
-// fetchMissing returns, with an error, the indexes of the sources that reported corruption.
+// fetchMissing returns, with an error, the indexes of the sources that FetchPayloads may exclude.
 func (u *Union) fetchMissing(ctx context.Context) (corruptIndexes []int, err error) {
 	var causes []error
 	missing := u.listIncomplete()
@@ -144,12 +148,16 @@ func (u *Union) fetchMissing(ctx context.Context) (corruptIndexes []int, err err
 			}
 			dueTime = dueTime.Add(time.Duration(len(request.LSNs)) * recordInterval)
 			if err := readPages(ctx, source, request, u.copyPayloads); err != nil {
-				if causes = append(causes, err); errors.Is(err, wire.StatusCorrupt) {
+				if causes = append(causes, err); errors.Is(err, wire.StatusCorrupt) || u.ExcludesUnreadable && IsBadCopy(err) {
 					corruptIndexes = append(corruptIndexes, index)
 				}
 				break
 			}
 		}
+		missing = u.listIncomplete()
+	}
+	if len(missing) > 0 && slices.ContainsFunc(causes, IsBadCopy) {
+		u.fetchFromSpareSources(ctx, missing)
 		missing = u.listIncomplete()
 	}
 	if len(missing) == 0 {
@@ -170,17 +178,14 @@ func (u *Union) listIncomplete() []wire.Position {
 
 // planRequests asks for the missing entries that are available. It lists them, because each
 // record goes to any three members, and so a member can lack every second one.
-func planRequests(missing []wire.Position, available []wire.LogEntry) (requests []wire.ReadLog) {
+func planRequests(missing []wire.Position, available []wire.LogEntry) []wire.ReadLog {
 	var lsns []uint64
 	for _, position := range missing {
 		if index, isFound := findEntry(available, position.LSN); isFound && available[index].Record.Position == position {
 			lsns = append(lsns, position.LSN)
 		}
 	}
-	for part := range slices.Chunk(lsns, maxPayloadCount) {
-		requests = append(requests, wire.ReadLog{FirstLSN: part[0], LastLSN: part[len(part)-1], LSNs: part})
-	}
-	return requests
+	return buildRequests(lsns)
 }
 
 func (u *Union) copyPayloads(page *wire.LogPage) {
