@@ -49,7 +49,7 @@ func (n *Node) applyHandoverStep(request *wire.Handover) (body wire.Message, rel
 	case wire.HandoverWithdraw:
 		return nil, nil, l.WithdrawHandover(lock, request, v.now)
 	case wire.HandoverAccept:
-		return nil, nil, l.AcceptHandover(request.Name, lock, v.now)
+		return nil, nil, l.AcceptHandover(lock, request, v.now)
 	}
 	return nil, nil, fmt.Errorf("%w: handover step %d, expected %d to %d", wire.StatusInvalid, request.Step, wire.HandoverRequest, wire.HandoverAccept)
 }

@@ -185,6 +185,7 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 
 // releaseLock ends the lease if token holds it.
 func (l *lease) releaseLock(token uint64) (wal.Sequence, error) {
+	l.EndFallback(token)
 	lock := l.database.GetLock()
 	if !acceptor.CanRelease(lock, token) {
 		return l.database.GetSequence(), nil

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,9 @@ type Grant struct {
 // Acquire takes a new epoch. It wraps ErrLocked if another owner or contender has the lease, and tells watcher what it saw.
 func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (grant Grant, err error) {
 	watcher.holders, l.handoverToken = nil, watcher.handover.token
+	if watcher.RequestsHandover {
+		l.handoverToken = cmp.Or(l.handoverToken, l.Owner.Token)
+	}
 	err = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		if err := l.manager.repeatRelease(ctx, view, l.Name); err != nil {
 			return err

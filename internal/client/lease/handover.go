@@ -80,17 +80,17 @@ func (l *Lease) AcceptHandover(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
-	replies, majority := new(handoverRequest).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
+	l.nextToken.Store(l.Client.GenerateToken())
+	replies, majority := (&handoverRequest{token: l.nextToken.Load()}).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
 	return replies.AwaitSuccesses(ctx, majority)
 }
 
 // HandOver releases the lease, and reports whether it has failed within timing.HandoverGracePeriod, as it does when another open succeeds.
-// Otherwise the owner regains it as after a lapse, so a requester that dies ends no ownership. No commit may be running.
+// Otherwise the owner regains it as after a lapse, so a requester that dies ends no ownership. It follows AcceptHandover, and no commit may be running.
 func (l *Lease) HandOver(ctx context.Context) (hasFailed bool) {
-	token := l.Client.GenerateToken()
 	previous := l.updateState(func(s *state) {
 		if !s.isAcquiring {
-			s.releasedEpoch, s.releasedToken, s.token = s.epoch, s.getToken(s.epoch), token
+			s.releasedEpoch, s.releasedToken, s.token = s.epoch, s.getToken(s.epoch), l.nextToken.Load()
 			s.term.deadline, s.foreignGrantEnd, s.isAcquiring = 0, time.Now().Add(timing.HandoverGracePeriod), true
 		}
 	})

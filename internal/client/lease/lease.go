@@ -69,8 +69,10 @@ type Lease struct {
 	log     Log
 	// awaitsAllStates lets recovery read more than the first majority, of which one member has a bad copy.
 	awaitsAllStates bool
-	// handoverToken is that of the open's request for a handover, or 0.
+	// handoverToken is that of the open's request for a handover. It is 0 only if the open would make none.
 	handoverToken uint64
+	// nextToken is the token that AcceptHandover has announced, for HandOver.
+	nextToken atomic.Uint64
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
 	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.

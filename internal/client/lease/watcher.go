@@ -32,6 +32,9 @@ func observeOwner(reply *wire.Reply, state *wire.LockState) ownerObservation {
 
 // Watcher is one open's knowledge of the current owner. It tells a live owner from a dead one by its renewals.
 type Watcher struct {
+	// RequestsHandover lets the open take a lease that its owner has released for another requester.
+	RequestsHandover bool
+
 	manager      *Manager
 	observations map[placement.NodeID]ownerObservation
 	// responses has the states from the latest refused round of probes, and holders those

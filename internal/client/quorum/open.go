@@ -82,6 +82,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
 	watcher := c.leases.NewWatcher()
+	watcher.RequestsHandover = options.RequestsHandover
 	defer func() {
 		if err != nil {
 			_ = watcher.WithdrawHandover(ctx, name) // Otherwise the request expires.

@@ -16,6 +16,7 @@ type Lease struct {
 	holderToken  uint64
 	renewalCount uint64
 	handover     *handover
+	fallback     *fallback
 }
 
 // GetRemaining returns how long the lease of lock still excludes other owners.

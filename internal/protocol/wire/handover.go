@@ -12,6 +12,9 @@ const (
 	HandoverWaitTimeout = 400 * time.Millisecond
 	// HandoverLifetime is the time for which a member keeps a request that is not repeated, or reserves the lease for an accepted one.
 	HandoverLifetime = 3 * HandoverWaitTimeout
+	// HandoverReturnTimeout is the time from the acceptance for which a member refuses the released lease to opens that request no handover.
+	// It covers the owner's release, its wait for the requester, and its acquisition.
+	HandoverReturnTimeout = 9 * time.Second
 )
 
 // HandoverStep selects the action of a Handover.
@@ -36,7 +39,7 @@ type Handover struct {
 	Step HandoverStep
 	// Epoch is the highest one that the requester has seen. The request does not apply to a later owner.
 	Epoch uint64
-	// Token identifies the request.
+	// Token identifies the request. For HandoverAccept it is the one with which the owner would regain the lease, or 0.
 	Token uint64
 }
 

@@ -153,7 +153,7 @@ type Acquire struct {
 	Route
 	Epoch uint64
 	Owner Owner
-	// HandoverToken is the Token of the sender's Handover, or 0.
+	// HandoverToken is the Token of the sender's Handover. Before that is sent it is any other number, or 0 for an open that requests no handover.
 	HandoverToken uint64
 }
 
