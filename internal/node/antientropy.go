@@ -28,7 +28,7 @@ func (n *Node) runAntiEntropy() {
 	pause := time.Duration(n.bootID % uint64(interval))
 	for passIndex := n.bootID % fullAntiEntropyPeriod; clock.Sleep(n.ctx, pause) == nil; passIndex, pause = passIndex+1, interval {
 		for _, index := range n.listMemberships(n.clusterMap.Load()) {
-			if passIndex%fullAntiEntropyPeriod == 0 || n.hasOwnerlessLog(index) {
+			if passIndex%fullAntiEntropyPeriod == 0 || n.hasOwnerlessLog(index) || slices.ContainsFunc(n.locks.ListDatabases(index), (*logstore.Database).HasUnreadablePayload) {
 				n.startMaintenance(index, true)
 			}
 		}
@@ -78,6 +78,10 @@ func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.Grou
 	})
 	states, _ := commitlog.MergeLockLists(c.lists)
 	return c.lists, c.copyDatabases(slices.DeleteFunc(states, func(state wire.LockState) bool {
+		// Nothing else replaces a chunk that no record needs, or a payload of an idle owner.
+		if database := n.locks.GetDatabase(state.Name, index); database != nil && database.HasUnreadablePayload() {
+			return false
+		}
 		own := n.getStoredState(index, state.Name)
 		// Members would otherwise copy a tombstone or an empty log back to each other after they drop it.
 		if own.GetRank() == 0 && (!c.isHome(state.Name) || state.IsTombstone() && own.DeniesRank(state.GetRank())) {

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"math"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -68,5 +70,43 @@ func TestCatchUpReadsAroundUnreadableRecord(t *testing.T) {
 		s.restartOnDisk('B', memdisk.New(memdisk.Options{}))
 		time.Sleep(5 * time.Second)
 		s.requireEqual("B votes", s.isVoter('B'), true)
+	})
+}
+
+// No record needs the chunk, but it stays until the next checkpoint, and the compaction of A's log waits for it.
+func TestUnreadableUnusedChunkIsReplaced(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn("ABC")
+		s.requireSuccess("commit", owner.fillBlocks(0, chunkedBlockCount, 'b'))
+		time.Sleep(3 * time.Minute) // The owner stores a checkpoint.
+		s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Append{}}})
+		s.requireEqual("the commit fails", owner.fillBlocks(0, chunkedBlockCount, 'c') != nil, true)
+		owner.client.killProcess()
+		host, group := s.getMember('A'), s.monitors.getMap().Groups[0]
+		member, _ := group.FindMember(host.id)
+		route := wire.Route{Name: s.model.name, Generation: group.Generation, Joined: member.Joined}
+		page, err := callNode[*wire.LogPage](s.cluster, host.id, &wire.ReadLog{Route: route, FirstLSN: 1, LastLSN: math.MaxUint64, OmitsPayloads: true})
+		s.requireSuccess("list the chunks", err)
+		s.requireEqual("A has a chunk and no record", len(page.Chunks) > 0 && len(page.Entries) == 0, true)
+
+		var isReplaced atomic.Bool
+		host.changeDisk(func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+				if strings.HasPrefix(operation.Path, "locks/chunks") && strings.HasSuffix(operation.Path, ".segment") {
+					if operation.Kind == memdisk.OperationWrite {
+						isReplaced.Store(true)
+					} else if operation.Kind == memdisk.OperationRead && !isReplaced.Load() {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})
+		})
+		readChunk := func() error {
+			_, err := callNode[*wire.Chunk](s.cluster, host.id, &wire.ReadChunk{Route: route, ID: page.Chunks[0]})
+			return err
+		}
+		s.requireError("read the chunk", readChunk(), wire.StatusInternal)
+		s.requireSuccess("read the replacement", s.waitUntil(readChunk))
 	})
 }

@@ -137,15 +137,18 @@ func (d *Database) copyRecord(move recordMove, data []byte) error {
 }
 
 // compactChunkSegment copies the live chunks up to segment to the end of the chunk log.
-func (s *Store) compactChunkSegment(segment uint64) error {
+// It tries every chunk, so that one repair can replace all unreadable ones.
+func (s *Store) compactChunkSegment(segment uint64) (readErr error) {
 	for _, database := range s.listAllDatabases() {
 		for _, id := range database.listChunksInSegments(segment) {
-			if err := database.copyChunk(id); err != nil {
+			if err := database.copyChunk(id); errors.Is(err, wal.ErrUnreadable) {
+				readErr = err
+			} else if err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return readErr
 }
 
 func (d *Database) listChunksInSegments(lastSegment uint64) []wire.ChunkID {

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 )
@@ -27,4 +28,16 @@ func (c *payloadCondition) noteRead(err error) (isNewLoss bool) {
 		*c = payloadCondition{isLost: true, isUnreadable: errors.Is(err, wal.ErrUnreadable)}
 	}
 	return c.isLost && !wasLost
+}
+
+// HasUnreadablePayload reports whether a record or a chunk needs a peer's copy before a compaction can pass it.
+func (d *Database) HasUnreadablePayload() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, chunk := range d.chunks {
+		if chunk.isUnreadable {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.records, func(record indexedRecord) bool { return record.isUnreadable })
 }
