@@ -24,6 +24,9 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	if err := r.discardUnreadableReplica(ctx, t); err != nil {
 		return err
 	}
+	if block, isBlocking := r.store.FindBlockingDamage(t.key); isBlocking {
+		_, _ = r.patchRange(ctx, t, block) // patchShard repeats a failed patch, and reports it.
+	}
 	var failures error
 	isIncomplete := false
 	for _, source := range t.sources {

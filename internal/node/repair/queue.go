@@ -124,9 +124,11 @@ func (r *Repairer) queueTasks(tasks []task) {
 	r.shortQueue.replaceTasks(nil)
 	r.copyQueue.replaceTasks(nil)
 	r.markStaleRelatives(tasks)
-	var urgentTasks, originTasks, cloneTasks, shortTasks, copyTasks []task
+	var blockingTasks, urgentTasks, originTasks, cloneTasks, shortTasks, copyTasks []task
 	for _, t := range tasks {
-		switch {
+		switch _, isBlocking := r.store.FindBlockingDamage(t.key); {
+		case isBlocking:
+			blockingTasks = append(blockingTasks, t)
 		case t.hasExcessiveHints:
 			urgentTasks = append(urgentTasks, t)
 		case placement.IsOfOrigin(t.key.Name):
@@ -135,7 +137,7 @@ func (r *Repairer) queueTasks(tasks []task) {
 			cloneTasks = append(cloneTasks, t)
 		}
 	}
-	for _, t := range slices.Concat(urgentTasks, originTasks, cloneTasks) {
+	for _, t := range slices.Concat(blockingTasks, urgentTasks, originTasks, cloneTasks) {
 		switch state, _ := r.store.GetState(t.key); {
 		case r.shortQueue.isRunning(t.key) || r.copyQueue.isRunning(t.key):
 		case state.AppliedLSN == 0:

@@ -53,6 +53,7 @@ type RepairInterface interface {
 	GetVerificationSignal() <-chan struct{}
 	ListDamagedShards(placement.GroupIndex) []Key
 	FindDamage(key Key, firstBlock uint64) (block uint64, isFound bool)
+	FindBlockingDamage(Key) (block uint64, isFound bool)
 	PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) error
 	DiscardVersion(key Key, version uint64) error
 	GetUnreadableTime(Key) time.Time

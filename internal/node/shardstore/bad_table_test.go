@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // restartWithBadTable makes the table page of block unreadable, and returns an intact copy of the replica.
@@ -101,6 +102,27 @@ func TestFailingFoldDoesNotGrowLog(t *testing.T) {
 		}
 		require.Less(t, r.fileSystem.GetUsedBytes(), uint64(fenceCount*r.fileSystem.GetSectorSize()/2))
 		r.restartOn(r.fileSystem.Crash())
+		require.NoError(t, history.VerifyCurrent(r.Store))
+	})
+}
+
+// The fold needs the patch, so the patch must not wait for the memory that the fold would free.
+func TestPatchPassesMemoryLimitForBlockedFold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, wideBlockCount)
+		r.options.MemoryBudget, r.options.FoldMode = 16<<10, shardstore.FoldInPlace
+		_, peer := r.restartWithBadTable(12)
+		history.Commit(wideBlockCount, listBlocks(13, wideBlockCount, 1)...)
+		require.NoError(t, history.WriteBatch(peer.Store, 1))
+		require.ErrorIs(t, history.WriteBatch(r.Store, 1), wire.StatusOverloaded)
+
+		// A patch of another window would only add to the memory.
+		page, err := peer.ReadChanges(&wire.ReadChanges{Name: testKey.Name, Shard: testKey.Shard, FirstBlock: wideBlockCount - 1})
+		require.NoError(t, err)
+		require.ErrorIs(t, r.PatchBlocks(testKey, wideBlockCount-1, page), wire.StatusOverloaded)
+
+		require.NoError(t, r.patchFrom(peer))
+		require.NoError(t, history.WriteBatch(r.Store, 1))
 		require.NoError(t, history.VerifyCurrent(r.Store))
 	})
 }

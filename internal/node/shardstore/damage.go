@@ -82,7 +82,11 @@ func (s *Store) FindDamage(key Key, firstBlock uint64) (block uint64, isFound bo
 // blocks of page, a peer's changes since version 0 from firstBlock on. It wraps
 // wire.StatusCorrupt if lost blocks remain there.
 func (s *Store) PatchBlocks(key Key, firstBlock uint64, page *wire.ChangePage) error {
-	shard, err := s.lockForPeer(key, page)
+	deltaSize := len(page.Deltas)
+	if block, isBlocking := s.FindBlockingDamage(key); isBlocking && firstBlock == block {
+		deltaSize = 0
+	}
+	shard, err := s.lockForPeer(key, page, deltaSize)
 	if err != nil {
 		return err
 	}

@@ -16,9 +16,10 @@ var errNotRetained = errors.New("cannot retain deltas")
 
 // foldShard moves the shard's runs into its files, trims the files, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
-func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) error {
+func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) (err error) {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
+	defer func() { shard.noteFoldResult(err) }()
 	mode, fullDiskMode := s.options.FoldMode, FoldInPlace
 	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
 		// One small delta would otherwise copy a whole frozen window.
@@ -30,7 +31,7 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 	if s.checkSpace() != nil {
 		mode = fullDiskMode
 	}
-	err := s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
+	err = s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
 	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && mode != FoldInPlace && shard.getHeader().RunFiles[olderLevel].ID != 0 {
 		// A bad table page needs all of its blocks written, and a delta in a run file that stays keeps its block from that.
 		mode = foldAllRunFiles

@@ -85,6 +85,8 @@ type shard struct {
 	refusedTarget  atomic.Uint64
 	// wasTruncated is set by noteTruncation.
 	wasTruncated atomic.Bool
+	// blockingWindow is nil unless the latest fold has failed on an unreadable block. It is then the first slot of that window.
+	blockingWindow atomic.Pointer[slot]
 	// unreadableSince is nil unless reportOpenError has marked the shard.
 	unreadableSince atomic.Pointer[time.Time]
 	// damage is sorted and has at most one span per window. Store.mutex guards it.

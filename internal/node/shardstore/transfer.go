@@ -65,7 +65,7 @@ func (t *Transfer) IsComplete() bool { return t.isComplete }
 // the end of the first page's version, so a further pass copies the changes since that version.
 func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 	s := t.store
-	shard, err := s.lockForPeer(Key{t.request.Name, t.request.Shard}, page)
+	shard, err := s.lockForPeer(Key{t.request.Name, t.request.Shard}, page, len(page.Deltas))
 	if err != nil {
 		return err
 	}
@@ -128,12 +128,12 @@ func (t *Transfer) checkPageOrder(shard *shard, page *wire.ChangePage) error {
 	return nil
 }
 
-// lockForPeer is lockShard for a write of blocks from page.
-func (s *Store) lockForPeer(key Key, page *wire.ChangePage) (*shard, error) {
+// lockForPeer is lockShard for a write of blocks from page. It waits for memory unless deltaSize is 0.
+func (s *Store) lockForPeer(key Key, page *wire.ChangePage, deltaSize int) (*shard, error) {
 	if err := validatePeerState(key, &page.State); err != nil {
 		return nil, err
 	}
-	if err := s.waitForMemory(len(page.Deltas)); err != nil {
+	if err := s.waitForMemory(deltaSize); err != nil {
 		return nil, err
 	}
 	shard, err := s.lockShard(key)

@@ -20,6 +20,14 @@ var errUnreadableFile = errors.New("shard file is unreadable")
 // errUnreadableBlock reports a block whose content or table entry a failed read has left unknown.
 var errUnreadableBlock = errors.New("cannot read block")
 
+// unreadableBlockError wraps errUnreadableBlock.
+type unreadableBlockError struct {
+	error
+	slot slot
+}
+
+func (e unreadableBlockError) Unwrap() error { return e.error }
+
 // errTableWrite reports a failed write of table entries, which may share a bad sector with others.
 var errTableWrite = errors.New("cannot write the table")
 
@@ -115,5 +123,33 @@ func (w *window) findUnreadableBlock() (slot, error) {
 }
 
 func (w *window) wrapReadError(index slot) error {
-	return fmt.Errorf("%w %d of %v: %w", errUnreadableBlock, w.shard.getBlockIndex(index), w.shard.key, w.readErr)
+	return unreadableBlockError{fmt.Errorf("%w %d of %v: %w", errUnreadableBlock, w.shard.getBlockIndex(index), w.shard.key, w.readErr), index}
+}
+
+// noteFoldResult sets blockingWindow.
+func (h *shard) noteFoldResult(err error) {
+	var first *slot
+	if unreadable, isUnreadable := errors.AsType[unreadableBlockError](err); isUnreadable {
+		first = new(unreadable.slot - unreadable.slot%windowSize)
+	}
+	h.blockingWindow.Store(first)
+}
+
+// FindBlockingDamage is FindDamage for the range without whose patch the shard cannot fold. Once
+// its deltas fill the memory, every other write to the store waits for that patch.
+func (s *Store) FindBlockingDamage(key Key) (block uint64, isFound bool) {
+	shard := s.findShard(key)
+	if shard == nil {
+		return 0, false
+	}
+	first := shard.blockingWindow.Load()
+	if first == nil {
+		return 0, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if damageIndex, isFound := findDamage(shard, *first); isFound {
+		return shard.getBlockIndex(shard.damage[damageIndex].first), true
+	}
+	return 0, false
 }
