@@ -145,6 +145,44 @@ func TestHandoverDuringOpenIsNamedAsCause(t *testing.T) {
 	require.ErrorContains(t, <-result, "handed over")
 }
 
+// The earlier owner has closed its volume, and waits for the last release, which has a token other than the first.
+func TestOpenAtTheEndOfAHandoverIsBusy(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartMessageProxies()
+	_, err := openPoolWithConfig(t, configPath, "orders").Exec(createItems)
+	require.NoError(t, err)
+	var firstRelease atomic.Pointer[wire.Release]
+	isClosing := make(chan struct{})
+	notifyClose := sync.OnceFunc(func() { close(isClosing) })
+	for _, proxy := range proxies {
+		var hasHeld atomic.Bool
+		proxy.Hold(func(message wire.Message) bool {
+			release, isRelease := message.(*wire.Release)
+			if !isRelease || firstRelease.CompareAndSwap(nil, new(*release)) || release.Token == firstRelease.Load().Token {
+				return false
+			}
+			notifyClose()
+			return !hasHeld.Swap(true) // The open repeats the release.
+		})
+	}
+	pool, second := openPoolWithConfig(t, configPath, "orders?mode=rw"), cluster.StartClient(harness.Driver, "orders?takeover=1")
+	var takeover sync.WaitGroup
+	defer takeover.Wait()
+	takeover.Go(func() {
+		_, err := second.Execute(insertItem)
+		assert.NoError(t, err)
+	})
+	select {
+	case <-isClosing:
+	case <-time.After(harness.DefaultTimeout):
+		t.Fatal("the earlier owner has not closed its volume")
+	}
+	var locked *picket.LockedError
+	require.ErrorAs(t, pool.Ping(), &locked)
+	require.Equal(t, second.GetProcessID(), locked.ProcessID)
+}
+
 // The nodes grant the requester nothing, as if it had died after its request.
 func TestHandoverToFailedRequester(t *testing.T) {
 	t.Parallel()

@@ -98,7 +98,8 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 	if err = d.SettleCommit(ctx); err == nil {
 		err = d.checkLeaseWithContext(ctx)
 	}
-	if d.GetFailure() != nil {
+	// A handover closes the volume before it records the failure.
+	if d.GetFailure() != nil || errors.Is(err, volume.ErrClosed) && d.checkHandover() != nil {
 		_ = d.closeVolume() // The next open waits for a lease that was not released.
 		return false, nil
 	}
