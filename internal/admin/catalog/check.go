@@ -18,7 +18,7 @@ type Damage struct {
 	Name string `json:"name"`
 	// Snapshot is the label if the damage is in a snapshot of the database.
 	Snapshot string `json:"snapshot,omitempty"`
-	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint.
+	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint, or only such that lack the same block.
 	LostShards []int `json:"lost_shards"`
 	// HasBrokenLog means that the log lacks a commit whose successor, or whose data in a shard, still exists. An open fails.
 	HasBrokenLog bool `json:"has_broken_log"`

@@ -74,9 +74,14 @@ type shardKey struct {
 func computeRestorableVersions(lists []*wire.ShardList) map[shardKey]uint64 {
 	versions, hints := map[shardKey]uint64{}, map[shardKey][]wire.HintRange{}
 	for _, list := range lists {
+		isUnpatchable := map[shardKey]bool{}
+		for _, state := range list.UnpatchableShards {
+			isUnpatchable[shardKey{state.Name, state.Shard}] = true
+		}
 		for _, state := range list.Shards {
-			key := shardKey{state.Name, state.Shard}
-			versions[key] = max(versions[key], state.AppliedLSN)
+			if key := (shardKey{state.Name, state.Shard}); !isUnpatchable[key] {
+				versions[key] = max(versions[key], state.AppliedLSN)
+			}
 		}
 		for _, hint := range list.Hints {
 			key := shardKey{hint.Name, hint.Shard}

@@ -22,7 +22,9 @@ func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
 		list.Hints = append(list.Hints, r.options.Hints.ListRanges(group)...)
 		for _, key := range r.store.ListDamagedShards(group) {
 			state, _ := r.store.GetState(key)
-			list.DamagedShards = append(list.DamagedShards, state)
+			if list.DamagedShards = append(list.DamagedShards, state); r.getCondition(key) == wire.ShardUnpatchable {
+				list.UnpatchableShards = append(list.UnpatchableShards, state)
+			}
 		}
 	}
 	return list

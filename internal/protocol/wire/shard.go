@@ -177,6 +177,8 @@ type ShardList struct {
 	// IsInspected is false until the process has checked its shard files and read its hints.
 	IsInspected bool
 	Hints       []HintRange
+	// UnpatchableShards repeats those of Shards that have the condition ShardUnpatchable.
+	UnpatchableShards []ShardState
 }
 
 // CodeFields implements codec.Value.
@@ -185,6 +187,9 @@ func (s *ShardList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.DamagedShards)
 	codec.CodeBool(c, &s.IsInspected)
 	codec.CodeValues(c, &s.Hints)
+	if c.HasVersion(version3) {
+		codec.CodeValues(c, &s.UnpatchableShards)
+	}
 }
 
 // GetType implements Message.
