@@ -8,22 +8,22 @@ Found by a model that followed the upgrade. A cluster had abandoned disks under 
 
 ## Fix
 
-A group's flag `NeedsFullSearch` is set only if this release has accepted its last loss. Without it, the first open still searches, but only the nodes that answer. Release 0.2.0 has opened such databases without any search, and the
-upgrade waits for a status whose audit reports shards that are ahead of their logs.
+The monitors [search the nodes themselves](#a-new-loss), whichever release has accepted the loss, and the upgrade waits for that. At first a flag marked the losses of this release, and the first open after any other skipped stopped nodes.
+[Release 0.2.0 dropped that flag](bug-earlier-release-drops-loss-flag.md).
 
 The first version set that flag only in `accept-old-disk`, on the wrong guess that `abandon` shares its code. A model that tested the fix showed that opens after an `abandon` then skipped a stopped node,
 and that 2 of 20 databases lost 5 of 30 later commits. Both commands now call one function (`TestFirstOpenAfterAnAbandonWaitsForStoppedNodes`).
 
 ## Cost
 
-One byte for each group in the map. A monitor of release 0.2.0 drops it, so accept no loss in the middle of an upgrade.
+Two bytes for each group in the map.
 
 ## A new loss
 
 After a new loss, a database that nobody had opened since needed every node for good, and the status called it available. A stopped node may hold the only trace of lost commits, and skipping it
 [has lost new commits](bug-use-after-accepted-loss.md#what-a-test-of-the-fix-found).
 
-The leading monitor now makes that search for all databases, after each audit, and resets `NeedsFullSearch` in each group where no open could find anything. An open then still searches the nodes that answer.
+The leading monitor now makes that search for all databases, after each audit, and ends `NeedsFullSearch` in each group where no open could find anything. An open then still searches the nodes that answer.
 Until then the status is `degraded`, or `unavailable` while a node that the search needs is down.
 
 A clean audit would not do. It lists only the shards of current members, and takes the highest LSN in any group for the end of a log, even if no move leads there.

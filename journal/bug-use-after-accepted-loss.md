@@ -20,7 +20,7 @@ An owner recognized a successor by a higher LSN, and every check asked only whet
 
 1. A lease fails once its home group, or a group of its log, has a later loss than at the acquisition. A loss changes the generation, and the check uses the view of each request, so no write passes it. A reader discards its log and its pins on the same condition.
 2. An open takes an epoch in the range of its home group's last loss, so no epoch is reused.
-3. Before it writes a record, it asks every node that has not been drained for the name's records, shards and hints (`ListVersions`). If one is beyond the log, the open fails as for a gap, and so the evidence stays.
+3. Before it writes a record, it asks every node that is not [retired](bug-drain-disables-loss-search.md) for the name's records, shards and hints (`ListVersions`). If one is beyond the log, the open fails as for a gap, and so the evidence stays.
    Otherwise it takes an epoch in the upper half of the range, which tells later opens and readers that the log is verified. That needs no new stored field.
 4. `db check` and the audit read the shards, then the logs, and report a shard that is ahead, also one without a lock object. The audit also reports a moved log without one.
 5. `db check` reads a log beside its owner, instead of waiting for the lease and skipping it. A gap counts once two reads end at the same record.
@@ -48,7 +48,7 @@ A model that tried to break the first version found three faults in it.
 ## Costs
 
 - Connections to the databases of those groups must be reopened, even if none of their commits is lost.
-- The first open of each such database needs an answer from every node that has not been drained, and a running majority in every group, until [the monitors have searched its group](bug-first-open-after-loss-needs-every-node.md#a-new-loss). So does each reader until then, except that of a snapshot.
+- The first open of each such database needs an answer from every node that is not [retired](bug-drain-disables-loss-search.md), and a running majority in every group, until [the monitors have searched its group](bug-first-open-after-loss-needs-every-node.md#a-new-loss). So does each reader until then, except that of a snapshot.
   A model that tested the fix found that snapshots, which no owner opens, failed for good whenever any node was down. Their readers now ask only the nodes that run (`TestSnapshotIsReadAfterALossBesideAStoppedNode`).
 - Creating a database in such a group asks every node, and waits up to 1 s for a silent one. Audits list the shards once more.
 

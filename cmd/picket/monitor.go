@@ -8,7 +8,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/monitor/daemon"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -45,7 +44,7 @@ data directory and run this command. Commits continue throughout.`,
 			return runWithStatus(command.Context(), flags, func(client *adminClient, cluster *status.Cluster) (err error) {
 				for _, node := range cluster.Nodes {
 					// Without the monitors' audit, a node that has left all its groups is not reported as drained.
-					isRemoved := cluster.Map.GetNode(node.ID).State == placement.NodeDraining && node.MemberCount+node.LeavingCount == 0
+					isRemoved := cluster.Map.GetNode(node.ID).State.IsRemoved() && node.MemberCount+node.LeavingCount == 0
 					if !isForced && !node.IsReachable && !isRemoved && node.State != status.NodeLost {
 						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
 					}

@@ -34,7 +34,7 @@ func explainHealth(cluster *status.Cluster) string {
 	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
 		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
 	case groups.Degraded > 0 && groups.Degraded == groups.Unsearched:
-		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits", groups.Degraded, groups.Total)
+		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits, except to upgrade it from 0.2.0", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:
 		return fmt.Sprintf("%d of %d groups lack a member or a copy; every database is available", groups.Degraded, groups.Total)
 	case cluster.Health == status.Degraded:
@@ -88,7 +88,7 @@ func formatSummary(cluster *status.Cluster) string {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
 		}
 		if node.BlocksFirstOpens {
-			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s; start it, or drain it if it is gone for good",
+			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s; start it, on an empty directory if its disk is gone, or finish its drain",
 				groups.Unsearched, describeNode(node.ID), node.Address)
 		}
 		if node.IsReachable && node.HasMissedAudit {

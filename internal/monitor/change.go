@@ -147,6 +147,13 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 		return fmt.Errorf("%w: the cluster has no node ID %d", wire.StatusNotFound, request.Node)
 	}
 	row := *existing
+	if row.State == placement.NodeRetired {
+		if request.Cancels {
+			return fmt.Errorf("%w: %s was drained and stopped after a loss, so its disk may have lost commits; add its machine as a new node with an empty directory",
+				wire.StatusInvalid, row.ID.GetName())
+		}
+		return nil
+	}
 	if request.Cancels {
 		if row.State == placement.NodeDraining {
 			row.State = placement.NodeActive

@@ -16,7 +16,7 @@ type lossSearch struct {
 
 // canSearchLostCommits reports whether a group needs the search, and every searched node refuses the owners from before the last loss.
 func (l *leader) canSearchLostCommits() bool {
-	if !slices.ContainsFunc(l.current.Groups, func(group *placement.Group) bool { return group.NeedsFullSearch }) {
+	if !slices.ContainsFunc(l.current.Groups, (*placement.Group).NeedsFullSearch) {
 		return false
 	}
 	// A loss raises every generation, so the lowest one is not below its map version.
@@ -50,15 +50,23 @@ func (c *change) updateLossState(editor *placement.Editor) {
 	switch lossCount := editor.GetMap().CountLosses(); {
 	case lossCount > c.base.CountLosses():
 		// An owner whose log has had the loss must fetch the map, and so fail, before it writes to any other group.
-		for _, group := range editor.GetMap().Groups {
-			editor.SetGroup(*group)
-		}
+		raiseAllGenerations(editor)
 	case lossCount == c.lossSearch.lossCount:
 		for _, index := range c.lossSearch.cleanGroups {
-			if group := *editor.GetMap().Groups[index]; group.NeedsFullSearch {
-				group.NeedsFullSearch = false
+			if group := *editor.GetMap().Groups[index]; group.NeedsFullSearch() {
+				group.IsLossSearched = true
 				editor.SetGroup(group)
 			}
 		}
+	}
+	if placement.RetireDrainedNodes(editor) {
+		// A replica must know that the node is no source before an owner reuses the LSNs on its disk.
+		raiseAllGenerations(editor)
+	}
+}
+
+func raiseAllGenerations(editor *placement.Editor) {
+	for _, group := range editor.GetMap().Groups {
+		editor.SetGroup(*group)
 	}
 }

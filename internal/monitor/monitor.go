@@ -198,7 +198,7 @@ func logChanges(logger *slog.Logger, previous, next *placement.Map) {
 	update := next.CreateUpdate(previous.Version)
 	for _, node := range update.Nodes {
 		logger.Info("node changed", "map_version", next.Version, "node", node.ID.GetName(), "address", node.Address, "is_up", node.IsUp,
-			"is_draining", node.State == placement.NodeDraining, "is_lost", node.State == placement.NodeLost,
+			"is_draining", node.State.IsRemoved(), "is_lost", node.State == placement.NodeLost,
 			"boot_id", fmt.Sprintf("%016x", node.BootID))
 	}
 	if len(update.Groups) > 0 {

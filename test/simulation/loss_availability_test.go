@@ -146,8 +146,7 @@ func TestLossSearchEndsBesideBusyDatabases(t *testing.T) {
 		s.requireEqual("a group needs the search", s.requireStatus().Groups.Unsearched > 0, true)
 		unblock()
 		s.commitPeriodically(sessions, 20*time.Millisecond, 6*time.Second)
-		needsSearch := func(group *placement.Group) bool { return group.NeedsFullSearch }
-		s.requireEqual("a group still needs the search", slices.ContainsFunc(s.monitors.getMap().Groups, needsSearch), false)
+		s.requireEqual("a group still needs the search", slices.ContainsFunc(s.monitors.getMap().Groups, (*placement.Group).NeedsFullSearch), false)
 	})
 }
 

@@ -69,8 +69,9 @@ type Cluster struct {
 	// HostCount counts the hosts that have an active node.
 	HostCount int `json:"host_count"`
 	// Map is the map that the status describes.
-	Map   *placement.Map `json:"-"`
-	hosts placement.HostTable
+	Map             *placement.Map `json:"-"`
+	hosts           placement.HostTable
+	hasVersion2Node bool
 	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
 	lacksIntactReplica bool
 }

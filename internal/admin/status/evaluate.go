@@ -25,7 +25,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	}
 	cluster.addAudit(audit)
 	cluster.addObservations(reports)
-	cluster.addUnsearchedGroups()
+	cluster.addUnsearchedGroups(reports)
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}
@@ -130,10 +130,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	switch {
 	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
-	case group.NeedsFullSearch && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
+	case c.isUnsearched(group) && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
 		c.Groups.Unavailable++
 		c.Groups.FirstOpenBlocked++
-	case hasFinding || isImpaired || isMemberMissing || isColocated || group.NeedsFullSearch || completeCopyCount < placement.ReplicaCount:
+	case hasFinding || isImpaired || isMemberMissing || isColocated || c.isUnsearched(group) || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
 	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
 		c.Groups.Degraded++
@@ -180,10 +180,10 @@ func computeSlowLatency(nodes []Node) time.Duration {
 
 func (c *Cluster) classifyNode(node *Node, state placement.NodeState, slowLatency time.Duration) NodeState {
 	switch {
-	case state == placement.NodeDraining && node.MemberCount+node.LeavingCount+node.StoredCount == 0 &&
+	case state.IsRemoved() && node.MemberCount+node.LeavingCount+node.StoredCount == 0 &&
 		!c.mayNeedFormerHolders() && (node.IsReachable || !c.isVerifying()):
 		return NodeDrained
-	case state == placement.NodeDraining:
+	case state.IsRemoved():
 		return NodeDraining
 	case !node.IsReachable && state == placement.NodeLost:
 		return NodeLost

@@ -21,7 +21,7 @@ func newScenario(nodeCount int) *scenario {
 	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{}
 	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
 		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: id.GetName(), IsUp: true, IsInitialized: true, BootID: 1})
-		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond}
+		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond, SupportsLossSearch: true}
 		if id <= placement.MaxMemberCount {
 			s.group.Members = append(s.group.Members, placement.Member{Node: id, Joined: 1})
 		}
@@ -81,6 +81,14 @@ func TestEvaluate(t *testing.T) {
 		{"a replica has unverified blocks", 5, func(s *scenario) {
 			s.reports[3].Counters = []wire.Counter{{Name: "unverified_bytes", Value: 4096}}
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1, Verifying: 1}},
+		{"loss of release 0.2.0", 5, func(s *scenario) { s.group.LossCount = 1 }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unsearched: 1}},
+		{"loss of release 0.2.0 during the upgrade", 5, func(s *scenario) {
+			s.group.LossCount, s.reports[1].SupportsLossSearch = 1, false
+		}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
+		{"new loss during the upgrade", 5, func(s *scenario) {
+			s.group.RecordLoss(1)
+			s.reports[1].SupportsLossSearch = false
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1, Unsearched: 1}},
 		{"no audit", 5, func(s *scenario) { s.audit = nil }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unverified: 1}},
 		{"a log lacks a copy", 5, func(s *scenario) { s.audit.Findings = []wire.Finding{{LogCount: 1}} }, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"shards cannot grow", 5, func(s *scenario) {

@@ -41,7 +41,7 @@ func listVersions(ctx context.Context, client *cluster.Client, name string, need
 		return errors.Join(collector.AwaitSuccesses(ctx, len(nodes)), checkMajoritiesUp(view))
 	})
 	if err != nil {
-		return versions, fmt.Errorf("search all nodes for commits that the log has lost (start a stopped node, or drain one that is gone for good): %w", err)
+		return versions, fmt.Errorf("search all nodes for commits that the log has lost (start each stopped node, on an empty directory if its disk is gone, and upgrade those of release 0.2.0): %w", err)
 	}
 	return versions, ctx.Err()
 }
@@ -71,9 +71,13 @@ func checkShardVersions(shards []wire.ShardState, last wire.Position) error {
 func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progress *logreader.Progress) (*Recovery, error) {
 	clusterMap, last := s.lease.GetAcquisitionMap(), recovery.GetLast()
 	if !placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
-		// Every new name of the home group gets here, for good. Its creation must not depend on every node.
-		// Nor must a database that release 0.2.0 has kept in use since the loss.
-		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, last.Exists && clusterMap.NeedsFullSearch(s.lease.Name, last.Next))
+		// Every new name of the home group gets here. It need not wait for every node, because SkipPurgedLSNs reuses no LSN.
+		// That does not skip after a record, including one on a minority that only a later seal reads.
+		needsFullSearch, isEmpty := clusterMap.NeedsFullSearch(s.lease.Name, last.Next), !last.Exists && len(recovery.Records) == 0
+		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, needsFullSearch && !isEmpty)
+		if err == nil && needsFullSearch && isEmpty && versions.LastLSN > last.LSN {
+			versions, err = listVersions(ctx, s.lease.Client, s.lease.Name, true)
+		}
 		if err != nil {
 			return nil, err
 		}

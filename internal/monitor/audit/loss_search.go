@@ -70,7 +70,7 @@ func selectCleanGroups(clusterMap *placement.Map, earlier inventories, shards []
 		}
 	}
 	for _, group := range clusterMap.Groups {
-		if group.NeedsFullSearch && !isSuspect[group.Index] {
+		if group.NeedsFullSearch() && !isSuspect[group.Index] {
 			cleanGroups = append(cleanGroups, group.Index)
 		}
 	}

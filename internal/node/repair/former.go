@@ -33,14 +33,17 @@ func (r *Repairer) addFormerHolderLocked(group placement.GroupIndex, node placem
 	}
 }
 
-// takeFormerHolders returns and forgets the nodes noted since the previous round, as far as clusterMap has them.
+// takeFormerHolders returns and forgets the nodes noted since the previous round, as far as clusterMap has them and has not retired them.
 func (r *Repairer) takeFormerHolders(clusterMap *placement.Map) map[placement.GroupIndex][]placement.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	formerHolders := r.formerHolders
 	r.formerHolders = make(map[placement.GroupIndex][]placement.NodeID)
 	for group, nodes := range formerHolders {
-		formerHolders[group] = slices.DeleteFunc(nodes, func(node placement.NodeID) bool { return clusterMap.GetNode(node) == nil })
+		formerHolders[group] = slices.DeleteFunc(nodes, func(node placement.NodeID) bool {
+			row := clusterMap.GetNode(node)
+			return row == nil || row.State == placement.NodeRetired
+		})
 	}
 	return formerHolders
 }

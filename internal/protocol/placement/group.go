@@ -53,9 +53,11 @@ type Group struct {
 	LossCount uint32
 	// Demotions has an element for each standby that will regain its replica role.
 	Demotions []Demotion
-	// NeedsFullSearch says that the first open after the last loss needs all of Map.ListSearchedNodes. The monitors reset it once
-	// they have searched those themselves. Release 0.2.0 never sets it, and its owners have continued without a search.
-	NeedsFullSearch bool
+	// IsLossRanked is false if release 0.2.0 has accepted the last loss, or has copied the row since. Only the status may depend on it.
+	IsLossRanked bool
+	// IsLossSearched says that the monitors have found no trace of commits that the last loss has removed; see NeedsFullSearch.
+	// Release 0.2.0 drops the field, so false must be the safe value.
+	IsLossSearched bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -64,7 +66,8 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		g.codeFormat1Fields(c)
 		codec.CodeInteger(c, &g.LossCount)
 		codec.CodeValues(c, &g.Demotions)
-		codec.CodeBool(c, &g.NeedsFullSearch)
+		codec.CodeBool(c, &g.IsLossRanked)
+		codec.CodeBool(c, &g.IsLossSearched)
 	})
 }
 

@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // Each loss has its own range of epochs and LSNs, above all that were in use before it.
 // A shard file holds 48 bits of an LSN, of which the losses use at most half the range.
 const (
@@ -26,7 +28,12 @@ func (m *Map) CountLosses() (count uint32) {
 }
 
 // RecordLoss notes that the loss with the number lossCount concerns g.
-func (g *Group) RecordLoss(lossCount uint32) { g.LossCount, g.NeedsFullSearch = lossCount, true }
+func (g *Group) RecordLoss(lossCount uint32) {
+	g.LossCount, g.IsLossRanked, g.IsLossSearched = lossCount, true, false
+}
+
+// NeedsFullSearch reports whether the first open after the last loss of g needs all of Map.ListSearchedNodes.
+func (g *Group) NeedsFullSearch() bool { return g.LossCount > 0 && !g.IsLossSearched }
 
 // GetLossRank returns a rank above every epoch and LSN from before the loss with the number lossCount.
 func GetLossRank(lossCount uint32) uint64 {
@@ -52,18 +59,37 @@ func (m *Map) GetLogLossCount(name string, logGroups ...LogGroup) uint32 {
 
 // NeedsFullSearch reports whether the home group of name, or logGroup, has Group.NeedsFullSearch.
 func (m *Map) NeedsFullSearch(name string, logGroup LogGroup) bool {
-	return m.Groups[m.Layout.GetLockGroup(name)].NeedsFullSearch || m.Groups[m.Layout.ResolveLogGroup(name, logGroup)].NeedsFullSearch
+	return m.Groups[m.Layout.GetLockGroup(name)].NeedsFullSearch() || m.Groups[m.Layout.ResolveLogGroup(name, logGroup)].NeedsFullSearch()
 }
 
 // ListSearchedNodes returns the nodes that may have the only trace of a lost commit: all that are up, or may return with their disks.
 // Such a replica would pass as a prefix of the new history, once that has reused its LSNs.
 func (m *Map) ListSearchedNodes() (nodes []NodeID) {
 	for _, node := range m.Nodes {
-		if node.IsUp || node.IsInitialized && node.State != NodeDraining {
+		if node.IsUp || node.IsInitialized && node.State != NodeRetired {
 			nodes = append(nodes, node.ID)
 		}
 	}
 	return nodes
+}
+
+// RetireDrainedNodes retires each draining node that is down and in no group, if a group needs the full search.
+// It reports whether it has retired one.
+func RetireDrainedNodes(editor *Editor) (isChanged bool) {
+	m := editor.GetMap()
+	if !slices.ContainsFunc(m.Groups, (*Group).NeedsFullSearch) {
+		return false
+	}
+	for _, node := range m.Nodes {
+		hasRole := func(group *Group) bool {
+			return group.Leaving == node.ID || findMemberIndex(group.Members, node.ID) >= 0 || findMemberIndex(group.Replaced, node.ID) >= 0
+		}
+		if node.State == NodeDraining && !node.IsUp && !slices.ContainsFunc(m.Groups, hasRole) {
+			node.State, isChanged = NodeRetired, true
+			editor.SetNode(node)
+		}
+	}
+	return isChanged
 }
 
 // HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.

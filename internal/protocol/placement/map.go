@@ -37,7 +37,13 @@ const (
 	NodeDraining
 	// NodeLost has been down so long that its groups move. It becomes active if it returns.
 	NodeLost
+	// NodeRetired has been drained, and was down when a search for lost commits needed it. Its disk may have such commits,
+	// so it is no source of repair and never becomes active. Release 0.2.0 keeps the value, and gives the node no group.
+	NodeRetired
 )
+
+// IsRemoved reports whether an operator has requested the node's drain.
+func (s NodeState) IsRemoved() bool { return s == NodeDraining || s == NodeRetired }
 
 // Registration identifies one registration of a node's process. Restored monitors
 // use a version again, and a process that has never learned of its registration can get another.

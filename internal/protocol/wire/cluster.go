@@ -119,6 +119,8 @@ type NodeReport struct {
 	// Version is the release of the program. It and Activity are empty in a heartbeat.
 	Version  string
 	Activity NodeActivity
+	// SupportsLossSearch is false for a node of release 0.2.0, which cannot be searched for lost commits.
+	SupportsLossSearch bool
 }
 
 // CodeFields implements codec.Value.
@@ -136,6 +138,9 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &n.Counters)
 	codec.CodeString(c, &n.Version)
 	n.Activity.CodeFields(c)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &n.SupportsLossSearch)
+	}
 }
 
 // GetType implements Message.
