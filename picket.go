@@ -146,7 +146,7 @@ var (
 // IsValid implements driver.Validator, so that the pool discards a connection
 // whose main database or one of whose attached databases has failed.
 func (c *Conn) IsValid() bool {
-	if c.database == nil || c.database.GetFailure() != nil {
+	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
 		return false
 	}
 	if failureCount := sqlitevfs.GetFailureCount(); failureCount != c.checkedFailureCount {

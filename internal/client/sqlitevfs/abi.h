@@ -9,6 +9,7 @@ enum {
     ABI_ERROR = 1,
     ABI_ABORT = 4,
     ABI_BUSY = 5,
+    ABI_LOCKED = 6,
     ABI_IOERR = 10,
     ABI_NOTFOUND = 12,
     ABI_FULL = 13,
@@ -79,6 +80,7 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
+    SLOT_column_count = 22,
     SLOT_data_count = 48,
     SLOT_errcode = 52,
     SLOT_exec = 55,
@@ -126,6 +128,7 @@ enum {
 };
 
 typedef struct sqlite3 sqlite3;
+typedef struct sqlite3_stmt sqlite3_stmt;
 typedef struct abi_file abi_file;
 typedef struct abi_io_methods abi_io_methods;
 typedef struct abi_vfs abi_vfs;
@@ -205,6 +208,12 @@ struct abi_vfs {
     X(const char *, filename_journal, (const char *))                                              \
     X(int, db_release_memory, (sqlite3 *))                                                         \
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
+    X(int, get_autocommit, (sqlite3 *))                                                            \
+    X(sqlite3_stmt *, next_stmt, (sqlite3 *, sqlite3_stmt *))                                      \
+    X(const char *, sql, (sqlite3_stmt *))                                                         \
+    X(int, stmt_busy, (sqlite3_stmt *))                                                            \
+    X(int, stmt_readonly, (sqlite3_stmt *))                                                        \
+    X(int, column_count, (sqlite3_stmt *))                                                         \
     X(const char *, db_name, (sqlite3 *, int))
 
 #define ABI_DECLARE_FIELD(result, name, parameters) result(*name) parameters;

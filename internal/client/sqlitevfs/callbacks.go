@@ -217,10 +217,11 @@ var handlers = [C.OPERATION_COUNT]handler{
 	C.OP_LOCK_INDEX: handleFile(C.ABI_IOERR_SHMLOCK, func(f *file, r *request) error {
 		slots := slotSet(1<<r.call.size-1) << r.call.offset
 		if r.call.argument&C.ABI_SHM_UNLOCK != 0 {
-			if r.call.argument&C.ABI_SHM_EXCLUSIVE == 0 {
+			keepsReadLock := r.call.argument&C.ABI_SHM_EXCLUSIVE != 0
+			if !keepsReadLock {
 				f.endRead()
 			}
-			f.hasOutage = false
+			f.endOutage(keepsReadLock)
 			return f.wal.unlockIndex(slots)
 		}
 		return f.lockIndex(slots, r.call.argument&C.ABI_SHM_EXCLUSIVE != 0)

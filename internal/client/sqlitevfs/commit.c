@@ -154,6 +154,10 @@ void picket_end_writing(picket_file *file) {
         // A statement that outlasts the rollback would read the revoked pages from the page cache.
         file->vfs->sqlite.db_release_memory(*file->connection);
     }
+    if (file->state->has_failed_read && file->connection != NULL) {
+        // The same holds for a statement that repeats the read. See endOutage.
+        file->vfs->sqlite.db_release_memory(*file->connection);
+    }
     if (file->wal != NULL) {
         file->wal->has_rewrite = false;
     }

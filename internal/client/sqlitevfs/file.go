@@ -54,7 +54,7 @@ type file struct {
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool
-	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction.
+	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction. See endOutage.
 	hasOutage bool
 	// hasUnknownCommit lasts from the connection's commit with an unknown outcome to its next transaction.
 	hasUnknownCommit bool
@@ -98,7 +98,7 @@ func (f *file) openWAL() error {
 
 func (f *file) read(data []byte, offset int64) (err error) {
 	if offset == changeCounterOffset {
-		f.hasOutage = false
+		f.endOutage(false)
 	}
 	if f.database.isReader {
 		if isFilled, err := f.interceptRead(data, offset); isFilled || err != nil {
@@ -164,6 +164,7 @@ func (f *file) finishRead(err error) error {
 	}
 	if err != nil && !isShortRead(err) {
 		f.readFailureCount++
+		f.state.has_failed_read = true
 		// No lock protects the read of the header during an open. A handover cancels it, which looks like an outage.
 		if failure := f.database.checkHandover(); errors.Is(failure, quorum.ErrHandedOver) {
 			return failure
@@ -315,7 +316,8 @@ func (f *file) endTransaction(keepsSharedLock bool) (err error) {
 	} else {
 		f.endRead()
 	}
-	f.state.has_unsynced_pages, f.hasOutage = false, false
+	f.state.has_unsynced_pages = false
+	f.endOutage(keepsSharedLock)
 	f.discardTransaction()
 	return err
 }

@@ -144,6 +144,7 @@ typedef struct {
 // call.c
 extern picket_request_queue *picket_current_queue;
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
+int picket_call_file(picket_file *file, const picket_call *call); // See nested_failure.c.
 void picket_start_call(picket_request *request);
 void picket_finish_call(picket_request *request);
 bool picket_are_calls_direct(void);
@@ -265,7 +266,9 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 // These take an operation and further fields of a picket_call. They evaluate to its result code,
 // or to SQLITE_IOERR in a forked child.
 #define CALL_GO(vfs, ...) picket_call_go(vfs, &(picket_call){.operation = __VA_ARGS__})
-#define CALL_FILE(file, ...) CALL_GO((file)->vfs, __VA_ARGS__, .handle = (file)->state->handle)
+#define CALL_FILE(file, ...)                                                                       \
+    picket_call_file(file,                                                                         \
+                     &(picket_call){.operation = __VA_ARGS__, .handle = (file)->state->handle})
 
 // Accesses to a word that Go accesses with sync/atomic.
 #define LOAD(word) __atomic_load_n(&(word), __ATOMIC_SEQ_CST)

@@ -1,5 +1,8 @@
 package sqlitevfs
 
+// #include <stdbool.h>
+import "C"
+
 import (
 	"context"
 	"errors"
@@ -91,9 +94,16 @@ func (f *file) recordOutage(err error) {
 	f.hasUnknownCommit = f.hasUnknownCommit || errors.Is(err, quorum.ErrUnknownOutcome)
 }
 
+// endOutage follows the end of a transaction. If a failed read has rolled it back, the statement that keeps the read lock must fail too:
+// R*Tree repeats a read, and would continue its statement without the transaction.
+func (f *file) endOutage(keepsReadLock bool) {
+	f.hasOutage = keepsReadLock && bool(f.state.has_failed_read)
+	f.state.has_failed_read = C.bool(f.hasOutage)
+}
+
 // startTransaction handles a call after which SQLite validates its page cache.
 func (f *file) startTransaction() error {
-	f.hasOutage = false
+	f.endOutage(false)
 	if f.database.isReader {
 		return f.beginRead()
 	}

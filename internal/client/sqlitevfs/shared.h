@@ -126,6 +126,7 @@ typedef struct {
     uint32_t generation;  // The database's status, without flags, at the start of the transaction.
     bool is_reader;       // See reader.go. Go sees the start and the end of each transaction.
     bool needs_go;        // Go must see the next call, for example after an error.
+    bool has_failed_read; // Since SQLite has taken its read lock.
     bool has_transaction; // In a rollback mode, there are uncommitted writes, queued or not.
     // This lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an error or
     // discarded its page cache.

@@ -1,0 +1,71 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// transientFailurePatches add PRAGMA picket_fail_N. A request is a check of the lease, which each call that reaches Go makes.
+var transientFailurePatches = []harness.Patch{
+	{Path: "internal/client/sqlitevfs/shared.go", Function: "publishState", Statement: "defer func() { f.state.needs_go = true }()"},
+	{
+		Path: "internal/client/sqlitevfs/database.go", Function: "CheckLease",
+		Statement:    "if remainingRequestCount--; remainingRequestCount == 0 { injectedCount = 1; return quorum.ErrUnavailable }",
+		Declarations: "var remainingRequestCount, injectedCount int",
+	},
+	{
+		Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
+		Statement: `if _, err := fmt.Sscanf(name, "picket_fail_%d", &remainingRequestCount); err == nil { defer func() { injectedCount = 0 }(); return fmt.Sprint(injectedCount), nil }`,
+	},
+}
+
+// SQLite runs statements of its own within these, and ignores their errors.
+func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/nested_failure.c"))
+	const insertRow = "INSERT INTO item(value) VALUES ('new');"
+	const updateBox = "UPDATE box SET low = 450, high = 451 WHERE id = 50"
+	cases := map[string]struct {
+		prefix, statement string
+		knownResult       string
+	}{
+		"statistics":            {"BEGIN", insertRow, ""},
+		"schema-reload":         {"BEGIN;" + insertRow + "SAVEPOINT batch; CREATE TABLE entry(value); ROLLBACK TO batch", insertRow, ""},
+		"table-list":            {"BEGIN;" + insertRow, "PRAGMA table_list", ""},
+		"table-list-autocommit": {countItems, "PRAGMA table_list", ""},
+		"table-list-lock":       {countItems + "; BEGIN", "PRAGMA table_list", ""},
+		"fts-query":             {"BEGIN;" + insertRow, "SELECT * FROM note('text')", ""},
+		"fts-insert":            {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
+		"alter":                 {"BEGIN;" + insertRow, "ALTER TABLE item ADD COLUMN extra", "7"},
+		"alter-autocommit":      {countItems, "ALTER TABLE item ADD COLUMN extra", "7"},
+		"rtree-query":           {"SELECT count(*) FROM box; BEGIN;" + insertRow, "SELECT count(*) FROM box WHERE low > 500", ""},
+		"rtree-read-only":       {"SELECT count(*) FROM box; BEGIN", "SELECT count(*) FROM box WHERE low > 500", ""},
+		"rtree-update":          {"SELECT count(*) FROM box", updateBox, ""},
+		"rtree-transaction":     {"BEGIN; DELETE FROM box WHERE id BETWEEN 400 AND 470", updateBox, ""},
+	}
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		runForEach(t, slices.Sorted(maps.Keys(cases)), func(t *testing.T, name string) {
+			command := cluster.NewCommand(programPath, extensionPath, fmt.Sprintf("file:%s-%s?vfs=picket", name, mode), mode, cases[name].prefix, cases[name].statement)
+			command.Env = append(command.Env, "PICKET_LOG=off")
+			results, knownResult := strings.Fields(runCommand(t, command)), cases[name].knownResult
+			require.Subset(t, []string{"0", "5", "10", knownResult}, results)
+			if knownResult != "" {
+				var violation error
+				if slices.Contains(results, knownResult) {
+					violation = fmt.Errorf("the results are %v, expected SQLITE_BUSY, SQLITE_IOERR or the right rows", results)
+				}
+				knownbug.ExpectFailure(t, "SQLite ignores every error of a nested statement but SQLITE_NOMEM", violation)
+			}
+		})
+	})
+}

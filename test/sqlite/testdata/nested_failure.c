@@ -1,0 +1,93 @@
+// Fails each request of a statement once, and checks that the transaction is whole or has an error.
+// Usage: nested_failure EXTENSION_PATH URI JOURNAL_MODE PREFIX STATEMENT
+//
+// The extension has PRAGMA picket_fail_N, which fails the Nth request from then on, and otherwise
+// answers whether one has failed. Prints each distinct result code of STATEMENT, and "rows" if a
+// failure has changed the rows of a success.
+#include <stdbool.h>
+#include <string.h>
+
+#include "connection.h"
+
+static const char create_tables[] =
+    "PRAGMA page_size=512; CREATE TABLE item(id INTEGER PRIMARY KEY, value);"
+    "CREATE INDEX item_value ON item(value); CREATE VIRTUAL TABLE box USING rtree(id, low, high);"
+    "CREATE VIRTUAL TABLE note USING fts5(body); INSERT INTO note VALUES ('old text');"
+    "WITH RECURSIVE series(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM series WHERE i < 600)"
+    "INSERT INTO box SELECT i, i, i + 1 FROM series; INSERT INTO item VALUES (1, 'old'); ANALYZE";
+static const char select_content[] =
+    "SELECT sql FROM sqlite_schema; SELECT * FROM item; SELECT * FROM note('text'); SELECT * "
+    "FROM box; SELECT rtreecheck('box')";
+
+static int hash_row(void *hash, int column_count, char **values, char **names) {
+    for (int index = 0; index < column_count; index++) {
+        for (const char *text = values[index] ?: ""; *text != '\0'; text++) {
+            *(unsigned *)hash = *(unsigned *)hash * 31 + *text;
+        }
+    }
+    return 0;
+}
+
+static unsigned hash_rows(sqlite3 *connection, const char *query) {
+    unsigned hash = 0;
+    expect_equal(query, sqlite3_exec(connection, query, hash_row, &hash, NULL), SQLITE_OK);
+    return hash;
+}
+
+// Returns whether the previous failure has occurred.
+static bool schedule_failure(sqlite3 *connection, int request_number) {
+    char pragma[64];
+    sprintf(pragma, "PRAGMA picket_fail_%d", request_number);
+    return hash_rows(connection, pragma) == '1';
+}
+
+static void copy_database(sqlite3 *destination, sqlite3 *source) {
+    sqlite3_backup *backup = sqlite3_backup_init(destination, "main", source, "main");
+    sqlite3_backup_step(backup, -1);
+    expect_equal("backup", sqlite3_backup_finish(backup), SQLITE_OK);
+}
+
+int main(int argument_count, char **arguments) {
+    const char *uri = arguments[2], *prefix = arguments[4], *statement = arguments[5];
+    load_extension(arguments[1]);
+    sqlite3 *original = open_database(":memory:", NULL), *checker = open_database(uri, NULL);
+    expect_result(original, create_tables, SQLITE_OK);
+    copy_database(checker, original);
+    expect_result(checker, sqlite3_mprintf("PRAGMA journal_mode=%s", arguments[3]), SQLITE_OK);
+    unsigned old_content = hash_rows(checker, select_content), new_content = 0, expected_rows = 0;
+    bool is_printed[256] = {0}, has_failed = false;
+    for (int request_number = 0; request_number <= 1 || has_failed; request_number++) {
+        sqlite3 *connection = open_database(uri, NULL);
+        expect_result(connection, prefix, SQLITE_OK);
+        sqlite3_db_release_memory(connection);
+        int is_autocommit = sqlite3_get_autocommit(connection);
+        schedule_failure(connection, request_number);
+        unsigned rows = 0;
+        int code = sqlite3_exec(connection, statement, hash_row, &rows, NULL);
+        has_failed = schedule_failure(connection, 0);
+        expect_equal("the first request has failed", has_failed || request_number != 1, true);
+        expected_rows = request_number == 0 ? rows : expected_rows;
+        if (code == SQLITE_OK && rows != expected_rows) {
+            puts("rows");
+        }
+        if (!is_printed[code]) {
+            is_printed[code] = printf("%d\n", code);
+        }
+        if (code == SQLITE_OK || code == SQLITE_BUSY) { // A program continues its transaction.
+            expect_equal("autocommit", sqlite3_get_autocommit(connection), is_autocommit);
+        }
+        if (code == SQLITE_OK && !is_autocommit) {
+            code = sqlite3_exec(connection, "COMMIT", NULL, NULL, NULL);
+        }
+        sqlite3_exec(connection, "ROLLBACK", NULL, NULL, NULL); // There may be no transaction.
+        unsigned content = hash_rows(connection, select_content);
+        new_content = request_number == 0 ? content : new_content;
+        expect_equal("content", content, code == SQLITE_OK ? new_content : old_content);
+        expect_equal("stored content", hash_rows(checker, select_content), content);
+        sqlite3_close(connection);
+        if (content != old_content) {
+            copy_database(checker, original);
+        }
+    }
+    return 0;
+}
