@@ -34,7 +34,7 @@ Rejected without a build:
 
 ## What remains
 
-An outage during the schema load of a running write, such as `ALTER TABLE`, is reported as `SQLITE_NOMEM`. Nothing is committed. That load ignores every other code, and the statement can end without another call of the VFS.
+The code `SQLITE_LOCKED` is none of the promised ones. An outage during the schema load of a running write, such as `ALTER TABLE`, is reported as `SQLITE_NOMEM`. Nothing is committed. That load ignores every other code, and the statement can end without another call of the VFS.
 
 ## Cost
 
@@ -43,5 +43,5 @@ A successful call only gains a comparison.
 
 ## Tests
 
-`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 13 statements once, in both journal modes, and checks the transaction's state and the content. `versions.sh` runs it on three versions of SQLite.
+`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 14 statements once, in both journal modes, and checks the transaction's state and the content. `versions.sh` runs it on three versions of SQLite.
 15 of its first 20 cases failed without the fix on SQLite 3.40.1. It also shows what remains.

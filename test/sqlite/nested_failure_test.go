@@ -45,6 +45,7 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 		"table-list-autocommit": {countItems, "PRAGMA table_list", ""},
 		"table-list-lock":       {countItems + "; BEGIN", "PRAGMA table_list", ""},
 		"fts-query":             {"BEGIN;" + insertRow, "SELECT * FROM note('text')", ""},
+		"fts-lock":              {countItems + "; BEGIN", "SELECT * FROM note('text')", "6"},
 		"fts-insert":            {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
 		"alter":                 {"BEGIN;" + insertRow, "ALTER TABLE item ADD COLUMN extra", "7"},
 		"alter-autocommit":      {countItems, "ALTER TABLE item ADD COLUMN extra", "7"},
