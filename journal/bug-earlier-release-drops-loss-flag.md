@@ -9,9 +9,10 @@ A flag in each group's row made the first open wait for every node. Release 0.2.
 ## Fix
 
 The map now records the opposite: `IsLossSearched`, which only the monitors' search sets. A group with a `LossCount` needs every node until then, so a program that drops the field only causes another search.
-That also holds for a loss that release 0.2.0 has accepted. The upgraded monitors search it once every node is upgraded.
+That also holds for a loss that release 0.2.0 has accepted. The upgraded monitors search it once every node is upgraded too.
 
-While a node has release 0.2.0, the status ignores a loss without the old flag. Otherwise no step of the upgrade would reach `healthy`.
+While a node or the leading monitor has release 0.2.0, the status ignores a loss without the old flag. Otherwise no step of the upgrade would reach `healthy`.
+The first version looked only at the nodes, and an upgrade that began with them stayed `degraded` before the monitors' turn.
 
 ## Options that were rejected
 
@@ -20,9 +21,9 @@ While a node has release 0.2.0, the status ignores a loss without the old flag. 
 
 ## Cost
 
-One byte in each group's row and in each node's report. In a cluster with an earlier loss, upgraded clients need the search to have ended, for which each stopped node must be started or drained.
+One byte in each group's row and in each report of a node or an audit. In a cluster with an earlier loss, upgraded clients need the search to have ended, for which each stopped node must be started or drained.
 A client of 0.2.0 still makes no search.
 
 ## Tests
 
-`TestFirstOpenWaitsAfterEarlierReleaseHasCopiedTheMap`, and three cases of `TestEvaluate`.
+`TestFirstOpenWaitsAfterEarlierReleaseHasCopiedTheMap`, and four cases of `TestEvaluate`.

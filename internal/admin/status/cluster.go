@@ -69,9 +69,9 @@ type Cluster struct {
 	// HostCount counts the hosts that have an active node.
 	HostCount int `json:"host_count"`
 	// Map is the map that the status describes.
-	Map             *placement.Map `json:"-"`
-	hosts           placement.HostTable
-	hasVersion2Node bool
+	Map               *placement.Map `json:"-"`
+	hosts             placement.HostTable
+	hasVersion2Server bool
 	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
 	lacksIntactReplica bool
 }

@@ -25,7 +25,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	}
 	cluster.addAudit(audit)
 	cluster.addObservations(reports)
-	cluster.addUnsearchedGroups(reports)
+	cluster.addUnsearchedGroups(reports, audit)
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}

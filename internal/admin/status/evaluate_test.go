@@ -18,7 +18,7 @@ type scenario struct {
 
 func newScenario(nodeCount int) *scenario {
 	s := &scenario{m: &placement.Map{Version: 9, Groups: []*placement.Group{{}}}, reports: map[placement.NodeID]*wire.NodeReport{}}
-	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{}
+	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{SupportsLossSearch: true}
 	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
 		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: id.GetName(), IsUp: true, IsInitialized: true, BootID: 1})
 		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond, SupportsLossSearch: true}
@@ -84,6 +84,9 @@ func TestEvaluate(t *testing.T) {
 		{"loss of release 0.2.0", 5, func(s *scenario) { s.group.LossCount = 1 }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unsearched: 1}},
 		{"loss of release 0.2.0 during the upgrade", 5, func(s *scenario) {
 			s.group.LossCount, s.reports[1].SupportsLossSearch = 1, false
+		}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
+		{"loss of release 0.2.0 under a monitor of that release", 5, func(s *scenario) {
+			s.group.LossCount, s.audit.SupportsLossSearch = 1, false
 		}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
 		{"new loss during the upgrade", 5, func(s *scenario) {
 			s.group.RecordLoss(1)

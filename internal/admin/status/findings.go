@@ -29,16 +29,17 @@ func (c *Cluster) addFinding(finding wire.Finding) {
 	}
 }
 
-// isUnsearched ignores a loss of release 0.2.0 while a node has that release. The search cannot start yet, the clients
-// have not been upgraded, and each step of the upgrade waits for the status.
+// isUnsearched ignores a loss of release 0.2.0 while a node or the leading monitor has that release. The search cannot start yet,
+// the clients have not been upgraded, and each step of the upgrade waits for the status.
 func (c *Cluster) isUnsearched(group *placement.Group) bool {
-	return group.NeedsFullSearch() && (group.IsLossRanked || !c.hasVersion2Node)
+	return group.NeedsFullSearch() && (group.IsLossRanked || !c.hasVersion2Server)
 }
 
 // addUnsearchedGroups counts the groups with placement.Group.NeedsFullSearch, and marks the nodes that they lack. Nodes must be indexed by ID-1.
-func (c *Cluster) addUnsearchedGroups(reports Reports) {
+func (c *Cluster) addUnsearchedGroups(reports Reports, audit *wire.AuditReport) {
+	c.hasVersion2Server = audit != nil && !audit.SupportsLossSearch
 	for _, report := range reports {
-		c.hasVersion2Node = c.hasVersion2Node || !report.SupportsLossSearch
+		c.hasVersion2Server = c.hasVersion2Server || !report.SupportsLossSearch
 	}
 	for _, group := range c.Map.Groups {
 		if c.isUnsearched(group) {

@@ -76,7 +76,7 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 			break
 		}
 	}
-	report := wire.AuditReport{MapVersion: clusterMap.Version, SilentNodes: reader.silentNodes}
+	report := wire.AuditReport{MapVersion: clusterMap.Version, SilentNodes: reader.silentNodes, SupportsLossSearch: true}
 	isDamaged := map[wire.NameHash]bool{}
 	for _, a := range audits {
 		report.Findings = append(report.Findings, a.finding)

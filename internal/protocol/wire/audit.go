@@ -28,6 +28,8 @@ type AuditReport struct {
 	DamagedDatabaseCount uint32
 	// SilentNodes are up according to the map, and did not answer.
 	SilentNodes []placement.NodeID
+	// SupportsLossSearch is false for a monitor of release 0.2.0, which does not search for lost commits.
+	SupportsLossSearch bool
 }
 
 // CodeFields implements codec.Value.
@@ -36,6 +38,9 @@ func (a *AuditReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &a.Findings)
 	codec.CodeInteger(c, &a.DamagedDatabaseCount)
 	codec.CodeSlice(c, &a.SilentNodes, codec.CodeInteger)
+	if c.HasVersion(version3) {
+		codec.CodeBool(c, &a.SupportsLossSearch)
+	}
 }
 
 // GetType implements Message.
