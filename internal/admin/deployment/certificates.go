@@ -12,6 +12,11 @@ import (
 // RenewCertificates replaces the key and certificate of each name, or of all if
 // names is empty, with ones for the same identity. It returns the names.
 func (d Directory) RenewCertificates(names []string) ([]string, error) {
+	unlock, err := d.lockAuthority()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	authority, err := d.loadAuthority()
 	if err != nil {
 		return nil, err
@@ -48,6 +53,11 @@ func (d Directory) listCertificates() (names []string, err error) {
 // RevokeCertificates revokes every certificate that has been issued for the identity of name, or with keepsCurrent
 // those before its current one. It replaces the revoked certificates in d. It returns their names, and all revocations.
 func (d Directory) RevokeCertificates(name string, keepsCurrent bool) ([]string, security.Revocations, error) {
+	unlock, err := d.lockAuthority()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer unlock()
 	authority, err := d.loadAuthority()
 	if err != nil {
 		return nil, nil, err

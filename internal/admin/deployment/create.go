@@ -131,6 +131,11 @@ func (d Directory) FindUnusedNodeIndex() (int, error) {
 
 // AddNode writes the files of one more node and returns its name. The node joins when it starts.
 func (d Directory) AddNode(node Server) (string, error) {
+	unlock, err := d.lockAuthority()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	authority, admin, err := d.loadIssuer()
 	if err != nil {
 		return "", err
@@ -152,6 +157,11 @@ func (d Directory) AddClient(name string, peer transport.Peer) error {
 	if !isWellFormed || regexp.MustCompile(`^((node|monitor)-\d+|authority)$`).MatchString(name) {
 		return fmt.Errorf("name is %q, expected letters, digits, '.', '_' and '-', and not the name of a server or \"authority\"", name)
 	}
+	unlock, err := d.lockAuthority()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if d.HasConfig(name) {
 		return fmt.Errorf("%s already exists", d.GetConfigPath(name))
 	}

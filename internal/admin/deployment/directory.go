@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
@@ -68,6 +70,15 @@ func (d Directory) ListServers(role transport.Role) ([]int, error) {
 	}
 	slices.Sort(indexes)
 	return indexes, nil
+}
+
+// lockAuthority waits for other commands that issue certificates, which could choose the same node ID or overwrite a revocation.
+func (d Directory) lockAuthority() (unlock func(), err error) {
+	lock := flock.New(d.GetPath(authorityDirectory, "lock"))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock the certificate authority of %s: %w", d, err)
+	}
+	return func() { _ = lock.Close() }, nil // The exit releases it too.
 }
 
 func (d Directory) loadAuthority() (*security.Authority, error) {
