@@ -12,6 +12,8 @@ The seeds were asked only for the first map. Later requests went to a random nod
 When map requests have had no answer for a second, the client asks the seeds in the background. It also asks them once before it gives up on untrusted
 members, whose addresses other nodes may have now. The monitors follow the first five nodes among the seeds: 120 silent nodes would have taken a minute.
 
+A model that tested the operator's commands later moved the monitors too. The process had read its seeds once, so an updated `client.json` did not help. Each pass over the seeds now reads that file, and keeps the first addresses if it is unreadable.
+
 Drawing the target of each request from the seeds too was rejected by calculation. With 120 stale nodes in `client.json`, the leader would be drawn once in 30 s.
 
 ## Cost
@@ -20,4 +22,4 @@ In a total outage, a process makes one pass over its seeds at a time.
 
 ## Tests
 
-`TestIdleProcessFindsNodesAtOtherAddresses`.
+`TestIdleProcessFindsNodesAtOtherAddresses` and `TestIdleProcessReadsAddressesAgain`.

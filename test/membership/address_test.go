@@ -35,6 +35,25 @@ func TestIdleProcessFindsNodesAtOtherAddresses(t *testing.T) {
 	}
 }
 
+// No address of the process's first configuration answers.
+func TestIdleProcessReadsAddressesAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
+	client := cluster.StartClient(harness.Driver, "orders")
+	client.MustExecute("CREATE TABLE item(id)", "INSERT INTO item VALUES (1)")
+	client.MustClose()
+	cluster.Stop()
+	settings := cluster.LoadClientConfig()
+	for index, node := range cluster.ListNodes() {
+		settings.Nodes[index] = strings.Replace(settings.Nodes[index], ":17", ":16", 1)
+		node.ChangeNodeConfig(func(changed *config.Node) { changed.Address, changed.ListenAddress = settings.Nodes[index], "" })
+	}
+	cluster.Start()
+	cluster.ListMonitors()[0].Kill()
+	require.NoError(t, config.Save(cluster.ClientConfigPath, settings))
+	client.ExpectOutput("SELECT id FROM item", "1")
+}
+
 func TestCommandReachesLeaderBesideUntrustedMonitor(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")

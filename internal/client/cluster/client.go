@@ -24,6 +24,8 @@ type Options struct {
 	Clock   clock.Clock
 	// Seeds are the servers from which the first cluster map is fetched, and a later one if no node of the map answers.
 	Seeds []transport.Endpoint
+	// ReloadSeeds may be nil. Unless it fails, its result replaces Seeds for one pass.
+	ReloadSeeds func() ([]transport.Endpoint, error)
 	// Seed initializes the generator of delays and node ranks. It should differ between processes.
 	Seed uint64
 	// GenerateToken returns an identifier that no other process has. If it is nil, tokens follow from Seed.

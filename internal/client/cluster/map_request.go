@@ -19,14 +19,15 @@ import (
 func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
-	collector := fanout.NewCollector(len(c.Seeds))
+	seeds := c.listSeeds()
+	collector := fanout.NewCollector(len(seeds))
 	// A response's Node is the position of its seed, from 1.
 	collector.Check = func(response *fanout.Response) error {
-		return c.handleMapReply(c.Seeds[response.Node-1], &response.Reply)
+		return c.handleMapReply(seeds[response.Node-1], &response.Reply)
 	}
 	request := &wire.GetMap{Since: c.getMapVersion()}
 	interval := timing.FirstSeedInterval
-	for index, seed := range c.Seeds {
+	for index, seed := range seeds {
 		c.Network.Send(seed, transport.ClassControl, request, collector.AddRequest(placement.NodeID(index+1)))
 		if receiveWithin(ctx, collector, interval); len(collector.Successes) > 0 {
 			break
@@ -42,11 +43,20 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 	for _, failure := range collector.Failures {
 		if !errors.Is(failure.Err, transport.ErrUntrusted) {
 			cause = cmp.Or(cause, failure.Err)
-		} else if untrustedCount++; 2*untrustedCount > len(c.Seeds) {
+		} else if untrustedCount++; 2*untrustedCount > len(seeds) {
 			return nil, failure.Err
 		}
 	}
-	return nil, fmt.Errorf("%w: none of the %d configured servers returned the cluster map: %w", ErrUnavailable, len(c.Seeds), cause)
+	return nil, fmt.Errorf("%w: none of the %d configured servers returned the cluster map: %w", ErrUnavailable, len(seeds), cause)
+}
+
+func (c *Client) listSeeds() []transport.Endpoint {
+	if c.ReloadSeeds != nil {
+		if seeds, err := c.ReloadSeeds(); err == nil {
+			return seeds
+		}
+	}
+	return c.Seeds
 }
 
 // tryReplaceView reports whether the seeds have a newer map than view.

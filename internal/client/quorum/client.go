@@ -99,11 +99,12 @@ func (c *Client) FetchMap(ctx context.Context) (*placement.Map, error) {
 
 // Connect returns a client for the configured cluster. It contacts no server yet. logger may be nil.
 func Connect(configuration *config.Client, logger *slog.Logger) (*Client, error) {
-	return ConnectForCallers(configuration, logger, false)
+	return ConnectForCallers(configuration, "", logger, false)
 }
 
 // ConnectForCallers is Connect for callers that may be locked to their threads; see transport.Client.ExpectLockedThreads.
-func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThreadsLocked bool) (*Client, error) {
+// Unless configPath is empty, the client reads the servers' addresses from that file whenever it needs them.
+func ConnectForCallers(configuration *config.Client, configPath string, logger *slog.Logger, areThreadsLocked bool) (*Client, error) {
 	host, err := os.Hostname()
 	if err != nil {
 		return nil, err
@@ -116,15 +117,28 @@ func ConnectForCallers(configuration *config.Client, logger *slog.Logger, areThr
 	if areThreadsLocked {
 		network.ExpectLockedThreads()
 	}
-	seeds := configuration.ListNodeEndpoints()
-	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-	seeds = slices.Insert(seeds, min(len(seeds), seedCountBeforeMonitors), configuration.ListMonitorEndpoints()...)
-	client := NewClient(Options{
-		Network: network, Clock: clock.ReadBootTime, Seeds: seeds, Seed: readKernelRandom(), GenerateToken: readKernelRandom,
+	options := Options{
+		Network: network, Clock: clock.ReadBootTime, Seeds: listSeeds(configuration), Seed: readKernelRandom(), GenerateToken: readKernelRandom,
 		Host: host, ProcessID: os.Getpid(), Logger: logger,
-	})
+	}
+	if configPath != "" {
+		options.ReloadSeeds = func() ([]transport.Endpoint, error) {
+			current, err := config.LoadClient(configPath)
+			if err != nil {
+				return nil, err
+			}
+			return listSeeds(current), nil
+		}
+	}
+	client := NewClient(options)
 	client.closeNetwork, client.isReadOnly = network.Close, peer.IsReadOnly
 	return client, nil
+}
+
+func listSeeds(configuration *config.Client) []transport.Endpoint {
+	seeds := configuration.ListNodeEndpoints()
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	return slices.Insert(seeds, min(len(seeds), seedCountBeforeMonitors), configuration.ListMonitorEndpoints()...)
 }
 
 // readKernelRandom asks the kernel on each call. Forked workers, and the clones

@@ -176,7 +176,7 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	r.refreshFingerprintsLocked()
 	manager := r.managersByFingerprint[fingerprint]
 	if manager == nil {
-		if manager, err = r.createManager(clientConfig); err != nil {
+		if manager, err = r.createManager(clientConfig, configPath); err != nil {
 			return nil, err
 		}
 		r.configs[manager] = clientConfig
@@ -194,13 +194,13 @@ func (r *registry) refreshFingerprintsLocked() {
 	}
 }
 
-func (r *registry) createManager(clientConfig *config.Client) (*volume.Manager, error) {
+func (r *registry) createManager(clientConfig *config.Client, configPath string) (*volume.Manager, error) {
 	budget, maxCacheSize, err := fitBudget(int64(clientConfig.MemoryBudgetMiB) << 20)
 	if err != nil {
 		return nil, err
 	}
 	logger := getLogger()
-	client, err := quorum.ConnectForCallers(clientConfig, logger, !isHandoffEnabled())
+	client, err := quorum.ConnectForCallers(clientConfig, configPath, logger, !isHandoffEnabled())
 	if err != nil {
 		return nil, err
 	}
