@@ -6,14 +6,14 @@ In autocommit mode, SQLite commits when the connection's last unfinished write e
 ## The rule
 
 A call that can write ends by checking the connection's state (`python_commit.c`). If it is in autocommit mode, and a statement other than a blob holds a write transaction open, the commit is deferred.
-The call then buffers the rows of the cursors that defer it, which commits, and raises a failure. If that is not enough, it rolls its write back and raises `SQLITE_BUSY`.
+The call then buffers the rows of the cursors that defer it, which commits, and raises a failure. With `check_same_thread=False` it buffers only its own cursor. If that is not enough, it rolls its write back and raises `SQLITE_BUSY`.
 `execute`, `executemany`, `executescript`, a blob's close, `commit()`, `close()` and the end of a `with` block all do so. A call within another call on that connection, or beside an open blob, shares the enclosing commit.
 
 | Case | Fix |
 |---|---|
-| A cursor outlasts a rollback, or is older than the `ATTACH` | The next write finds it with `gc.get_referrers`, and buffers it. Rows still stream within a transaction |
-| A cursor reads `pragma_journal_mode` | `execute` buffers a query that names a `pragma_` table. Through a view, it causes the refusal |
-| A false `SQLITE_IOERR` after a conflict beside such a cursor | No earlier write is left to lose, and a rollback within a call is that call's own failure |
+| A cursor outlasts a rollback, or is older than the `ATTACH` | The next write finds it with `gc.get_referrers`, and buffers it, or is refused with `check_same_thread=False`. Rows still stream within a transaction |
+| A cursor reads `pragma_journal_mode` | `execute` buffers a query whose text contains `pragma_journal_mode` or `pragma_optimize`. Through a view, it causes the refusal |
+| A false `SQLITE_IOERR` after a conflict beside such a cursor | A rollback within a call is that call's own failure, unless an [earlier write was deferred](bug-python-fetches-another-threads-cursor.md) |
 | Another thread is between the rows of a write | Writes take a lock for each connection (`python_lock.c`) |
 | The connection is closed during `executemany` | The wrapper resets the statement itself, and checks the result. Python refuses any later fetch, which would repeat the write |
 

@@ -92,14 +92,50 @@ static void *check_earlier_commits(void *result, void *connection) {
     return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
 }
 
+static const char cleared_error_message[] =
+    "the statement has failed, and another thread has cleared its error";
+
+// Returns result. If another thread has cleared their error, commit and executescript return NULL
+// without an exception, and this raises one.
+static void *check_cleared_error(void *result, void *connection) {
+    if (result == NULL && !has_exception() &&
+        picket_watch_connection(connection) != CONNECTION_UNWATCHED) {
+        picket_raise_sqlite_error(ABI_IOERR, cleared_error_message);
+    }
+    return result;
+}
+
+// Calls Connection.commit if values is NULL, and otherwise Connection.__exit__. Before Python 3.11,
+// which added Py_Version, they succeed after a cleared error. A rollback or the open transaction
+// then shows the failure, and the lock keeps other threads from beginning a new one.
+static void *commit_and_verify(abi_function original, void *connection, void **values,
+                               ptrdiff_t count) {
+    bool needs_lock = picket_is_shareable(connection) && FIND_HOST_SYMBOL("Py_Version") == NULL &&
+                      picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION;
+    python_call outer_call;
+    void *result = NULL;
+    if (!needs_lock || picket_begin_write(connection, true, &outer_call)) {
+        result = values == NULL ? ((void *(*)NOARGS_PARAMETERS)original)(connection, NULL)
+                                : ((void *(*)FAST_PARAMETERS)original)(connection, values, count);
+    }
+    if (needs_lock && picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION) {
+        result = picket_check_commit(result, ABI_IOERR, cleared_error_message);
+    }
+    result = check_cleared_error(result, connection);
+    if (needs_lock) {
+        result = picket_end_write(connection, result, NULL, outer_call);
+    }
+    return check_earlier_commits(result, connection);
+}
+
 DEFINE_WRAPPER(commit_connection, NOARGS) {
-    return check_earlier_commits(CALL_ORIGINAL(commit_connection, NOARGS), self);
+    return commit_and_verify(original_commit_connection, self, NULL, 0);
 }
 
 DEFINE_WRAPPER(exit_connection, FAST) {
-    void *result = CALL_ORIGINAL(exit_connection, FAST);
     bool is_commit = count > 0 && values[0] == FIND_HOST_SYMBOL("_Py_NoneStruct");
-    return is_commit ? check_earlier_commits(result, self) : result;
+    return is_commit ? commit_and_verify(original_exit_connection, self, values, count)
+                     : CALL_ORIGINAL(exit_connection, FAST);
 }
 
 // It closes the open blobs. Afterwards, another connection can have the address of the handle.
@@ -227,7 +263,7 @@ DEFINE_WRAPPER(execute_script, TUPLE) {
     void *connection = picket_get_cursor_connection(self);
     python_call outer_call;
     void *result = picket_begin_write(connection, true, &outer_call)
-                       ? CALL_ORIGINAL(execute_script, TUPLE)
+                       ? check_cleared_error(CALL_ORIGINAL(execute_script, TUPLE), connection)
                        : NULL;
     return picket_end_write(connection, result, NULL, outer_call);
 }

@@ -32,8 +32,11 @@ static const char *find_first_keyword(const char *sql) {
     return sql;
 }
 
-// A table such as pragma_journal_mode runs an inner statement, which SQLite can count as a write.
-static bool names_pragma_table(const char *sql) { return strcasestr(sql, "pragma_") != NULL; }
+// A pragma table runs an inner statement. SQLite can count those of these two as writes.
+static bool names_pragma_table(const char *sql) {
+    return strcasestr(sql, "pragma_journal_mode") != NULL ||
+           strcasestr(sql, "pragma_optimize") != NULL;
+}
 
 // Returns "" if sql is not a string.
 static const char *get_text(void *sql) {
@@ -120,7 +123,9 @@ static bool complete_commit(void *connection, void *cursor) {
     if (!picket_is_outermost_owner(connection) || !is_commit_deferred(connection)) {
         return is_finished;
     }
-    is_finished = is_finished && finish_other_cursors(connection);
+    // Concurrent fetches from one cursor crash Python, and fetches take no lock.
+    is_finished =
+        is_finished && (picket_is_shareable(connection) || finish_other_cursors(connection));
     saved_exception exception = save_exception();
     int code = picket_roll_back_deferred_commit(connection);
     restore_exception(exception);

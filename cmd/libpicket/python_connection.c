@@ -10,6 +10,7 @@
 
 #include "caller.h"
 #include "connector.h"
+#include "python_lock.h"
 #include "python_object.h"
 
 #define CALL_SQLITE(result, name, parameters) ((result(*) parameters)module_slots[SLOT_##name])
@@ -64,6 +65,7 @@ enum { OFFSET_UNKNOWN = -1, OFFSET_NOT_FOUND = 0 };
 static _Atomic ptrdiff_t handle_offset = OFFSET_UNKNOWN, cursor_connection_offset;
 // Of the Statement object in a Cursor, and of the prepared statement in that.
 static _Atomic ptrdiff_t statement_object_offset, statement_offset;
+static _Atomic ptrdiff_t check_same_thread_offset;
 
 void picket_record_new_handle(sqlite3 *handle, const abi_function *slots) {
     remove_address(&handles_with_unreported_failure,
@@ -100,6 +102,26 @@ static void find_statement_offsets(void *probe, sqlite3 *handle) {
     release_object(cursor);
 }
 
+// Compares probe with a new connection of class that differs only in check_same_thread.
+static void find_check_same_thread_offset(void *class, void *probe) {
+    void *(*build_value)(const char *, ...) =
+        CALL_HOST(void *, "Py_BuildValue", (const char *, ...));
+    void *arguments = build_value("(s)", ":memory:");
+    void *keywords = build_value("{si}", "check_same_thread", 0);
+    void *other = arguments == NULL || keywords == NULL
+                      ? NULL
+                      : CALL_HOST(void *, "PyObject_Call",
+                                  (void *, void *, void *))(class, arguments, keywords);
+    if (other != NULL) {
+        check_same_thread_offset = picket_find_flag_field(probe, other);
+        release_object(call_method(other, "close"));
+    }
+    clear_exception();
+    release_object(other);
+    release_object(keywords);
+    release_object(arguments);
+}
+
 // The layout of a Connection is private. This opens one, and searches it for the handle that the
 // automatic extension has received. It releases the GIL, so it must not run within the load.
 static void find_handle_offset(void) {
@@ -112,6 +134,7 @@ static void find_handle_offset(void) {
     if (probe != NULL) {
         sqlite3 *handle = current_call.handle;
         if (handle != NULL) {
+            find_check_same_thread_offset(class, probe);
             find_statement_offsets(probe, handle);
         }
         handle_offset = handle == NULL ? OFFSET_NOT_FOUND : picket_find_field(probe, handle);
@@ -128,6 +151,11 @@ sqlite3 *picket_get_handle(void *connection) {
         find_handle_offset();
     }
     return get_field(connection, handle_offset);
+}
+
+bool picket_is_shareable(void *connection) {
+    ptrdiff_t offset = check_same_thread_offset;
+    return offset == 0 || *(int *)((char *)connection + offset) == 0;
 }
 
 // Cursors
@@ -157,6 +185,15 @@ const char *picket_get_unfinished_sql(void *cursor, bool *is_unfinished_write) {
     void *statement = get_unfinished_statement(cursor);
     *is_unfinished_write = statement != NULL && is_write(statement);
     return statement == NULL ? NULL : CALL_SQLITE(const char *, sql, (void *))(statement);
+}
+
+void picket_release_finished_statement(void *cursor) {
+    void *object = get_field(cursor, statement_object_offset);
+    if (object != NULL && picket_can_find_statements() &&
+        get_unfinished_statement(cursor) == NULL) {
+        *(void **)((char *)cursor + statement_object_offset) = NULL;
+        release_object(object);
+    }
 }
 
 // SQLite keeps a closed connection until its last statement is finalized. Python refuses to fetch
@@ -254,22 +291,30 @@ static bool is_schema_retry(sqlite3 *handle) {
            has_pending_write(handle, is_expired);
 }
 
+static void record_unreported_failure(sqlite3 *handle) {
+    if (!has_address(&handles_with_unreported_failure, handle)) {
+        add_address(&handles_with_unreported_failure, handle);
+    }
+}
+
 // Records a failed commit whose result Python ignores, for the current call or a later one.
 static void handle_rollback(void *handle) {
     if (!is_autocommit(handle)) {
         return;
     }
+    picket_notify_owner_of_rollback(handle);
     bool is_in_blob_method = current_call.is_active && current_call.handle == NULL;
     bool is_in_call = current_call.is_active && current_call.handle == handle;
     if (!is_in_blob_method && (has_pending_write(handle, is_blob) ||
                                (!is_in_call && has_pending_write(handle, has_unread_row)))) {
-        if (!has_address(&handles_with_unreported_failure, handle)) {
-            add_address(&handles_with_unreported_failure, handle);
-        }
+        record_unreported_failure(handle);
     } else if (is_in_blob_method || (is_in_call && !is_schema_retry(handle))) {
         current_call.handle = handle;
         current_call.finished_close_count = get_close_counters(handle)->finished_count;
         current_call.has_failed = true;
+        if (current_call.has_earlier_write && has_pending_write(handle, has_unread_row)) {
+            record_unreported_failure(handle);
+        }
     }
 }
 
@@ -290,10 +335,18 @@ static int watch_handle(sqlite3 *handle) {
                : CONNECTION_AUTOCOMMIT;
 }
 
+static int is_deferred_without_blob(sqlite3 *handle) {
+    return watch_handle(handle) == CONNECTION_COMMIT_DEFERRED &&
+           !has_pending_write(handle, is_blob);
+}
+
 // After a rollback, the close of a blob would succeed without its writes.
 static int roll_back_handle(sqlite3 *handle) {
-    if (watch_handle(handle) != CONNECTION_COMMIT_DEFERRED || has_pending_write(handle, is_blob)) {
+    if (!is_deferred_without_blob(handle)) {
         return ABI_OK;
+    }
+    if (current_call.has_earlier_write) { // handle_rollback ignores an explicit ROLLBACK.
+        record_unreported_failure(handle);
     }
     int code = CALL_SQLITE(int, exec, (sqlite3 *, const char *, void *, void *, char **))(
         handle, "BEGIN; ROLLBACK", NULL, NULL, NULL);
@@ -367,6 +420,11 @@ python_call picket_begin_call(sqlite3 *handle) {
     current_call.handle = handle;
     current_call.is_active = true;
     return outer_call;
+}
+
+void picket_record_earlier_write(void *connection) {
+    current_call.has_earlier_write =
+        inspect_connection(connection, is_deferred_without_blob, INSPECT_WITH_GIL);
 }
 
 sqlite3 *picket_get_call_handle(void) { return current_call.handle; }

@@ -12,7 +12,7 @@
 typedef struct {
     sqlite3 *handle;               // NULL matches every connection.
     unsigned finished_close_count; // At the time of the failure.
-    bool is_active, has_failed, is_probe;
+    bool is_active, has_failed, is_probe, has_earlier_write;
 } python_call;
 
 typedef enum {
@@ -34,6 +34,9 @@ void picket_repeat_handle_search(void);
 // Returns the handle of connection, or NULL. Another thread can free it, so only compare it.
 sqlite3 *picket_get_handle(void *connection);
 
+// Returns false if Python confines connection and its cursors to one thread (check_same_thread).
+bool picket_is_shareable(void *connection);
+
 // Returns false if Cursor has no member "connection". It precedes the wrapping of any method.
 bool picket_find_cursor_layout(void);
 
@@ -45,6 +48,9 @@ bool picket_can_find_statements(void);
 
 // Returns the text of the statement of cursor and sets *is_write, or returns NULL if it has ended.
 const char *picket_get_unfinished_sql(void *cursor, bool *is_write);
+
+// Drops the reference of cursor to its statement, unless that is unfinished.
+void picket_release_finished_statement(void *cursor);
 
 // If connection has been closed beside an unfinished write of cursor, this ends that write and
 // returns the primary result code of its commit. Otherwise it returns ABI_OK.
@@ -66,6 +72,10 @@ void picket_end_close(void *connection, sqlite3 *handle);
 
 // Begins to record this thread's failed commits on handle. Returns the enclosing call.
 python_call picket_begin_call(sqlite3 *handle);
+
+// Records in the current call whether the commit of an earlier write is deferred. A rollback within
+// the call then counts for picket_take_unreported_failure too.
+void picket_record_earlier_write(void *connection);
 
 // Stops the recording until picket_end_call. Returns the current call.
 python_call picket_suspend_call(void);

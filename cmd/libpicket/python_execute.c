@@ -18,7 +18,11 @@ void *picket_check_commit(void *result, int code, const char *message) {
 bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call) {
     sqlite3 *handle = picket_get_handle(connection);
     *outer_call = handle == NULL ? picket_suspend_call() : picket_begin_call(handle);
-    return picket_lock_connection(connection, should_wait);
+    bool is_locked = picket_lock_connection(connection, should_wait);
+    if (is_locked && should_wait) {
+        picket_record_earlier_write(connection);
+    }
+    return is_locked;
 }
 
 void *picket_end_write(void *connection, void *result, void *cursor, python_call outer_call) {
@@ -26,7 +30,7 @@ void *picket_end_write(void *connection, void *result, void *cursor, python_call
         release_object(result);
         result = NULL;
     }
-    picket_unlock_connection(connection);
+    result = picket_check_commit(result, picket_unlock_connection(connection), NULL);
     return picket_check_commit(result, picket_end_call(outer_call), NULL);
 }
 
@@ -54,12 +58,14 @@ static bool is_from_module(void *result, void *connection, void *self) {
     return result != NULL && (self != connection || picket_is_base_cursor(result));
 }
 
-// Calls execute, which sets lastrowid only if its statement has succeeded.
+// Calls execute, which sets lastrowid only if its statement has succeeded. Callbacks can read that
+// field, so it is cleared only where another thread can clear the error of a Picket database.
 static void *execute_and_verify(fast_method *original, void *connection, void *self, void **values,
                                 ptrdiff_t count) {
     void *none = FIND_HOST_SYMBOL("_Py_NoneStruct");
     void **field = (void **)((char *)self + last_row_id_offset), *old_row_id = NULL;
-    if (self != connection && last_row_id_offset != 0) {
+    if (self != connection && last_row_id_offset != 0 && picket_is_shareable(connection) &&
+        picket_watch_connection(connection) != CONNECTION_UNWATCHED) {
         old_row_id = *field;
         *field = get_none();
     }
@@ -99,8 +105,9 @@ void *picket_execute_statement(fast_method *original, void *connection, void *se
     return end_execute(connection, self, result, outer_call);
 }
 
-// The items of the list that get_next_parameters gets. It sets the iterator to None at its end.
-enum { ITERATOR_INDEX, CONNECTION_INDEX };
+// The items of the list that get_next_parameters gets. It sets the iterator to None at its end,
+// and the last item to None once the iterator has returned parameters.
+enum { ITERATOR_INDEX, CONNECTION_INDEX, IS_EMPTY_INDEX };
 
 static void *get_list_item(void *list, ptrdiff_t index) {
     return CALL_HOST(void *, "PyList_GetItem", (void *, ptrdiff_t))(list, index);
@@ -116,19 +123,22 @@ static void *get_next_parameters(void *state, void *unused) {
     // The iterator can run other statements, and wait for those of other threads.
     void *connection = get_list_item(state, CONNECTION_INDEX);
     bool can_unlock = picket_watch_connection(connection) != CONNECTION_COMMIT_DEFERRED;
-    if (can_unlock) {
-        picket_unlock_connection(connection);
+    if (can_unlock && picket_unlock_connection(connection) != ABI_OK) {
+        picket_lock_connection(connection, true);
+        picket_raise_sqlite_error(ABI_IOERR, NULL);
+        return NULL;
     }
     python_call call = picket_suspend_call();
     void *parameters =
         CALL_HOST(void *, "PyIter_Next", (void *))(get_list_item(state, ITERATOR_INDEX));
     bool is_exhausted = parameters == NULL && !has_exception();
-    if (is_exhausted) {
+    if (is_exhausted || parameters != NULL) {
         CALL_HOST(int, "PyList_SetItem", (void *, ptrdiff_t, void *))
-        (state, ITERATOR_INDEX, get_none());
+        (state, is_exhausted ? ITERATOR_INDEX : IS_EMPTY_INDEX, get_none());
     }
     picket_end_call(call);
-    if (can_unlock && !picket_lock_connection(connection, parameters != NULL)) {
+    // Even without parameters: another thread may be running the same cached statement.
+    if (can_unlock && !picket_lock_connection(connection, true)) {
         release_object(parameters);
         return NULL;
     }
@@ -170,16 +180,22 @@ void *picket_execute_many(fast_method *original, void *connection, void *self, v
         return original(self, values, count);
     }
     void *state = CALL_HOST(void *, "Py_BuildValue", (const char *, ...))(
-        "[NO]", CALL_HOST(void *, "PyObject_GetIter", (void *))(values[1]), connection);
+        "[NOi]", CALL_HOST(void *, "PyObject_GetIter", (void *))(values[1]), connection, true);
     void *parameters = wrap_parameters(state), *result = NULL;
     if (parameters != NULL) {
         python_call outer_call;
         if (picket_begin_write(connection, true, &outer_call)) {
             result = original(self, (void *[]){values[0], parameters}, count);
         }
-        if (is_from_module(result, connection, self) &&
-            get_list_item(state, ITERATOR_INDEX) != FIND_HOST_SYMBOL("_Py_NoneStruct")) {
+        void *none = FIND_HOST_SYMBOL("_Py_NoneStruct");
+        bool has_cursor = is_from_module(result, connection, self);
+        if (has_cursor && get_list_item(state, ITERATOR_INDEX) != none) {
             result = raise_lost_error(result, connection, values[0]);
+        } else if (has_cursor && get_list_item(state, IS_EMPTY_INDEX) == none) {
+            // The cursor's destructor would reset the cached statement while another thread runs
+            // it. Without a row, Python before 3.12 needs that reset to mark the statement as
+            // unused.
+            picket_release_finished_statement(result);
         }
         result = end_execute(connection, self, result, outer_call);
     }

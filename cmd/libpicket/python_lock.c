@@ -14,6 +14,8 @@
 
 typedef struct lock_request {
     void *connection;
+    sqlite3 *handle;
+    bool is_rolled_back;
     pthread_t thread;
     uint64_t sequence_number;
     sem_t wakeup;
@@ -101,7 +103,9 @@ bool picket_lock_connection(void *connection, bool should_wait) {
         CALL_HOST(void *, "PyErr_NoMemory", (void))();
         return false;
     }
-    *request = (lock_request){.connection = connection, .thread = pthread_self()};
+    *request = (lock_request){.connection = connection,
+                              .handle = picket_get_handle(connection),
+                              .thread = pthread_self()};
     sem_init(&request->wakeup, 0, 0);
     pthread_mutex_lock(&queue_mutex);
     request->sequence_number = ++request_count;
@@ -113,7 +117,7 @@ bool picket_lock_connection(void *connection, bool should_wait) {
            picket_watch_connection(connection) == CONNECTION_UNWATCHED || wait_for_lock(request);
 }
 
-void picket_unlock_connection(void *connection) {
+int picket_unlock_connection(void *connection) {
     pthread_mutex_lock(&queue_mutex);
     lock_request *request = find_latest_request(connection);
     if (request != NULL) {
@@ -125,7 +129,23 @@ void picket_unlock_connection(void *connection) {
         sem_post(&owner->wakeup);
     }
     pthread_mutex_unlock(&queue_mutex);
+    int code = request != NULL && request->is_rolled_back ? ABI_IOERR : ABI_OK;
     free(request);
+    return code;
+}
+
+// Fetches and destructors take no lock, so another thread's cursor can end between the owner's
+// write and its picket_complete_commit. The commit of that write then runs in that thread.
+void picket_notify_owner_of_rollback(sqlite3 *handle) {
+    pthread_mutex_lock(&queue_mutex);
+    lock_request *owner = TAILQ_FIRST(&requests);
+    while (owner != NULL && owner->handle != handle) {
+        owner = TAILQ_NEXT(owner, link);
+    }
+    if (owner != NULL && !pthread_equal(owner->thread, pthread_self())) {
+        owner->is_rolled_back = true;
+    }
+    pthread_mutex_unlock(&queue_mutex);
 }
 
 bool picket_is_outermost_owner(void *connection) {

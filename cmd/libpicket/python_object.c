@@ -62,6 +62,17 @@ ptrdiff_t picket_find_field(void *object, const void *pointer) {
     return 0;
 }
 
+ptrdiff_t picket_find_flag_field(void *object, void *other) {
+    ptrdiff_t last_offset = get_last_field_offset(object), result = 0, match_count = 0;
+    for (ptrdiff_t offset = get_header_size(); offset <= last_offset; offset += sizeof(int)) {
+        if (*(int *)((char *)object + offset) == 1 && *(int *)((char *)other + offset) == 0) {
+            result = offset;
+            match_count++;
+        }
+    }
+    return match_count == 1 ? result : 0;
+}
+
 ptrdiff_t picket_find_field_cleared_by_close(void *object) {
     enum { MAX_FIELD_COUNT = 64, MIN_ADDRESS = 1 << 16 };
     uintptr_t old_fields[MAX_FIELD_COUNT], *fields = object;

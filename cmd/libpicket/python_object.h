@@ -99,6 +99,9 @@ void **picket_get_type_field(void *class, int field_index);
 // Returns the offset of the first field of object that equals pointer, or 0.
 ptrdiff_t picket_find_field(void *object, const void *pointer);
 
+// Returns the offset of the only int that is 1 in object and 0 in other, of the same class, or 0.
+ptrdiff_t picket_find_flag_field(void *object, void *other);
+
 // Closes object, and returns the offset of the first pointer that this has cleared, or 0.
 ptrdiff_t picket_find_field_cleared_by_close(void *object);
 

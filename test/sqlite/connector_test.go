@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -90,6 +91,20 @@ func TestPythonRefusesAWriteThatAConverterWaitsFor(t *testing.T) {
 	t.Parallel()
 	command := startCluster(t).NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/lock_timeout.py"), harness.BuildExtension(t))
 	require.Equal(t, "SQLITE_BUSY [(1,)]", strings.TrimSpace(runCommand(t, command)))
+}
+
+func TestPythonCallbacksUseASharedConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for callback, knownOutput := range map[string]string{"adapter": "None", "function": "user-defined function raised exception"} {
+		command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), callback)
+		var violation error
+		if output := strings.TrimSpace(runCommand(t, command)); output != "1" {
+			require.Equal(t, knownOutput, output)
+			violation = fmt.Errorf("the %s gave %q, expected 1", callback, output)
+		}
+		knownbug.ExpectFailure(t, "a Python callback cannot use its shared connection", violation)
+	}
 }
 
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {

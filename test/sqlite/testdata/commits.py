@@ -18,7 +18,7 @@ import time
 import timeit
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from typing import Any
 
@@ -238,9 +238,9 @@ def vacuum_with_fetchall(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA incremental_vacuum").fetchall()
 
 
-def open_database(name: str) -> sqlite3.Connection:
+def open_database(name: str, is_shared: bool = True) -> sqlite3.Connection:
     uri = f"file:{name}{SUFFIX}?vfs=picket"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=0.2)
+    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=not is_shared, timeout=0.2)
 
 
 def get_result_code(write: Callable[[sqlite3.Connection], None], connection: sqlite3.Connection) -> int:
@@ -254,16 +254,21 @@ def get_result_code(write: Callable[[sqlite3.Connection], None], connection: sql
     return sqlite3.SQLITE_OK
 
 
+WRITES_BESIDE_CURSOR: list[Callable[[sqlite3.Connection], None]] = [
+    write_after_rollback, execute_many_after_rollback, execute_script_after_rollback, fail_script_after_rollback,
+    close_blob_after_rollback, commit_after_rollback, close_after_rollback,
+]
+
+
 def run_writes(name: str, expected_code: int) -> None:
     for write in [
         close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
         close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
-        write_after_rollback, execute_many_after_rollback, execute_script_after_rollback, fail_script_after_rollback,
-        close_blob_after_rollback, close_cursor_after_rollback, drop_cursor_after_rollback, reuse_cursor_after_rollback,
-        commit_after_rollback, close_after_rollback, write_after_conversion_error,
+        *WRITES_BESIDE_CURSOR, close_cursor_after_rollback, drop_cursor_after_rollback, reuse_cursor_after_rollback,
+        write_after_conversion_error,
         keep_cursor_of_pragma_table, keep_cursor_before_attach, close_during_executemany, write_during_another_write,
     ]:
-        with closing(open_database(name)) as connection:
+        with closing(open_database(name, write not in WRITES_BESIDE_CURSOR)) as connection:
             code = get_result_code(write, connection)
             assert code == expected_code, f"{write.__name__} on {name} gave result code {code}"
 
@@ -312,14 +317,26 @@ def check_cleared_error() -> None:
             with suppress(sqlite3.Error):
                 shared.execute("SELECT ?", (1,)).fetchall()
 
+    def commit_transaction(is_in_block: bool) -> None:
+        shared.rollback()
+        shared.execute("BEGIN")
+        shared.execute(PLAIN_INSERT)
+        if is_in_block:
+            shared.__exit__(None, None, None)
+        else:
+            shared.commit()
+
     has_finished = threading.Event()
     with closing(open_database("accepted")) as shared, closing(open_database("accepted")) as other:
         shared.execute("PRAGMA busy_timeout=1")
-        writes: list[tuple[str, Callable[[], sqlite3.Cursor]]] = [
+        writes: list[tuple[str, Callable[[], object]]] = [
             ("BEGIN; SELECT * FROM item", lambda: shared.execute(INSERT)),
             ("BEGIN; SELECT * FROM item", lambda: shared.execute("CREATE TABLE blocked(id)")),
             ("BEGIN IMMEDIATE", lambda: shared.cursor().execute(PLAIN_INSERT)),
             ("BEGIN IMMEDIATE", lambda: shared.executemany(PLAIN_INSERT, [(), ()])),
+            ("BEGIN; SELECT * FROM item", lambda: shared.executescript(PLAIN_INSERT)),
+            ("BEGIN; SELECT * FROM item", lambda: commit_transaction(False)),
+            ("BEGIN; SELECT * FROM item", lambda: commit_transaction(True)),
         ]
         reader = threading.Thread(target=run_queries)
         reader.start()
@@ -331,6 +348,7 @@ def check_cleared_error() -> None:
                     write()
                     false_successes.append(script)
             other.rollback()
+            shared.rollback()
         has_finished.set()
         reader.join()
         assert not false_successes, f"writes have succeeded beside {false_successes}"
@@ -436,7 +454,7 @@ def check_enclosing_write_commits() -> None:
 
 def check_conflict_after_rollback() -> None:
     """A conflict's rollback beside a cursor that has outlasted a rollback loses no earlier write."""
-    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+    with closing(open_database("accepted", False)) as writer, closing(open_database("accepted")) as reader:
         for insert_count in [0, 1]:
             old_count = count_items(reader)
             cursors = start_writes_and_roll_back(writer)
@@ -449,8 +467,99 @@ def check_conflict_after_rollback() -> None:
             assert count_items(reader) == old_count + insert_count, "the conflict has discarded an earlier write"
 
 
+def check_discarded_blob_is_reported() -> None:
+    """A conflict's rollback, or the refusal of a write, discards the deferred write of a dropped blob."""
+    for is_shared, sql in [(False, "INSERT OR ROLLBACK INTO item(id) VALUES (1)"), (True, PLAIN_INSERT)]:
+        with closing(open_database("accepted", is_shared)) as connection:
+            cursors = drop_blob_after_rollback(connection)
+            with suppress(sqlite3.Error):
+                connection.execute(sql)
+            del cursors
+            code = get_result_code(sqlite3.Connection.commit, connection)
+            assert code == sqlite3.SQLITE_IOERR, f"the commit after {sql!r} gave result code {code}"
+
+
+def check_shared_cursor_is_not_fetched() -> None:
+    """Another thread may be reading any cursor of a shared connection, so a write beside one is refused."""
+    with closing(open_database("accepted")) as reader:
+        old_rows = reader.execute("SELECT * FROM item").fetchall()
+        for write in WRITES_BESIDE_CURSOR:
+            with closing(open_database("accepted")) as shared:
+                code = get_result_code(write, shared)
+                assert code == sqlite3.SQLITE_BUSY, f"{write.__name__} on a shared connection gave result code {code}"
+        with closing(open_database("accepted")) as shared:
+            cursors = start_writes_and_roll_back(shared)
+            get_result_code(execute_with_counts, shared)
+            check_unread_rows(cursors[0], 2)
+        assert reader.execute("SELECT * FROM item").fetchall() == old_rows, "a refused write is stored"
+
+
+def check_commit_in_destructor_of_other_thread() -> None:
+    """Drops a cursor between another thread's write, whose commit it defers, and the end of that method."""
+    class Parameters(tuple[str]):
+        def __del__(self) -> None:  # executemany releases a row after its statement.
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(cursors.clear).result()
+
+    def insert_row(connection: sqlite3.Connection) -> None:
+        connection.executemany("INSERT INTO item(value) VALUES (?)", map(Parameters, [["new"]]))
+
+    with closing(open_database("refused")) as shared:
+        cursors = start_writes_and_roll_back(shared)
+        code = get_result_code(insert_row, shared)
+        assert code == sqlite3.SQLITE_IOERR, f"the write gave result code {code}"
+        get_result_code(sqlite3.Connection.commit, shared)  # It takes the destructor's failure.
+
+
+def check_executemany_leaves_cached_statement() -> None:
+    """Another cursor runs the same cached statement after the last row of executemany."""
+    sql = INSERT + ", value"
+    is_between_rows, has_returned = threading.Event(), threading.Event()
+    thread_ids = set()
+
+    def wait_for_return(value: bytes) -> None:
+        thread_ids.add(threading.get_ident())
+        if not is_between_rows.is_set():
+            is_between_rows.set()
+            has_returned.wait(0.3)  # It expires if executemany waits for this write, as it must.
+
+    def generate_rows() -> Iterator[tuple[()]]:
+        yield ()
+        futures.append(executor.submit(shared.execute, sql))
+        is_between_rows.wait()
+
+    with closing(open_database("accepted")) as shared, ThreadPoolExecutor(1) as executor:
+        futures: list[Future[sqlite3.Cursor]] = []
+        shared.text_factory = wait_for_return
+        shared.executemany(sql, generate_rows())
+        has_returned.set()
+        check_unread_rows(futures[0].result(), 2)
+        assert threading.get_ident() not in thread_ids, "executemany has read the rows of another thread"
+
+        shared.execute("BEGIN")
+        finished_cursor, cursor = shared.executemany(sql, [()]), shared.execute(sql)
+        del finished_cursor
+        assert [row[0] is None for row in cursor] == [False, False], "a destructor has reset another cursor"
+
+
+def read_last_row_id_in_adapter(connection: sqlite3.Connection) -> object:
+    class Adapter:
+        def __conform__(self, protocol: object) -> int | None:
+            return cursor.lastrowid
+
+    cursor = connection.execute("CREATE TEMP TABLE number(value)").execute("INSERT INTO number VALUES (0)")
+    return cursor.execute("INSERT INTO number VALUES (?) RETURNING value", (Adapter(),)).fetchall()[0][0]
+
+
+def check_last_row_id_in_adapter() -> None:
+    for connection in [open_database("accepted", False), sqlite3.connect(":memory:", check_same_thread=False)]:
+        with closing(connection):
+            row_id = read_last_row_id_in_adapter(connection)
+            assert row_id == 1, f"an adapter has read lastrowid {row_id}, expected 1"
+
+
 def check_write_is_refused_beside_unknown_cursor() -> None:
-    with closing(open_database("accepted")) as writer, closing(open_database("accepted")) as reader:
+    with closing(open_database("accepted", False)) as writer, closing(open_database("accepted")) as reader:
         old_count = count_items(reader)
         cursors = start_writes_and_roll_back(writer)
         gc.freeze()  # It hides the cursors from gc.get_referrers.
@@ -519,6 +628,8 @@ def check_buffered_rows() -> None:
         assert len(texts) > 1, "execute has not buffered the rows"
         del cursor
         assert len(texts) == 0, f"{len(texts)} rows have outlived their cursor"
+        with closing(connection.execute("SELECT text FROM pair WHERE text NOT LIKE 'pragma_%'")):
+            assert len(texts) == 0, "execute has buffered the rows of a query that names no pragma table"
         with connection.blobopen("item", "value", 1):  # A query beside an unfinished write is not buffered.
             cursor = connection.execute("SELECT text FROM pair")
             assert len(texts) == 0, "execute has buffered the rows of a query"
@@ -630,6 +741,7 @@ def run_checks() -> None:
     check_deferred_constraint()
     if executemany_resets_statement():
         check_executemany_stops()
+        check_executemany_leaves_cached_statement()
     check_unrelated_fetch()
     check_blob_failure_is_reported_once()
     check_buffered_rows()
@@ -640,6 +752,10 @@ def run_checks() -> None:
     check_callbacks_can_wait_for_threads()
     check_enclosing_write_commits()
     check_conflict_after_rollback()
+    check_discarded_blob_is_reported()
+    check_shared_cursor_is_not_fetched()
+    check_commit_in_destructor_of_other_thread()
+    check_last_row_id_in_adapter()
     check_write_is_refused_beside_unknown_cursor()
     check_schema_change_is_no_failure()
     for write in [drop_blob, write_beside_blob]:

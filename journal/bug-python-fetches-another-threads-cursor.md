@@ -1,0 +1,48 @@
+# Python's wrappers fetched from another thread's cursor
+
+Found by a model that tested the [fix for deferred commits](bug-python-defers-commits.md). No release has the crash.
+One thread read the `RETURNING` rows of a cursor that had outlasted a rollback, and another inserted a row. The insert buffered that cursor's rows in order to commit.
+Fetches take no lock, so Python crashed in 50 of 50 runs, and a slower reader got reordered, duplicated or missing rows.
+
+A write now buffers other cursors only if Python confines its connection to one thread. With `check_same_thread=False` it stores nothing and raises `SQLITE_BUSY`.
+That flag is private, so the wrappers compare two connections in memory that differ only in it. If they find no single such field, every connection counts as shared.
+
+I did not remove the buffering. That would also refuse a program with one thread that keeps the cursor of a `PRAGMA journal_mode` from before its `ATTACH`, or a cursor from before a rollback.
+I did not lock the fetches, because a cursor's destructor cannot be wrapped.
+
+## The other findings
+
+| Case | Cause | Fix |
+|---|---|---|
+| `commit()` confirmed a dropped blob that `INSERT OR ROLLBACK` had discarded | A rollback within a call counted only as that call's failure | A write records whether an earlier write is deferred. Its rollback, or its refusal, then fails the next `commit()` too |
+| `executemany` with one SQL text in several threads stored rows twice, or raised `InterfaceError` | Its cursor kept the cached statement, and stepped or reset it while another thread ran it | It waits for the lock after its last row too, and releases the finished statement |
+| 94 to 136 of 300 blocked `INSERT`s succeeded while another thread dropped a cursor. 0.2.0 has it too | The destructor ran their commit before they checked for a deferred one | The rollback hook tells the lock's owner, which raises `SQLITE_IOERR` |
+| A blocked `commit()` beside a querying thread succeeded with Python 3.10, and raised `SystemError` with later versions. 0.2.0 has it too | The query had cleared the error | It raises `SQLITE_IOERR`. Before 3.11 it takes the lock, and checks that the transaction has ended |
+| `lastrowid` was `None` in an adapter, even on a local database | `execute` clears it to detect a cleared error | It does so only with `check_same_thread=False` and a Picket database |
+| A query with `pragma_` in a literal was buffered | Any such text counted as a pragma table | Only `pragma_journal_mode` and `pragma_optimize` count |
+
+My first fix for the blob was in the rollback hook alone. The new test showed that the refusal discards the blob too, with an explicit `ROLLBACK` that the hook ignores.
+
+## What remains
+
+All cases need `check_same_thread=False` and a Picket database.
+
+- A callback reads `None` from the `lastrowid` of the cursor that is executing a statement other than `SELECT`. I narrowed the clearing as above, and cannot drop it: it is the only sign of a cleared error, and without it failed writes succeed.
+  A comparison with the old object fails, because Python has one object for each small integer.
+- An SQL function of a `SELECT` runs another kind of statement while a second thread writes. The function holds SQLite's mutex and waits for the lock, whose owner waits for the mutex, so it fails after 30 s.
+  I rejected skipping the lock within `sqlite3_step`: the owner can be between the rows of a write, and the function's write would then return without a commit. With 0.2.0 and Python 3.13, the tester's program hung.
+- With Python before 3.11, `executescript` succeeds if another thread's query clears the error of a statement that has not begun its transaction: 2 of 1,500 blocked scripts with 3.10, and 4 with 3.8.
+  The check that repairs later versions needs their `NULL` result, the hook sees no rollback, and a script sets no `lastrowid`. This case has no test, because the tests need Python 3.11.
+
+A write in a converter of a cursor that has outlasted a rollback is refused, because that cursor cannot be buffered during its own fetch.
+
+## Cost
+
+With `check_same_thread=False`, a program must fetch or close such a cursor before it writes outside a transaction. Each write inspects its connection once more.
+A `SELECT` from another pragma table no longer takes the lock. With Python 3.13, threads that run one such text on a shared connection can again get wrong rows, as they do on a local file with 0.2.0.
+The lock also slows `executemany` on a shared connection: four threads took 3.6 s for 80,000 rows, where the tester measured 0.3 s without it.
+
+## Tests
+
+In `commits.py`: `check_shared_cursor_is_not_fetched`, `check_discarded_blob_is_reported`, `check_executemany_leaves_cached_statement`, `check_commit_in_destructor_of_other_thread`, `check_cleared_error`, `check_last_row_id_in_adapter` and `check_buffered_rows`.
+`TestPythonCallbacksUseASharedConnection` expects the first two remaining cases to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.

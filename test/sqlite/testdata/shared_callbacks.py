@@ -1,0 +1,54 @@
+"""Uses a connection that threads can share from within a callback of its own statement.
+
+Usage: shared_callbacks.py EXTENSION_PATH CASE
+
+CASE is "adapter" or "function". It prints the value that the callback has read, which should be 1, or the error.
+"""
+
+import faulthandler
+import sqlite3
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+
+def read_last_row_id_in_adapter() -> object:
+    class Adapter:
+        def __conform__(self, protocol: object) -> str:
+            return str(cursor.lastrowid)
+
+    cursor: sqlite3.Cursor = shared.execute("INSERT INTO item VALUES (0)")
+    return cursor.execute("INSERT INTO item VALUES (?) RETURNING id", (Adapter(),)).fetchone()[0]
+
+
+def read_pragma_in_function() -> object:
+    """Runs a PRAGMA within a SELECT, while another thread's write waits for that SELECT."""
+    has_write_started, is_in_function = threading.Event(), threading.Event()
+
+    class Statement(str):
+        def __hash__(self) -> int:  # execute looks its SQL up in the statement cache, before it calls SQLite.
+            has_write_started.set()
+            is_in_function.wait()
+            return super().__hash__()
+
+    def get_user_version() -> int:
+        is_in_function.set()
+        return int(shared.execute("PRAGMA user_version").fetchone()[0])
+
+    shared.create_function("get_user_version", 0, get_user_version)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(shared.execute, Statement("INSERT INTO item VALUES (2)"))
+        has_write_started.wait()
+        try:
+            return shared.execute("SELECT get_user_version()").fetchone()[0]
+        except sqlite3.Error as error:
+            return error
+
+
+faulthandler.dump_traceback_later(120, exit=True)
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+shared = sqlite3.connect(f"file:{sys.argv[2]}?vfs=picket", uri=True, isolation_level=None, check_same_thread=False)
+shared.executescript("CREATE TABLE item(id); PRAGMA user_version=1")
+print({"adapter": read_last_row_id_in_adapter, "function": read_pragma_in_function}[sys.argv[2]]())
