@@ -95,8 +95,10 @@ func TestRuleNextRecordWaitsForQuorum(t *testing.T) {
 func TestRuleTrimFollowsOwnCheckpoint(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.blockMessages(selectTypes("BCDE", &wire.SetCheckpoint{}))
+		unblock := s.blockMessages(selectTypes("DE", &wire.Append{}))
 		owner := s.openOn(memberLetters)
 		owner.requireCommit(1, "on ABC")
+		unblock()
 		s.blockMessages(selector{client: owner.client.name, members: "BC", types: []wire.Message{&wire.Append{}}})
 		owner.requireCommit(2, "on ADE")
 		time.Sleep(checkpointDelay)

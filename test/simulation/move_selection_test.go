@@ -46,7 +46,7 @@ func (s *scenario) wipeDisks(hosts []*nodeHost) {
 
 // fillCommitLogs leaves hosts without space for a record.
 func (s *scenario) fillCommitLogs(hosts []*nodeHost) {
-	defer s.blockCheckpoints()()
+	defer s.blockDataCheckpoints("")()
 	for _, host := range hosts {
 		host.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 1) })
 	}

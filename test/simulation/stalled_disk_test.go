@@ -108,16 +108,29 @@ func TestRegressionStandbyReplacesReplicaWithVerySlowDisk(t *testing.T) {
 	})
 }
 
+// A minority whose last write has taken longer than the others' may stay down, like any minority with slow disks.
 func TestNodesSendHeartbeatsIfAllDisksAreVerySlow(t *testing.T) {
+	const period, margin = 6 * time.Second, 100 * time.Millisecond
 	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
+		countDownNodes := func() int {
+			return len(slices.DeleteFunc(slices.Clone(s.monitors.getMap().Nodes), func(node placement.Node) bool { return node.IsUp }))
+		}
 		s.createStripes()
 		owner := s.openOn(memberLetters)
-		restore := s.slowDownDisks(memberLetters, 6*time.Second)
+		restore := s.slowDownDisks(memberLetters, period)
 		owner.requireCommit(1, "the first slow write")
-		time.Sleep(30 * time.Second)
-		for _, node := range s.monitors.getMap().Nodes {
-			s.requireEqual(node.ID.GetName()+" is up", node.IsUp, true)
+		outageCount := 0
+		for range 30 * time.Second / period {
+			time.Sleep(time.Until(time.Now().Truncate(period).Add(period - margin)))
+			isMajorityDown := 2*countDownNodes() > s.NodeCount
+			time.Sleep(2 * margin)
+			s.requireEqual("a majority is up after a write", 2*countDownNodes() < s.NodeCount, true)
+			if isMajorityDown {
+				outageCount++
+				s.requireEqual("nodes that stay down after a majority was down", countDownNodes(), 0)
+			}
 		}
+		s.requireEqual("a majority was down", outageCount > 0, true)
 		restore()
 		s.requireHealth()
 	})
