@@ -21,6 +21,14 @@ and a failure there marks the replica. The temporary file of `identity.json`, `m
 Replacing a replica whose writes keep failing was rejected. Such a replica still serves as a source, so three of them could each verify the other two and then all discard their files.
 Its deltas stay in the log and in memory, where they count against the write buffer.
 
+## What remains
+
+A fold that needs a block which no peer can supply fails until that block is readable. Once the shard's deltas fill the write buffer, the node refuses the batches of every database.
+The block is then bad on all three replicas, so each of them can stop in this way, although a block that is bad on every copy should fail only its own reads.
+`TestKnownBugBlockedFoldStopsOtherShards` shows it on one store.
+
+No fix has been tried. Marking the block as lost would free the memory, but [a failed read is no proof of damage](bug-failed-read-taken-for-bad-content.md).
+
 ## Cost
 
 A fold that fails a read runs a second time. With the finder's script all five shard logs stayed at 160 MiB, and the sector was replaced.

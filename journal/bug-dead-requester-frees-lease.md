@@ -14,8 +14,15 @@ A new epoch ends that, and so does the owner's close. The rule only refuses more
 
 Regaining the lease as soon as the request expires was rejected: it leaves a gap of one poll, and a slow requester needs the 4 s.
 
-The members keep the reservation in memory, like the request. It does not cover a requester that has won its own epoch and dies before its first record: the owner then
-competes with other opens when that lease expires, as after any lapse.
+The members keep the reservation in memory, like the request.
+
+## What remains
+
+The reservation does not cover a requester that has won its own epoch and dies before its first record. The owner then competes with other opens when that lease expires, as after any lapse.
+If a plain open wins, the live owner fails with `handed over`, although no open without `takeover=1` should disturb it. The winner has every commit.
+`TestKnownBugPlainOpenEvictsOwnerAfterGrantToDeadRequester` shows it.
+
+No fix has been tried. The reservation would have to outlast the requester's lease, and end at its barrier, which may reach other members than its grant did.
 
 ## Cost
 

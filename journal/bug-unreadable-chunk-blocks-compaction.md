@@ -12,7 +12,13 @@ and anti-entropy skipped a database that has an owner, or no record above its ch
 
 Anti-entropy also copies every database with an unreadable record or chunk. A compaction of the chunk log tries all chunks of a segment, so that one pass finds and replaces all bad ones.
 
+## What remains
+
 A payload that no other member has still delays the compaction until it is readable or trimmed. It was never committed, or it is the last copy.
+In `TestKnownBugUnreadableOnlyCopyBlocksCompaction`, the record of a failed commit is on one node, and its database stays closed. That node's commit log grows with every commit of
+another database, and the status is `degraded`. It shrinks after the next open and close of the first database.
+
+No fix has been tried. To drop the payload, the node would need proof that it was never committed, because a later read may still return the last copy.
 
 ## Cost
 

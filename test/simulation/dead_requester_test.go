@@ -6,6 +6,8 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // handOverToDeadRequester returns when the request has expired, and the owner still waits for a successor.
@@ -69,5 +71,30 @@ func TestCloseAfterDeadRequesterEndsReservation(t *testing.T) {
 		_ = owner.volume.Close(s.ctx) // It may report the missing checkpoint.
 		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
 		s.requireSuccess("open", err)
+	})
+}
+
+// The requester dies between its grant and its barrier. The owner's requests for a new epoch arrive after those of the plain open.
+func TestKnownBugPlainOpenEvictsOwnerAfterGrantToDeadRequester(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(0, "before")
+		requester, waitForRequester := s.requestHandover(nil)
+		_, barrierCount := s.addFilter(simnet.Reset, selector{client: requester.name, types: []wire.Message{&wire.Append{}}})
+		s.awaitHandoverRequest(owner)
+		waitForOwner := startOperation(func() error { return checkEqual(owner.tryHandover(), false) })
+		s.requireSuccess("wait for the barrier", s.waitUntil(func() error { return checkEqual(barrierCount.Load() > 0, true) }))
+		requester.killProcess()
+		_, _ = waitForRequester()
+		s.requireSuccess("the owner has handed over", waitForOwner())
+		s.delayMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Acquire{}}}, time.Second)
+
+		contender, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{})
+		if err == nil {
+			s.requireEqual("state after the plain open", contender.state, owner.state)
+		} else {
+			s.requireError("plain open", err, quorum.ErrLocked)
+		}
+		knownbug.ExpectFailure(t, "a plain open evicts a live owner whose requester has died with the lease", owner.fillBlocks(1, 1, 'a'))
 	})
 }

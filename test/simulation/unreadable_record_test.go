@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // failRecordReadsOnA fails the reads of A's commit log, and makes B and C answer last.
@@ -108,5 +111,47 @@ func TestUnreadableUnusedChunkIsReplaced(t *testing.T) {
 		}
 		s.requireError("read the chunk", readChunk(), wire.StatusInternal)
 		s.requireSuccess("read the replacement", s.waitUntil(readChunk))
+	})
+}
+
+// listCommitSegments returns the paths of the segment files of a member's commit log.
+func (s *scenario) listCommitSegments(letter rune) (paths []string) {
+	s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) { paths = fileSystem.ListFiles() })
+	return slices.DeleteFunc(paths, func(path string) bool {
+		return !strings.HasPrefix(path, "locks/commits") || !strings.HasSuffix(path, ".segment")
+	})
+}
+
+// Only A has the record of a failed commit, and its database stays closed while another one commits.
+func TestKnownBugUnreadableOnlyCopyBlocksCompaction(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		unblock := s.blockMessages(selectTypes("A", &wire.ReadLog{}))
+		owner := s.openOn(memberLetters)
+		s.commitOnlyOnA(owner)
+		badPath := slices.Min(s.listCommitSegments('A'))
+		s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+				if operation.Kind == memdisk.OperationRead && operation.Path == badPath {
+					return syscall.EIO
+				}
+				return nil
+			})
+		})
+		time.Sleep(2 * s.Lease)
+		unblock()
+		writer := s.startLimitedClient("ABC").requireSession(s.addDatabase("other"))
+		for index := range 500 {
+			s.requireSuccess("commit", writer.fillBlocks(0, 1, byte(index%255+1)))
+			time.Sleep(100 * time.Millisecond)
+		}
+		checkLogSize := func() error {
+			if count, peerCount := len(s.listCommitSegments('A')), len(s.listCommitSegments('B')); count > 2*peerCount {
+				return fmt.Errorf("the commit log has %d segments on A, and %d on B", count, peerCount)
+			}
+			return nil
+		}
+		knownbug.ExpectFailure(t, "an unreadable record that no peer has blocks the compaction of its log", s.waitUntil(checkLogSize))
+		s.requireSuccess("close", s.openOn("BCD").closeSession())
+		s.requireSuccess("compact after the next owner's checkpoint", s.waitUntil(checkLogSize))
 	})
 }

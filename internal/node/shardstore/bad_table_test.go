@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // restartWithBadTable makes the table page of block unreadable, and returns an intact copy of the replica.
@@ -124,5 +126,27 @@ func TestPatchPassesMemoryLimitForBlockedFold(t *testing.T) {
 		require.NoError(t, r.patchFrom(peer))
 		require.NoError(t, history.WriteBatch(r.Store, 1))
 		require.NoError(t, history.VerifyCurrent(r.Store))
+	})
+}
+
+func TestKnownBugBlockedFoldStopsOtherShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, wideBlockCount)
+		r.options.MemoryBudget, r.options.FoldMode = 16<<10, shardstore.FoldInPlace
+		_, peer := r.restartWithBadTable(12)
+		history.Commit(wideBlockCount, listBlocks(13, wideBlockCount, 1)...)
+		require.NoError(t, history.WriteBatch(peer.Store, 1))
+		require.ErrorIs(t, history.WriteBatch(r.Store, 1), wire.StatusOverloaded)
+
+		other := shardtest.NewHistory(shardstore.Key{Name: "other", Shard: testKey.Shard}, testLayout, 2)
+		other.Commit(48)
+		time.Sleep(time.Minute)
+		err := other.WriteBatch(r.Store, 0)
+		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the checkpoints of other databases", err)
+		require.ErrorIs(t, err, wire.StatusOverloaded)
+
+		require.NoError(t, r.patchFrom(peer))
+		require.NoError(t, other.WriteBatch(r.Store, 0))
+		require.NoError(t, other.VerifyCurrent(r.Store))
 	})
 }
