@@ -15,33 +15,53 @@ A model that tested the clients paused the nodes for 11.5 s during one statement
 which `ALTER TABLE` and `ROLLBACK TO` repeat, the connections to virtual tables in `PRAGMA table_list`, and R*Tree's `sqlite3_blob_reopen`, after which it opens the blob again.
 On a local disk the next read fails too. Picket's waited again, and succeeded once the cluster was back, because the rollback had ended the transaction's outage.
 
+A model that tested the first fix found more of the kind, all but the last in 0.2.0 too:
+
+- An R*Tree with an auxiliary column ignores a failure of its query of `sqlite_stat1`, and stays connected without its statements. That connection then dropped writes and missed rows.
+- Before SQLite 3.55, FTS5 keeps zeros for totals that it has failed to read. Repeating the write after the outage stored a corrupt table.
+- With `writable_schema=ON`, which the shell's `.dump` sets, SQLite keeps the part of the schema that it has read.
+- `PRAGMA integrity_check` ignores a failed scan of an FTS4 table, which ended the transaction and called the table malformed.
+
 ## Fix
 
-- If a failed read precedes the end of a write transaction, reads keep failing while a statement holds the read lock, and SQLite's page cache is emptied. R*Tree's second attempt therefore fails (`endOutage`).
-- Within a transaction, a failure beside one of the other nested statements gets another code (`nested_failure.c`). The list of the connection's statements shows them, because they, or the statement that is being compiled, have no text.
-  A read gives `SQLITE_BUSY`, and a first lock `SQLITE_LOCKED`. Both keep the transaction, so ignoring them is harmless. Beside a write, whose rollback is needed, it is `SQLITE_IOERR_NOMEM`, which SQLite never ignores.
-- The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
+If a failed read precedes the end of a write transaction, reads keep failing while a statement holds the read lock, and SQLite's page cache is emptied. R*Tree's second attempt therefore fails (`endOutage`).
+For the others, `nested_failure.c` looks through the connection's statements after a failure:
 
-The first version gave `SQLITE_IOERR_NOMEM` for a first lock, which `PRAGMA table_list` of SQLite 3.39 ignores. It also did not count a blob as a nested statement, and so missed FTS5.
+| Statement | Action |
+|---|---|
+| The load of the statistics, or any within `PRAGMA table_list` | `SQLITE_LOCKED`, which keeps the transaction, so ignoring it is harmless. A failed spill needs the rollback, and gets `SQLITE_IOERR_NOMEM`, which SQLite does not ignore |
+| The load of the schema with `writable_schema=ON` | `SQLITE_IOERR_NOMEM` |
+| FTS4's scan within an integrity check | `SQLITE_LOCKED`, and the check is interrupted |
+| A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again |
+| R*Tree's query of `sqlite_stat1` | The connection fails until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
+
+The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
+
+## Failed attempts
+
+- The first fix gave `SQLITE_BUSY` beside any statement without text, also where SQLite reports the error. The transaction stayed open but could not continue, so a program that repeated the statement looped with its write lock,
+  and APSW's `with` block left a transaction open that swallowed later ones. Now only the statements whose errors SQLite ignores get a code that keeps the transaction.
+- `SQLITE_IOERR_NOMEM` for a first lock was ignored by `PRAGMA table_list` of SQLite 3.39.
 
 Rejected without a build:
 
 | Option | Fault |
 |---|---|
 | Fail the connection's next transaction | Python's `commit()` makes no call after the hidden rollback, and a program that had seen the error would fail twice |
-| `sqlite3_interrupt` | SQLite clears it between the preparation and the first step, and it lasts while any cursor is open |
+| `sqlite3_interrupt` everywhere | SQLite clears it between the preparation and the first step, and it lasts while any cursor is open |
 | `SQLITE_IOERR_NOMEM` everywhere | The first statement of a transaction would raise `MemoryError` in an outage |
 
 ## What remains
 
-The code `SQLITE_LOCKED` is none of the promised ones. An outage during the schema load of a running write, such as `ALTER TABLE`, is reported as `SQLITE_NOMEM`. Nothing is committed. That load ignores every other code, and the statement can end without another call of the VFS.
+Three rows of the table break the promise of `SQLITE_IOERR` on a connection that recovers: the program sees `SQLITE_NOMEM` or `SQLITE_INTERRUPT`, or must reopen. Nothing is committed.
+The list of statements comes from sweeps of about 85 statements on SQLite 3.39 to 3.55. A later release, or another virtual table, can ignore other errors.
 
 ## Cost
 
 A connection without statistics plans its queries without them until its next schema load. After a failed read in a write transaction, a cursor that stays open keeps the connection failing until it is closed, as in a read transaction.
-A successful call only gains a comparison.
+A successful call only gains two comparisons.
 
 ## Tests
 
-`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 14 statements once, in both journal modes, and checks the transaction's state and the content. `versions.sh` runs it on three versions of SQLite.
-15 of its first 20 cases failed without the fix on SQLite 3.40.1. It also shows what remains.
+`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 21 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
+15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, except for the failed spill.

@@ -35,38 +35,49 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 	programPath := compileC(t, getSourcePath("test/sqlite/testdata/nested_failure.c"))
 	const insertRow = "INSERT INTO item(value) VALUES ('new');"
 	const updateBox = "UPDATE box SET low = 450, high = 451 WHERE id = 50"
+	const connectBox = "SELECT count(*) FROM box;"
 	cases := map[string]struct {
 		prefix, statement string
 		knownResult       string
 	}{
-		"statistics":            {"BEGIN", insertRow, ""},
-		"schema-reload":         {"BEGIN;" + insertRow + "SAVEPOINT batch; CREATE TABLE entry(value); ROLLBACK TO batch", insertRow, ""},
-		"table-list":            {"BEGIN;" + insertRow, "PRAGMA table_list", ""},
-		"table-list-autocommit": {countItems, "PRAGMA table_list", ""},
-		"table-list-lock":       {countItems + "; BEGIN", "PRAGMA table_list", ""},
-		"fts-query":             {"BEGIN;" + insertRow, "SELECT * FROM note('text')", ""},
-		"fts-lock":              {countItems + "; BEGIN", "SELECT * FROM note('text')", "6"},
-		"fts-insert":            {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
-		"alter":                 {"BEGIN;" + insertRow, "ALTER TABLE item ADD COLUMN extra", "7"},
-		"alter-autocommit":      {countItems, "ALTER TABLE item ADD COLUMN extra", "7"},
-		"rtree-query":           {"SELECT count(*) FROM box; BEGIN;" + insertRow, "SELECT count(*) FROM box WHERE low > 500", ""},
-		"rtree-read-only":       {"SELECT count(*) FROM box; BEGIN", "SELECT count(*) FROM box WHERE low > 500", ""},
-		"rtree-update":          {"SELECT count(*) FROM box", updateBox, ""},
-		"rtree-transaction":     {"BEGIN; DELETE FROM box WHERE id BETWEEN 400 AND 470", updateBox, ""},
+		"statistics":             {"BEGIN", insertRow, ""},
+		"schema-reload":          {"BEGIN;" + insertRow + "SAVEPOINT batch; CREATE TABLE entry(value); ROLLBACK TO batch", insertRow, ""},
+		"table-list":             {connectBox + "BEGIN;" + insertRow, "PRAGMA table_list", ""},
+		"table-list-autocommit":  {connectBox, "PRAGMA table_list", ""},
+		"table-list-lock":        {connectBox + "BEGIN", "PRAGMA table_list", ""},
+		"fts-query":              {"BEGIN;" + insertRow, "SELECT * FROM note('text')", ""},
+		"fts-lock":               {countItems + "; BEGIN", "SELECT * FROM note('text')", ""},
+		"fts-insert":             {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
+		"fts-totals":             {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", ""},
+		"fts-totals-transaction": {"SELECT * FROM term('text'); BEGIN;" + insertRow, "INSERT INTO term VALUES ('new text')", ""},
+		"fts4-insert":            {"BEGIN;" + insertRow, "INSERT INTO page VALUES ('new text')", ""},
+		"integrity-check":        {"SELECT * FROM page; BEGIN;" + insertRow, "PRAGMA integrity_check(page); SELECT * FROM page", ""},
+		"writable-schema":        {"PRAGMA writable_schema=ON", insertRow, "7"},
+		"alter":                  {"BEGIN;" + insertRow, "ALTER TABLE item ADD COLUMN extra", ""},
+		"alter-autocommit":       {countItems, "ALTER TABLE item ADD COLUMN extra", ""},
+		"rtree-query":            {connectBox + "BEGIN;" + insertRow, "SELECT count(*) FROM box WHERE low > 500", ""},
+		"rtree-read-only":        {connectBox + "BEGIN", "SELECT count(*) FROM box WHERE low > 500", ""},
+		"rtree-update":           {connectBox, updateBox, ""},
+		"rtree-transaction":      {"BEGIN; DELETE FROM box WHERE id BETWEEN 400 AND 470", updateBox, ""},
+		"rtree-first-query":      {countItems, "SELECT * FROM box WHERE id = 70", "reopen"},
+		"rtree-first-delete":     {"BEGIN;" + insertRow, "DELETE FROM box WHERE id = 70", "reopen"},
 	}
 	runForEach(t, journalModes, func(t *testing.T, mode string) {
 		runForEach(t, slices.Sorted(maps.Keys(cases)), func(t *testing.T, name string) {
 			command := cluster.NewCommand(programPath, extensionPath, fmt.Sprintf("file:%s-%s?vfs=picket", name, mode), mode, cases[name].prefix, cases[name].statement)
 			command.Env = append(command.Env, "PICKET_LOG=off")
 			results, knownResult := strings.Fields(runCommand(t, command)), cases[name].knownResult
-			require.Subset(t, []string{"0", "5", "10", knownResult}, results)
+			if name == "integrity-check" && slices.Contains(results, "checks-fts4") {
+				knownResult = "9"
+			}
 			if knownResult != "" {
 				var violation error
 				if slices.Contains(results, knownResult) {
-					violation = fmt.Errorf("the results are %v, expected SQLITE_BUSY, SQLITE_IOERR or the right rows", results)
+					violation = fmt.Errorf("the results are %v, expected SQLITE_IOERR on a connection that recovers", results)
 				}
-				knownbug.ExpectFailure(t, "SQLite ignores every error of a nested statement but SQLITE_NOMEM", violation)
+				knownbug.ExpectFailure(t, "an outage within a nested statement has another code, or needs a reopen", violation)
 			}
+			require.Subset(t, []string{"0", "10", "checks-fts4", knownResult}, results)
 		})
 	})
 }

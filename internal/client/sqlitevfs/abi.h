@@ -41,6 +41,7 @@ enum {
     ABI_OPEN_WAL = 0x80000,
 
     ABI_ACCESS_EXISTS = 0,
+    ABI_DBCONFIG_WRITABLE_SCHEMA = 1011,
 
     ABI_IOCAP_SAFE_APPEND = 0x200,
     ABI_IOCAP_SEQUENTIAL = 0x400,
@@ -80,7 +81,7 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
-    SLOT_column_count = 22,
+    SLOT_column_name = 30,
     SLOT_data_count = 48,
     SLOT_errcode = 52,
     SLOT_exec = 55,
@@ -88,6 +89,7 @@ enum {
     SLOT_finalize = 57,
     SLOT_free = 58,
     SLOT_get_autocommit = 60,
+    SLOT_interruptx = 64,
     SLOT_libversion_number = 67,
     SLOT_mprintf = 69,
     SLOT_profile = 74,
@@ -104,6 +106,7 @@ enum {
     SLOT_mutex_try = 134,
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
+    SLOT_db_config = 163,
     SLOT_next_stmt = 152,
     SLOT_sql = 153,
     SLOT_compileoption_used = 161,
@@ -126,6 +129,7 @@ enum {
     SLOT_serialize = 263,
     SLOT_db_name = 264,
 };
+#define SLOT_interrupt SLOT_interruptx
 
 typedef struct sqlite3 sqlite3;
 typedef struct sqlite3_stmt sqlite3_stmt;
@@ -208,12 +212,13 @@ struct abi_vfs {
     X(const char *, filename_journal, (const char *))                                              \
     X(int, db_release_memory, (sqlite3 *))                                                         \
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
-    X(int, get_autocommit, (sqlite3 *))                                                            \
     X(sqlite3_stmt *, next_stmt, (sqlite3 *, sqlite3_stmt *))                                      \
     X(const char *, sql, (sqlite3_stmt *))                                                         \
     X(int, stmt_busy, (sqlite3_stmt *))                                                            \
+    X(const char *, column_name, (sqlite3_stmt *, int))                                            \
+    X(void, interrupt, (sqlite3 *))                                                                \
     X(int, stmt_readonly, (sqlite3_stmt *))                                                        \
-    X(int, column_count, (sqlite3_stmt *))                                                         \
+    X(int, db_config, (sqlite3 *, int, ...))                                                       \
     X(const char *, db_name, (sqlite3 *, int))
 
 #define ABI_DECLARE_FIELD(result, name, parameters) result(*name) parameters;

@@ -144,7 +144,12 @@ var handlers = [C.OPERATION_COUNT]handler{
 		f.discardTransaction()
 		return nil
 	}),
-	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.database.GetFailure() }),
+	C.OP_FAIL_CONNECTION: handleFile(C.ABI_IOERR, func(f *file, _ *request) error {
+		f.failure = fmt.Errorf("a virtual table is unusable on this connection, expected a reopen: %s", describeError(f.lastError))
+		processRegistry.failureCount.Add(1)
+		return nil
+	}),
+	C.OP_CHECK_FAILURE: handleFile(C.ABI_IOERR, func(f *file, _ *request) error { return f.getFailure() }),
 	C.OP_CHECK_LEASE: handleFile(C.ABI_IOERR_LOCK, func(f *file, _ *request) error {
 		f.hasLocked = true
 		f.database.awaitHandover()

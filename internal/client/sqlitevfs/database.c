@@ -122,7 +122,7 @@ static int close_database(abi_file *base) {
     LIST_REMOVE(file, link);
     pthread_mutex_unlock(&open_files_mutex);
     picket_unlist_writer(file);
-    file->is_exclusive = file->is_mode_suspended = false;
+    file->is_exclusive = file->is_mode_suspended = file->needs_schema_reset = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
     picket_finish_scan_report(file);

@@ -1,6 +1,7 @@
 package sqlitevfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -60,6 +61,8 @@ type file struct {
 	hasUnknownCommit bool
 
 	lastError error
+	// failure fails this connection alone, until it is closed.
+	failure error
 
 	readFailureCount uint64
 }
@@ -78,6 +81,8 @@ func (f *file) checkLease() error {
 	}
 	return f.database.CheckLease()
 }
+
+func (f *file) getFailure() error { return cmp.Or(f.database.GetFailure(), f.failure) }
 
 func (f *file) close() error {
 	f.pinner.Unpin()

@@ -43,12 +43,13 @@ typedef struct picket_file {
     picket_wal *wal;          // NULL in the rollback modes.
     const char *journal_name; // SQLite's own copy.
     LIST_ENTRY(picket_file) link, writer_link;
-    bool is_listed_writer; // See picket_list_writer.
-    bool has_writes;       // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
-    bool is_deferred;      // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
-    bool is_rollback;      // is_deferred is from the sync that ends a rollback.
-    bool is_stored;        // The commit in progress is stored, in a rollback mode.
-    unsigned data_version; // SQLite's, at the first phase of a deferred commit.
+    bool needs_schema_reset; // See picket_reset_virtual_tables.
+    bool is_listed_writer;   // See picket_list_writer.
+    bool has_writes;         // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
+    bool is_deferred;        // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
+    bool is_rollback;        // is_deferred is from the sync that ends a rollback.
+    bool is_stored;          // The commit in progress is stored, in a rollback mode.
+    unsigned data_version;   // SQLite's, at the first phase of a deferred commit.
     const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
     uint64_t super_journal_id;      // Of the last super-journal that file was the member of, or 0.
     sqlite_pager *pager;            // NULL until picket_get_pager has found it.
@@ -145,6 +146,7 @@ typedef struct {
 extern picket_request_queue *picket_current_queue;
 int picket_call_go(picket_vfs *vfs, const picket_call *call);
 int picket_call_file(picket_file *file, const picket_call *call); // See nested_failure.c.
+void picket_reset_virtual_tables(picket_file *file);
 void picket_start_call(picket_request *request);
 void picket_finish_call(picket_request *request);
 bool picket_are_calls_direct(void);

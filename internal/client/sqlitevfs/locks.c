@@ -161,6 +161,7 @@ int picket_unlock_database(abi_file *base, int level) {
     release_unused_levels(file);
     if (level == ABI_LOCK_NONE) {
         picket_resume_exclusive_mode(file);
+        picket_reset_virtual_tables(file);
     }
     return code;
 }
@@ -259,6 +260,7 @@ int picket_lock_index(abi_file *base, int slot, int slot_count, int flags) {
         }
         if (held_slots == 0 && !(flags & ABI_SHM_EXCLUSIVE)) {
             picket_resume_exclusive_mode(file);
+            picket_reset_virtual_tables(file);
         }
         return code;
     }

@@ -1,48 +1,104 @@
-// Chooses the result code of a failure within a statement that SQLite runs for itself.
+// Handles a failure within a statement that SQLite runs for itself, and whose error it ignores.
 //
-// SQLITE_IOERR and SQLITE_FULL make a statement roll back the whole transaction, and SQLite ignores
-// the errors of some of its own: those that load the statistics with the schema, and those of
-// PRAGMA table_list. The program's call would succeed, and its next statements would commit alone.
+// SQLITE_IOERR and SQLITE_FULL make a statement roll back the whole transaction. The program's call
+// would succeed, and its next statements would commit alone.
 // See journal/bug-outage-splits-transaction.md.
-#include <stddef.h>
+#include <string.h>
 
 #include "glue.h"
 
-typedef struct {
-    bool is_nested;  // SQLite may be running a statement for itself.
-    bool has_writer; // A statement that writes is unfinished.
-} statement_summary;
+static bool has_column(const abi_routines *sqlite, sqlite3_stmt *statement, int index,
+                       const char *name) {
+    const char *actual = sqlite->column_name(statement, index);
+    return actual != NULL && strcmp(actual, name) == 0;
+}
 
-// A statement has no text if it loads the schema, or while SQLite compiles it. Neither has that of
-// a blob, which is busy without columns.
-static statement_summary inspect_statements(const abi_routines *sqlite, sqlite3 *connection) {
-    bool has_busy = false, has_internal = false, has_writer = false;
-    for (sqlite3_stmt *statement = NULL; (statement = sqlite->next_stmt(connection, statement));) {
-        bool is_busy = sqlite->stmt_busy(statement);
-        bool is_blob = is_busy && sqlite->column_count(statement) == 0;
-        has_busy |= is_busy;
-        has_internal |= sqlite->sql(statement) == NULL && !is_blob;
-        has_writer |= is_busy && !sqlite->stmt_readonly(statement);
+// A statement has no text if it is part of a schema load, or while SQLite compiles it. These are
+// the queries of sqlite_stat1 and sqlite_stat4, and PRAGMA table_list, which connects virtual
+// tables.
+static bool ignores_errors(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    if (sqlite->sql(statement) != NULL) {
+        return false;
     }
-    return (statement_summary){has_busy && has_internal, has_writer};
+    return sqlite->stmt_busy(statement)
+               ? has_column(sqlite, statement, 0, "tbl") || has_column(sqlite, statement, 0, "idx")
+               : has_column(sqlite, statement, 3, "ncol") && has_column(sqlite, statement, 4, "wr");
+}
+
+// After a failure of this query, an R*Tree with an auxiliary column stays connected without its
+// statements, and ignores writes.
+static bool is_rtree_estimate(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    static const char prefix[] = "SELECT stat FROM '";
+    const char *text = sqlite->sql(statement);
+    return text != NULL && sqlite->stmt_busy(statement) &&
+           strncmp(text, prefix, strlen(prefix)) == 0 &&
+           strstr(text, "'.sqlite_stat1 WHERE tbl = '") != NULL;
+}
+
+static bool is_schema_query(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    return sqlite->sql(statement) == NULL && sqlite->stmt_busy(statement) &&
+           has_column(sqlite, statement, 0, "type");
+}
+
+static bool is_blob(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    return sqlite->sql(statement) == NULL && sqlite->stmt_busy(statement) &&
+           sqlite->column_name(statement, 0) == NULL;
+}
+
+static bool is_running_write(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    return sqlite->sql(statement) != NULL && sqlite->stmt_busy(statement) &&
+           !sqlite->stmt_readonly(statement);
+}
+
+static bool is_integrity_check(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    return sqlite->stmt_busy(statement) && (has_column(sqlite, statement, 0, "integrity_check") ||
+                                            has_column(sqlite, statement, 0, "quick_check"));
+}
+
+// The integrity check of an FTS3 or FTS4 table takes a failure of this query for its last row.
+static bool is_fts3_content_scan(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    static const char suffix[] = "' AS x";
+    const char *text = sqlite->sql(statement), *match = text != NULL ? strstr(text, suffix) : NULL;
+    return match != NULL && strcmp(match, suffix) == 0 && sqlite->stmt_busy(statement);
+}
+
+static bool has_statement(picket_file *file,
+                          bool (*matches)(const abi_routines *, sqlite3_stmt *)) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    sqlite3_stmt *statement = sqlite->next_stmt(*file->connection, NULL);
+    while (statement != NULL && !matches(sqlite, statement)) {
+        statement = sqlite->next_stmt(*file->connection, statement);
+    }
+    return statement != NULL;
+}
+
+static bool has_writable_schema(picket_file *file) {
+    int is_enabled = false;
+    file->vfs->sqlite.db_config(*file->connection, ABI_DBCONFIG_WRITABLE_SCHEMA, -1, &is_enabled);
+    return is_enabled;
 }
 
 // code is SQLITE_IOERR or SQLITE_FULL.
 static int convert_failure(picket_file *file, picket_operation operation, int code) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    statement_summary statements = inspect_statements(sqlite, *file->connection);
-    if (!statements.is_nested ||
-        (!statements.has_writer && sqlite->get_autocommit(*file->connection))) {
+    if (has_statement(file, is_rtree_estimate)) {
+        (void)CALL_FILE(file, OP_FAIL_CONNECTION);
+        // Beside an open cursor, the next statement needs no lock. Otherwise this has no effect.
+        file->vfs->sqlite.interrupt(*file->connection);
         return code;
     }
-    if (statements.has_writer || operation == OP_WRITE || operation == OP_WRITE_WAL) {
-        return ABI_IOERR_NOMEM; // A write needs the rollback, and SQLite never ignores this code.
+    if (has_statement(file, is_schema_query) && has_writable_schema(file)) {
+        return ABI_IOERR_NOMEM; // After another code, SQLite would keep a part of the schema.
     }
-    // These keep the transaction. At its start, SQLITE_BUSY would make the busy handler repeat the
-    // wait.
-    bool has_started =
-        sqlite->txn_state(*file->connection, picket_find_schema(file)) != ABI_TXN_NONE;
-    return has_started ? ABI_BUSY : ABI_LOCKED;
+    if (has_statement(file, is_fts3_content_scan) && has_statement(file, is_integrity_check)) {
+        file->vfs->sqlite.interrupt(*file->connection); // Its verdict would be wrong.
+    } else if (!has_statement(file, ignores_errors)) {
+        file->needs_schema_reset |=
+            has_statement(file, is_blob) && has_statement(file, is_running_write);
+        return code;
+    }
+    // A failed spill needs the rollback, and SQLite does not ignore its code. The other code keeps
+    // the transaction, and unlike SQLITE_BUSY does not make the busy handler repeat the wait.
+    return operation == OP_WRITE || operation == OP_WRITE_WAL ? ABI_IOERR_NOMEM : ABI_LOCKED;
 }
 
 // Reports whether a nested statement can make call. A commit's failure must keep its code, because
@@ -73,4 +129,18 @@ int picket_call_file(picket_file *file, const picket_call *call) {
     return causes_rollback && file->connection != NULL && may_be_nested(call)
                ? convert_failure(file, call->operation, code)
                : code;
+}
+
+// Follows the release of the read lock. Before SQLite 3.55, an FTS5 table whose write has failed to
+// read its totals takes zeros for them, and its next write would store those. The reset of the
+// schema connects it again.
+void picket_reset_virtual_tables(picket_file *file) {
+    if (!file->needs_schema_reset) {
+        return;
+    }
+    file->needs_schema_reset = false;
+    if (file->vfs->sqlite.exec(*file->connection, "PRAGMA writable_schema=RESET", NULL, NULL,
+                               NULL) != ABI_OK) {
+        (void)CALL_FILE(file, OP_FAIL_CONNECTION);
+    }
 }

@@ -104,6 +104,9 @@ func (f *file) endOutage(keepsReadLock bool) {
 // startTransaction handles a call after which SQLite validates its page cache.
 func (f *file) startTransaction() error {
 	f.endOutage(false)
+	if f.failure != nil {
+		return f.failure
+	}
 	if f.database.isReader {
 		return f.beginRead()
 	}
@@ -117,7 +120,7 @@ func (f *file) startTransaction() error {
 
 // continueTransaction returns nil if the running transaction may use the volume.
 func (f *file) continueTransaction() error {
-	switch err := f.database.GetFailure(); {
+	switch err := f.getFailure(); {
 	case err != nil:
 		return err
 	case !f.isInterrupted():

@@ -71,7 +71,7 @@ func (f *file) publishState(hasFailed bool) {
 	}
 	f.state.has_transaction = f.transaction != nil || f.wal == nil && f.state.queue_size > 0
 	hasDiscardedPages := f.state.has_unsynced_pages && !f.state.has_transaction
-	f.state.needs_go = hasDiscardedPages || C.bool(hasFailed || f.hasOutage || bool(f.state.has_failed_read) || hasUnfinishedCommit || f.queueError != nil || f.isCacheStale && !f.database.isReader)
+	f.state.needs_go = hasDiscardedPages || C.bool(hasFailed || f.failure != nil || f.hasOutage || bool(f.state.has_failed_read) || hasUnfinishedCommit || f.queueError != nil || f.isCacheStale && !f.database.isReader)
 }
 
 // publishCountsLocked follows each change of the fields that it copies.

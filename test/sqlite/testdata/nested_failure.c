@@ -1,9 +1,10 @@
 // Fails each request of a statement once, and checks that the transaction is whole or has an error.
+// After an error, it repeats the transaction.
 // Usage: nested_failure EXTENSION_PATH URI JOURNAL_MODE PREFIX STATEMENT
 //
 // The extension has PRAGMA picket_fail_N, which fails the Nth request from then on, and otherwise
-// answers whether one has failed. Prints each distinct result code of STATEMENT, and "rows" if a
-// failure has changed the rows of a success.
+// answers whether one has failed. Prints each distinct result code of STATEMENT, "rows" if a
+// failure has changed the rows of a success, and "reopen" if the connection stays failed.
 #include <stdbool.h>
 #include <string.h>
 
@@ -11,12 +12,19 @@
 
 static const char create_tables[] =
     "PRAGMA page_size=512; CREATE TABLE item(id INTEGER PRIMARY KEY, value);"
-    "CREATE INDEX item_value ON item(value); CREATE VIRTUAL TABLE box USING rtree(id, low, high);"
+    "CREATE INDEX item_value ON item(value); CREATE VIRTUAL TABLE box USING rtree(id, low, high, "
+    "+label);"
     "CREATE VIRTUAL TABLE note USING fts5(body); INSERT INTO note VALUES ('old text');"
+    "CREATE VIRTUAL TABLE term USING fts5(body, content=''); INSERT INTO term VALUES ('old text');"
+    "CREATE VIRTUAL TABLE page USING fts4(body); INSERT INTO page VALUES ('old text');"
     "WITH RECURSIVE series(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM series WHERE i < 600)"
-    "INSERT INTO box SELECT i, i, i + 1 FROM series; INSERT INTO item VALUES (1, 'old'); ANALYZE";
+    "INSERT INTO box SELECT i, i, i + 1, NULL FROM series; INSERT INTO item VALUES (1, 'old'); "
+    "ANALYZE";
 static const char select_content[] =
-    "SELECT sql FROM sqlite_schema; SELECT * FROM item; SELECT * FROM note('text'); SELECT * "
+    "SELECT * FROM box WHERE id = 70; SELECT hex(block) FROM term_data WHERE id = 1; SELECT sql "
+    "FROM sqlite_schema; SELECT * FROM item; SELECT value FROM item INDEXED BY item_value ORDER BY "
+    "value; SELECT * "
+    "FROM note('text'); SELECT * "
     "FROM box; SELECT rtreecheck('box')";
 
 static int hash_row(void *hash, int column_count, char **values, char **names) {
@@ -50,6 +58,9 @@ static void copy_database(sqlite3 *destination, sqlite3 *source) {
 int main(int argument_count, char **arguments) {
     const char *uri = arguments[2], *prefix = arguments[4], *statement = arguments[5];
     load_extension(arguments[1]);
+    if (sqlite3_libversion_number() >= 3044000) {
+        puts("checks-fts4"); // In PRAGMA integrity_check.
+    }
     sqlite3 *original = open_database(":memory:", NULL), *checker = open_database(uri, NULL);
     expect_result(original, create_tables, SQLITE_OK);
     copy_database(checker, original);
@@ -73,21 +84,32 @@ int main(int argument_count, char **arguments) {
         if (!is_printed[code]) {
             is_printed[code] = printf("%d\n", code);
         }
-        if (code == SQLITE_OK || code == SQLITE_BUSY) { // A program continues its transaction.
+        if (code == SQLITE_OK) {
             expect_equal("autocommit", sqlite3_get_autocommit(connection), is_autocommit);
         }
         if (code == SQLITE_OK && !is_autocommit) {
             code = sqlite3_exec(connection, "COMMIT", NULL, NULL, NULL);
         }
         sqlite3_exec(connection, "ROLLBACK", NULL, NULL, NULL); // There may be no transaction.
+        if (sqlite3_exec(connection, "PRAGMA picket_check_connection", NULL, NULL, NULL) !=
+            SQLITE_OK) {
+            puts("reopen");
+            sqlite3_close(connection);
+            connection = open_database(uri, NULL);
+        }
         unsigned content = hash_rows(connection, select_content);
         new_content = request_number == 0 ? content : new_content;
         expect_equal("content", content, code == SQLITE_OK ? new_content : old_content);
         expect_equal("stored content", hash_rows(checker, select_content), content);
-        sqlite3_close(connection);
-        if (content != old_content) {
-            copy_database(checker, original);
+        if (code != SQLITE_OK) {
+            expect_result(connection, prefix, SQLITE_OK);
+            expect_result(connection, statement, SQLITE_OK);
+            expect_result(connection, is_autocommit ? "" : "COMMIT", SQLITE_OK);
+            expect_equal("content after a repetition", hash_rows(checker, select_content),
+                         new_content);
         }
+        sqlite3_close(connection);
+        copy_database(checker, original);
     }
     return 0;
 }
