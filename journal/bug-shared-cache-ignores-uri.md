@@ -21,21 +21,21 @@ Rejected from SQLite's source, and not built:
 | A suffix on every call | It changes `sqlite3_db_filename` for all programs |
 | Refuse in `xOpen` | SQLite removes the shared flag before that call |
 
-## A shared in-memory database of the same name
+## What remains
 
-A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup still found one that had the same name and `vfs=picket`, and writes were not stored.
-The automatic extension refused such an open, but does not run for `ATTACH`.
+A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup can still find one that has the same name and `vfs=picket`.
+The automatic extension refuses such an open. It does not run for `ATTACH`, which then attaches the program's own in-memory database, as on 0.2.0. `TestAttachWithNameOfSharedMemoryDatabase` shows it.
 
-The lookup's call to the VFS has the same arguments as the call that names a private cache, so both now get a constant suffix. `xOpen` removes it from SQLite's copy of the name.
-The parameters and the journal's name follow in the same block and cannot move, so the suffix becomes the URI parameter `_=1`, which the VFS drops. The refusal is gone, because such an open now gets the Picket database.
+The lookup's only call to the VFS has the same arguments as the call that names a private cache. The attempt gave both a constant suffix, which `xOpen` turned into a URI parameter in SQLite's copy of the name.
+That fixed the case, but every VFS that wraps Picket then saw the suffix. A model that tested it appended a tenant's name in its wrapper, and two tenants silently shared one database. A wrapper that copied the name could not create one.
+Cutting the suffix from the middle would not help a wrapper that hashes the name, so the attempt was undone.
 
 A probe for the in-memory database was rejected: it would create that database, and so cause the fault for another thread.
 
 ## Cost
 
 With `cache=shared`, connections have a cache each and lock each other with `SQLITE_BUSY`, and `sqlite3_db_filename` has the suffix.
-Without it, `sqlite3_uri_key` lists the parameter `_`, and `sqlite3_filename_journal` and `sqlite3_filename_wal` have the constant suffix.
 
 ## Tests
 
-`TestHostProcess/request_shared_cache`, `TestAttachWithNameOfSharedMemoryDatabase`, and `TestReaderConnections`, whose check of the refusal became a check of the snapshot's content.
+`TestHostProcess/request_shared_cache`, and `TestReaderConnections`, whose check of the refusal became a check of the snapshot's content.

@@ -120,6 +120,10 @@ int picket_prepare_connection(sqlite3 *connection, char **message, const abi_fun
     }
     picket_watch_rollbacks(connection, slots);
     if (vfs == sqlite.vfs_find("picket")) {
+        if (picket_take_pending_name() && !has_name) {
+            *message = sqlite.mprintf("picket: the name is that of a shared in-memory database");
+            return ABI_CANTOPEN;
+        }
         return has_name ? ABI_OK : refuse_empty_name(&sqlite, connection, message, slots);
     }
     return has_name ? refuse_misspelled_vfs(&sqlite, name, message) : ABI_OK;

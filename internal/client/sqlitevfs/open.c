@@ -94,7 +94,7 @@ const int picket_pending_file_size = sizeof(pending_file);
 
 int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int flags) {
     picket_notify_open();
-    picket_remove_lookup_suffix(name);
+    picket_take_pending_name();
     picket_reserve_standard_descriptors();
     picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};
     request.is_in_destructor = pthread_equal(pthread_self(), exiting_thread);

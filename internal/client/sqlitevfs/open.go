@@ -44,7 +44,6 @@ func convertRequest(source *C.picket_open_request) OpenRequest {
 	for index := C.int(0); ; index++ {
 		key := C.get_uri_key(source, index)
 		if key == nil {
-			request.Parameters.Del(string(rune(C.NAME_SUFFIX_KEY)))
 			return request
 		}
 		request.Parameters.Add(C.GoString(key), C.GoString(C.get_uri_value(source, key)))

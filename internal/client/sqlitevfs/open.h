@@ -12,7 +12,6 @@ typedef enum { ROLE_UNKNOWN, ROLE_MAIN, ROLE_ATTACHED } picket_role;
 
 // Starts the suffix that pathname.c adds to a name. No valid name contains it.
 enum { NAME_SUFFIX_SEPARATOR = '\t' };
-enum { NAME_SUFFIX_KEY = '_' }; // Of the URI parameter that remains of a removed suffix.
 
 typedef struct {
     const abi_routines *sqlite;
@@ -25,8 +24,6 @@ typedef struct {
 
 int picket_resolve_name(abi_vfs *base, const char *name, int capacity, char *output)
     __attribute__((visibility("hidden")));
-
-void picket_remove_lookup_suffix(const char *name) __attribute__((visibility("hidden")));
 
 // Returns the number of opens that literal_uri.c has refused.
 uint64_t picket_get_literal_uri_count(void) __attribute__((visibility("hidden")));

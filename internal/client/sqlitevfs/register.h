@@ -32,6 +32,9 @@ extern void (*picket_notify_open)(void) __attribute__((visibility("hidden")));
 extern void (*picket_notify_connection)(sqlite3 *, const abi_routines *)
     __attribute__((visibility("hidden")));
 
+// Reports whether this thread has called xFullPathname since its last xOpen or call of this.
+bool picket_take_pending_name(void) __attribute__((visibility("hidden")));
+
 // Opens /dev/null on each closed descriptor below 3, which no socket or file may get.
 void picket_reserve_standard_descriptors(void) __attribute__((visibility("hidden")));
 

@@ -207,8 +207,7 @@ def request_shared_cache() -> None:
     live.close()
 
     in_memory = connect(uri + "&mode=memory")
-    assert connect(uri).execute("SELECT count(*) FROM item").fetchone() == (100,)
-    assert in_memory.execute("SELECT count(*) FROM sqlite_schema").fetchone() == (0,)
+    expect_error(lambda: connect(uri), sqlite3.SQLITE_CANTOPEN)
     in_memory.close()
 
 
