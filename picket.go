@@ -133,6 +133,8 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
+	// hasFailedTransaction is set if the last Exec has left a transaction open after SQLITE_IOERR or SQLITE_FULL.
+	hasFailedTransaction bool
 	// statements has the open results of Prepare and PrepareContext as keys.
 	statements sync.Map
 }
@@ -146,7 +148,7 @@ var (
 // IsValid implements driver.Validator, so that the pool discards a connection
 // whose main database or one of whose attached databases has failed.
 func (c *Conn) IsValid() bool {
-	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
+	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() || c.hasFailedTransaction && !c.AutoCommit() {
 		return false
 	}
 	if failureCount := sqlitevfs.GetFailureCount(); failureCount != c.checkedFailureCount {

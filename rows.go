@@ -1,6 +1,7 @@
 package picket
 
 import (
+	"cmp"
 	"context"
 	"database/sql/driver"
 	"errors"
@@ -10,12 +11,15 @@ import (
 	"github.com/mattn/go-sqlite3"
 )
 
-// statementField locates the statement of a query, which mattn/go-sqlite3 does not expose.
-var statementField, _ = reflect.TypeFor[sqlite3.SQLiteRows]().FieldByName("s")
+// These locate the statement and the context of a query, which mattn/go-sqlite3 does not expose.
+var (
+	statementField, _ = reflect.TypeFor[sqlite3.SQLiteRows]().FieldByName("s")
+	contextField, _   = reflect.TypeFor[sqlite3.SQLiteRows]().FieldByName("ctx")
+)
 
 func validateRowsType() error {
-	if statementField.Type != reflect.TypeFor[*sqlite3.SQLiteStmt]() {
-		return errors.New("picket: SQLiteRows has no statement in its field s, expected the version of mattn/go-sqlite3 in Picket's go.mod")
+	if statementField.Type != reflect.TypeFor[*sqlite3.SQLiteStmt]() || contextField.Type != reflect.TypeFor[context.Context]() {
+		return errors.New("picket: SQLiteRows lacks the field s or ctx, expected the version of mattn/go-sqlite3 in Picket's go.mod")
 	}
 	return nil
 }
@@ -23,6 +27,14 @@ func validateRowsType() error {
 func isWrite(rows *sqlite3.SQLiteRows) bool {
 	source := (*sqlite3.SQLiteStmt)(reflect.ValueOf(rows).Elem().FieldByIndex(statementField.Index).UnsafePointer())
 	return source != nil && !source.Readonly()
+}
+
+// detachContext returns the context of rows. Its end then only interrupts a step, and no longer replaces the result of one that has committed.
+func detachContext(rows *sqlite3.SQLiteRows) context.Context {
+	field := (*context.Context)(reflect.ValueOf(rows).Elem().FieldByIndex(contextField.Index).Addr().UnsafePointer())
+	ctx := *field
+	*field = context.WithoutCancel(ctx)
+	return ctx
 }
 
 // bufferedRows has the rows of a write that is committed. SQLiteRows still describes its columns.
@@ -47,13 +59,16 @@ func (c *Conn) finishWrite(result driver.Rows, err error) (driver.Rows, error) {
 	if err != nil || !isSQLite || !isWrite(rows) || !c.AutoCommit() {
 		return result, err
 	}
-	buffered := &bufferedRows{SQLiteRows: rows}
+	ctx, buffered := detachContext(rows), &bufferedRows{SQLiteRows: rows}
 	for {
 		row := make([]driver.Value, len(rows.Columns()))
 		if err := rows.Next(row); errors.Is(err, io.EOF) {
 			return buffered, nil
 		} else if err != nil {
 			_ = rows.Close() // err must keep its type, which callers assert.
+			if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrInterrupt {
+				err = cmp.Or(ctx.Err(), err)
+			}
 			return nil, err
 		}
 		buffered.remainingRows = append(buffered.remainingRows, row)

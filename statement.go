@@ -20,6 +20,25 @@ func (s *statement) Close() error {
 	return s.SQLiteStmt.Close()
 }
 
+func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
+	return s.connection.recordResult(s.SQLiteStmt.ExecContext(ctx, arguments))
+}
+
+// ExecContext implements driver.ExecerContext.
+func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
+	return c.recordResult(c.SQLiteConn.ExecContext(ctx, query, arguments))
+}
+
+// recordResult notes a transaction that an error has rolled back and left open, as that of an outermost RELEASE does.
+// It would take in the writes of the pool's next user.
+func (c *Conn) recordResult(result driver.Result, err error) (driver.Result, error) {
+	if err != nil || c.hasFailedTransaction {
+		sqliteError, _ := errors.AsType[sqlite3.Error](err)
+		c.hasFailedTransaction = (c.hasFailedTransaction || sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull) && !c.AutoCommit()
+	}
+	return result, err
+}
+
 // Prepare implements driver.Conn.
 func (c *Conn) Prepare(query string) (driver.Stmt, error) {
 	return c.PrepareContext(context.Background(), query)

@@ -20,7 +20,7 @@ All 168 combinations now roll back.
 
 If a changed temporary database that has spilled also follows the Picket database, no commit point is right: SQLite calls the VFS nowhere between the later first phase and the earlier second phase.
 Deferring let an outage keep the earlier one's changes, and storing before both would let a full local disk report `SQLITE_FULL` for a stored commit. That commit is refused before anything is stored,
-as beside a local super-journal, and the error says to attach the temporary database first.
+as beside a local super-journal, and the error says to attach the temporary database first. The same holds for a `memdb` database, whose writes fail at its size limit.
 
 ## Cost
 

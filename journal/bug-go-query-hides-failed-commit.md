@@ -15,10 +15,18 @@ Outside a transaction, a query runs a write to its end and buffers the rows (`ro
 mattn/go-sqlite3 does not expose the statement of a query, so the driver reads that field by reflection, and `sql.Open` fails if a later version lacks it.
 Preparing every query was rejected, because it loses the statement cache and queries with several statements. Reading one row ahead would have left writes with several rows.
 
+The first version returned the context's error if it ended during the commit, although the write was stored: in 5,436 calls of a model that tested it, against 85 before.
+The buffering now detaches the context, whose end then only interrupts a step and rolls back. mattn/go-sqlite3 still commits and returns that error if the context ends just as the first step does.
+
+## What remains
+
+Rows of a write within a transaction stream. If they stay unread after a `ROLLBACK` on one `sql.Conn`, a later write succeeds without its commit, as on a local file. `sql.Tx` closes its rows.
+Buffering within transactions too would fix it, but would leave no way to run a large `DELETE ... RETURNING` in bounded memory. That was not built. `TestWriteAfterRollbackBesideUnreadRows` shows it.
+
 ## Cost
 
 The rows of such a write are in memory. On one `sql.Conn`, the writes of a loop over them are separate commits, so the changelog has an upgrade step.
 
 ## Tests
 
-`TestQueryReportsFailedCommitAfterContextEnds` and `TestQueryCommitsWriteBeforeItsRowsAreRead` fail without the fix.
+`TestQueryReportsFailedCommitAfterContextEnds`, `TestQuerySucceedsIfContextEndsDuringCommit` and `TestQueryCommitsWriteBeforeItsRowsAreRead` fail without the fix.

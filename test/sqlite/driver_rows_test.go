@@ -3,11 +3,16 @@ package sqlite_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 const insertReturningRows = "INSERT INTO item(value) VALUES ('first'), ('second') RETURNING id, value"
@@ -74,4 +79,73 @@ func TestQueryCommitsWriteBeforeItsRowsAreRead(t *testing.T) {
 		require.NoError(t, rows.Err())
 		require.Equal(t, map[int]string{1: "first", 2: "second"}, values)
 	})
+}
+
+func TestQuerySucceedsIfContextEndsDuringCommit(t *testing.T) {
+	t.Parallel()
+	c := openConnection(t, startCluster(t), "orders")
+	c.executeStatements(createItems)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.NoError(t, c.Raw(func(raw any) error {
+		driverConnection := raw.(*picket.Conn)
+		driverConnection.RegisterCommitHook(func() int {
+			cancel()
+			return 0
+		})
+		rows, err := driverConnection.QueryContext(ctx, insertReturningRows, nil)
+		if err != nil {
+			return err
+		}
+		return rows.Close()
+	}))
+	c.expectOutput(countItems, "2")
+}
+
+// The unread rows keep their write active after the rollback, so SQLite defers the next commit.
+func TestWriteAfterRollbackBesideUnreadRows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	c, reader := openConnection(t, cluster, "orders?_journal_mode=WAL"), openConnection(t, cluster, "orders")
+	c.executeStatements(createItems, "BEGIN")
+	defer c.openCursor(t, insertReturningRows)()
+	c.executeStatements("ROLLBACK", insertItem)
+	var violation error
+	if reader.executeStatements(countItems) != "1" {
+		violation = errors.New("a write has succeeded without its commit")
+	}
+	knownbug.ExpectFailure(t, "unread RETURNING rows that outlast a rollback delay a later commit", violation)
+}
+
+// After a failed outermost RELEASE, SQLite has rolled back, but stays in a transaction without savepoints.
+func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
+	proxies, configPath := cluster.StartMessageProxies()
+	const writeInSavepoint = "SAVEPOINT batch;" + insertItem + "; RELEASE batch"
+	pools := map[string]*sql.DB{"pooled": openPoolWithConfig(t, configPath, "pooled"), "kept": openPoolWithConfig(t, configPath, "kept")}
+	kept := takeConnection(t, pools["kept"])
+	writers := map[string]interface {
+		ExecContext(context.Context, string, ...any) (sql.Result, error)
+	}{"pooled": pools["pooled"], "kept": kept}
+	for _, writer := range writers {
+		_, err := writer.ExecContext(t.Context(), createItems)
+		require.NoError(t, err)
+	}
+	refuseRequests(proxies, true, false)
+	runConcurrently(t, []string{"pooled", "kept"}, func(t *testing.T, name string) {
+		_, err := writers[name].ExecContext(t.Context(), writeInSavepoint)
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+	})
+	refuseRequests(proxies, false, false)
+	findLostWrite := func(name string) error {
+		_, err := writers[name].ExecContext(t.Context(), "INSERT INTO item VALUES (100, 'later')")
+		require.NoError(t, err)
+		if openConnection(t, cluster, name+"?mode=ro").executeStatements("SELECT count(*) FROM item WHERE id = 100") != "1" {
+			return errors.New("a write has succeeded without its commit")
+		}
+		return nil
+	}
+	require.NoError(t, findLostWrite("pooled"))
+	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", findLostWrite("kept"))
 }

@@ -18,7 +18,7 @@ var (
 	errPagerLayout  = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
 	errJournalOff   = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
 	errTwoDatabases = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
-	errAttachOrder  = errors.New("the commit would not be atomic, because the transaction has changed a temporary database that has spilled and follows the Picket database: run ATTACH '' first")
+	errAttachOrder  = errors.New("the commit would not be atomic, because the transaction has changed a spilled temporary or a memdb database that follows the Picket database: run ATTACH '' first, or that of the memdb database")
 	errStoredCommit = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
 	errUnlocked     = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
 

@@ -1,0 +1,25 @@
+# After a failed `RELEASE`, later writes succeeded without a commit
+
+A model that tested outages ran `SAVEPOINT`, a write and `RELEASE` outside a transaction. The commit failed with `SQLITE_IOERR`. The Go pool then reused that connection, and an unrelated `INSERT` and the `Close` succeeded without storing the row.
+By SQLite's source, release 0.2.0 and a local file have it too.
+
+## Cause
+
+After an outermost `RELEASE` has failed, `OP_Savepoint` turns autocommit off again, although the rollback has removed every savepoint. The connection is in an empty transaction, as after `BEGIN`.
+
+## Fix
+
+The Go pool discards a connection that is still in a transaction after an `Exec` with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
+
+## What remains
+
+A program that keeps the connection must run `ROLLBACK`. SQLite changes its mode after its last call of the VFS, and at the next call that state equals the one after `ROLLBACK; BEGIN`.
+A refusal there would therefore also fail each correct repetition of the transaction.
+
+## Cost
+
+One new connection after such a failure.
+
+## Tests
+
+`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains.
