@@ -10,14 +10,16 @@ Two such databases later lacked 5 of 30 new commits, under `healthy`.
 ## Fix
 
 The open skips stopped nodes only if the log has no records either, and no node that answers has one. The second condition covers a record on a minority, which a later seal could read after the epoch has recorded the search.
-It comes from reading, and has no test. A record that only a stopped node has is still not seen.
+
+A stopped node may have the only record. So an open that has skipped stopped nodes does not record its search in the epoch. If it fails before it has skipped the LSNs, the next open searches again.
+Otherwise the log's LSN is in the range of the loss, which proves that it reuses none (`IsLogVerified`).
 
 Readers and the monitors' search make no such exception for a name with a log.
 
 ## Cost
 
-Until the monitors have searched its group, a name with an unfinished import or delete needs every node for its next open.
+Until the monitors have searched its group, a name with an unfinished import or delete needs every node for its next open. The first owner of a new database keeps its log out of groups with a loss.
 
 ## Test
 
-`TestCreationAfterALossWaitsIfItReusesLSNs`, which also creates a new name beside the stopped node.
+`TestCreationAfterALossWaitsIfItReusesLSNs`, which also creates a new name beside the stopped node, and `TestCreationBesideAStoppedNodeRecordsNoSearch`.

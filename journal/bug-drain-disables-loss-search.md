@@ -20,9 +20,9 @@ It is a state instead of a new field because release 0.2.0 copies the state, and
 ## Cost
 
 - A dead node blocks the first opens until its drain has taken it out of every group, or it is started on an empty directory. A drain may not get there while a database is damaged, or in five nodes of which two are dead.
-- The machine of a retired node returns only as a new node, and its disk cannot supply a last copy. While it runs, the audit and `db check` still count its shards.
+- The machine of a retired node returns only as a new node, and its disk cannot supply a last copy. [It refuses to start](bug-retired-node-returns.md) as the old one.
 - `picket` 0.2.0 shows a retired node as `down`, and its `node drain` then reports a canceled drain. That comes from reading.
 
 ## Tests
 
-`TestFirstOpenAfterALossWaitsForDrainingNodes` and `TestDrainedNodeBringsNoLostCommitsBack`. The second also fails with the repair's check alone removed.
+`TestFirstOpenAfterALossWaitsForDrainingNodes` and `TestDrainedNodeBringsNoLostCommitsBack`.

@@ -22,7 +22,7 @@ The first version looked only at the nodes, and an upgrade that began with them 
 ## Cost
 
 One byte in each group's row and in each report of a node or an audit. In a cluster with an earlier loss, upgraded clients need the search to have ended, for which each stopped node must be started or drained.
-A client of 0.2.0 still makes no search.
+A client of 0.2.0 makes no search, so the changelog says to finish the upgrade before either command.
 
 ## Tests
 

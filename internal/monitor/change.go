@@ -86,7 +86,7 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
-			if isFromReplacedProcess(editor.GetMap().GetNode(request.Report.Node), &request.Report) {
+			if row := editor.GetMap().GetNode(request.Report.Node); row.IsRetired() || isFromReplacedProcess(row, &request.Report) {
 				continue
 			}
 			if isNewProcess := c.applyHeartbeat(editor, request, command.processes); c.recordOldDisk(editor, request) || isNewProcess {

@@ -101,7 +101,7 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 		return false, errMapObsolete
 	}
 	row := l.current.GetNode(report.Node)
-	if isFromReplacedProcess(row, report) {
+	if row.IsRetired() || isFromReplacedProcess(row, report) {
 		return false, nil
 	}
 	if l.isFromSecondProcess(row, heartbeat, now) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -39,6 +40,9 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		clusterMap, err := n.mapBackup.ApplyServerUpdate(update)
 		if err != nil || clusterMap == nil {
 			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
+		}
+		if err := cmp.Or(checkRetirement(clusterMap.GetNode(n.options.ID)), n.checkDiskAgainstLosses(clusterMap)); err != nil {
+			return err
 		}
 		if err := n.openShards(clusterMap.Layout); err != nil {
 			return err

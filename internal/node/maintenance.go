@@ -30,6 +30,9 @@ func (n *Node) runMaintenance() {
 			continue
 		}
 		clusterMap := n.clusterMap.Load()
+		if n.hasUnrecordedLoss(clusterMap) {
+			n.startTask(n.recordLoss)
+		}
 		for _, row := range clusterMap.Groups {
 			if row.Generation > visitedVersion {
 				n.startMaintenance(row.Index, false)

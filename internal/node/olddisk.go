@@ -96,18 +96,22 @@ func (n *Node) hasOldCopy(clusterMap *placement.Map, index placement.GroupIndex)
 func (n *Node) beginIncarnation(generation uint64) error {
 	n.diskCheck.incarnationLock <- struct{}{}
 	defer func() { <-n.diskCheck.incarnationLock }()
+	return n.beginIncarnationLocked(generation)
+}
+
+func (n *Node) beginIncarnationLocked(generation uint64) error {
 	reported := n.diskCheck.raiseReported(wire.DiskPosition{})
 	n.checkDisk(reported)
 	clusterMap, actual := n.clusterMap.Load(), n.getDiskRecord().Position
 	if generation < n.getOldDisk(clusterMap).Version {
 		return fmt.Errorf("%w, which generation %d does not record yet", errOldDisk, generation)
 	}
-	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) {
+	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) && !n.hasUnrecordedLoss(clusterMap) {
 		return nil
 	}
 	n.logOldShardLog(actual, reported)
 	// The map version alone suffices unless the monitors have been restored too.
-	incarnation := clusterMap.Version
+	incarnation := placement.GetLossRank(clusterMap.CountLosses()) + clusterMap.Version
 	for _, position := range actual.MergePosition(reported) {
 		incarnation = max(incarnation, position.Incarnation+1)
 	}

@@ -28,6 +28,8 @@ func (n *Node) awaitsPredecessor(self *placement.Node) bool {
 func (n *Node) prepareRegistration(self *placement.Node) error {
 	switch {
 	case self == nil:
+	case self.IsRetired():
+		return checkRetirement(self)
 	case n.isRegistered.Load():
 		if self.GetRegistration() != n.options.WatermarkMemory.getWatermark().Registration {
 			return fmt.Errorf("%w: map version %d has registered process %016x as %s, at %s", ErrReplaced, self.BootVersion, self.BootID, self.ID.GetName(), self.Address)

@@ -69,10 +69,15 @@ func (n *Node) listWatermarks() []catchup.Watermark {
 	return []catchup.Watermark{n.options.WatermarkMemory.getWatermark(), n.storedWatermark}
 }
 
+// hasStoredCatchUp is false for an empty or damaged disk.
+func (n *Node) hasStoredCatchUp() bool {
+	return slices.ContainsFunc(n.locks.ListGroups(), func(index placement.GroupIndex) bool { return n.locks.GetCatchUpGeneration(index) > 0 })
+}
+
 // checkDiskAgainstWatermarks recognizes a disk that lacks only writes which no heartbeat has reported.
 // An empty disk has none to lack, and may be that of a new cluster with the same configuration.
 func (n *Node) checkDiskAgainstWatermarks() {
-	if !slices.ContainsFunc(n.locks.ListGroups(), func(index placement.GroupIndex) bool { return n.locks.GetCatchUpGeneration(index) > 0 }) {
+	if !n.hasStoredCatchUp() {
 		return
 	}
 	for _, watermark := range n.listWatermarks() {

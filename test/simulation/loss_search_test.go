@@ -81,6 +81,31 @@ func TestCreationAfterALossWaitsIfItReusesLSNs(t *testing.T) {
 	})
 }
 
+// Only E has a record of the name. It is down while a creation searches the other nodes, and then fails before its first record.
+func TestCreationBesideAStoppedNodeRecordsNoSearch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		failCreation := func(blockedMembers string) {
+			defer s.blockMessages(selectTypes(blockedMembers, &wire.Append{}))()
+			process := s.startOperator()
+			defer process.Close()
+			_, _, err := process.client.Open(s.ctx, "unfinished", quorum.OpenOptions{Creates: true, DefersCreation: true})
+			s.requireError("start a creation", err, quorum.ErrUnavailable)
+			s.getMember('E').killProcess()
+		}
+		s.blockLossSearch()
+		restoreDisks := s.copyDisks("B")
+		failCreation("ABCD")
+		s.acceptRestoredDisks("B", restoreDisks)
+		time.Sleep(10 * time.Second)
+		failCreation(memberLetters)
+		s.getMember('E').startProcess()
+		time.Sleep(registrationDelay)
+		s.getMember('D').killProcess()
+		time.Sleep(2 * s.Lease)
+		s.requireBlockedFirstOpen("unfinished")
+	})
+}
+
 // Only A has the lost commits, and its drain ends while it is down. Its version stays above that of the new history.
 func TestDrainedNodeBringsNoLostCommitsBack(t *testing.T) {
 	runScenarioWith(t, func(changed *settings) { changed.NodeCount = 6 }, func(s *scenario) {
@@ -103,8 +128,7 @@ func TestDrainedNodeBringsNoLostCommitsBack(t *testing.T) {
 		s.requireSuccess("commit after the loss", commitBlock(owner, 'N'))
 		s.requireSuccess("close", owner.Close(s.ctx))
 
-		holder.startProcess()
-		time.Sleep(time.Minute)
+		s.requireRefusedStarts(holder)
 		s.requireEqual("a monitor refuses to cancel the drain", slices.ContainsFunc(s.monitors.endpoints, func(endpoint transport.Endpoint) bool {
 			_, err := transport.Call(s.ctx, s.admin, endpoint, transport.ClassControl, &wire.DrainNode{Node: holder.id, Cancels: true})
 			return err != nil && strings.Contains(err.Error(), "may have lost commits")

@@ -42,6 +42,9 @@ type nodeHost struct {
 	node    *node.Node
 	// isRetired prevents any further start.
 	isRetired bool
+	// expectsRefusal makes node.ErrLostHistory no failure. refusalCount counts the processes that it has ended.
+	expectsRefusal bool
+	refusalCount   int
 	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
 	damageTime time.Time
 	// corruptedProcess ran when the disk was last corrupted. Only a later process must find all of the damage.
@@ -120,7 +123,7 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 		p.killProcess()
 		return
 	}
-	if !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
+	if !h.countRefusal(err) && !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}
 	h.killProcess()
@@ -129,6 +132,17 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 			h.startProcess()
 		}
 	})
+}
+
+// countRefusal reports whether err is an expected refusal of the disk.
+func (h *nodeHost) countRefusal(err error) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.expectsRefusal || !errors.Is(err, node.ErrLostHistory) {
+		return false
+	}
+	h.refusalCount++
+	return true
 }
 
 // mayLackFiles reports whether a process that started on diskVersion may need disk space in order to start.

@@ -70,12 +70,14 @@ func checkShardVersions(shards []wire.ShardState, last wire.Position) error {
 // the result in the epoch, so that later opens skip the search, and returns the log that is sealed under that epoch.
 func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progress *logreader.Progress) (*Recovery, error) {
 	clusterMap, last := s.lease.GetAcquisitionMap(), recovery.GetLast()
-	if !placement.IsEpochVerified(s.lease.GetEpoch(), clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
+	if !placement.IsLogVerified(s.lease.GetEpoch(), last.LSN, clusterMap.GetLogLossCount(s.lease.Name, last.Next)) {
 		// Every new name of the home group gets here. It need not wait for every node, because SkipPurgedLSNs reuses no LSN.
 		// That does not skip after a record, including one on a minority that only a later seal reads.
 		needsFullSearch, isEmpty := clusterMap.NeedsFullSearch(s.lease.Name, last.Next), !last.Exists && len(recovery.Records) == 0
+		skipsStoppedNodes := needsFullSearch && isEmpty
 		versions, err := listVersions(ctx, s.lease.Client, s.lease.Name, needsFullSearch && !isEmpty)
-		if err == nil && needsFullSearch && isEmpty && versions.LastLSN > last.LSN {
+		if err == nil && skipsStoppedNodes && versions.LastLSN > last.LSN {
+			skipsStoppedNodes = false
 			versions, err = listVersions(ctx, s.lease.Client, s.lease.Name, true)
 		}
 		if err != nil {
@@ -83,6 +85,10 @@ func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progr
 		}
 		if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last)); err != nil {
 			return nil, err
+		}
+		if skipsStoppedNodes {
+			// The epoch must not record this search: until the LSNs are skipped, a seal can still read a stopped node's records.
+			return recovery, nil
 		}
 	}
 	// A log that no loss has touched takes that epoch too, because it may move to a group that has had one.
@@ -136,7 +142,7 @@ func (r *Reader) verifyAfterLoss(ctx context.Context, log *Recovery) error {
 		epoch = lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch
 		return err
 	})
-	if err == nil && !placement.IsEpochVerified(epoch, lossCount) {
+	if err == nil && !placement.IsLogVerified(epoch, log.GetLast().LSN, lossCount) {
 		// No owner's open ever verifies a snapshot. It never changes, so its lost commits can only have deleted it.
 		_, _, isSnapshot := placement.SplitSnapshotName(r.name)
 		err = verifyUnsealedLog(ctx, r.lease, r.loader, !isSnapshot && r.client.GetView().NeedsFullSearch(r.name, log.GetLast().Next))

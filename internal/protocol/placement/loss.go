@@ -40,12 +40,20 @@ func GetLossRank(lossCount uint32) uint64 {
 	return uint64(min(lossCount, maxLossCount)) * rankCountPerLoss
 }
 
+// GetRankLossCount returns the number of the loss in whose range rank lies.
+func GetRankLossCount(rank uint64) uint32 { return uint32(rank / rankCountPerLoss) }
+
 // GetVerifiedEpoch returns the epoch with which an owner records that its log was complete after the losses up to lossCount.
 func GetVerifiedEpoch(lossCount uint32) uint64 { return GetLossRank(lossCount) + rankCountPerLoss/2 }
 
 // IsEpochVerified reports whether a lock at epoch needs no verification for the losses up to lossCount.
 func IsEpochVerified(epoch uint64, lossCount uint32) bool {
 	return lossCount == 0 || lossCount <= maxLossCount && epoch >= GetVerifiedEpoch(lossCount)
+}
+
+// IsLogVerified is IsEpochVerified for a log that ends at lastLSN. One that has begun after those losses reuses no LSN.
+func IsLogVerified(epoch, lastLSN uint64, lossCount uint32) bool {
+	return IsEpochVerified(epoch, lossCount) || lossCount <= maxLossCount && lastLSN > GetLossRank(lossCount)
 }
 
 // GetLogLossCount returns the highest Group.LossCount of the home group of name and of logGroups.

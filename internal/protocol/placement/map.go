@@ -38,7 +38,7 @@ const (
 	// NodeLost has been down so long that its groups move. It becomes active if it returns.
 	NodeLost
 	// NodeRetired has been drained, and was down when a search for lost commits needed it. Its disk may have such commits,
-	// so it is no source of repair and never becomes active. Release 0.2.0 keeps the value, and gives the node no group.
+	// so it is no source of repair and never counts as up again. Release 0.2.0 keeps the value, and gives the node no group.
 	NodeRetired
 )
 
@@ -82,6 +82,9 @@ type Node struct {
 	HostLabel string
 	MachineID uint64
 }
+
+// IsRetired reports whether n, which may be nil, has the state NodeRetired.
+func (n *Node) IsRetired() bool { return n != nil && n.State == NodeRetired }
 
 // GetRegistration returns that of the node's registered process.
 func (n *Node) GetRegistration() Registration { return Registration{n.BootID, n.BootVersion} }
