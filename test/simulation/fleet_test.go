@@ -59,7 +59,9 @@ func TestManyContendersPollRarelyAndReadTheLogsBeforeExpiry(t *testing.T) {
 		_, probeCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.Probe{}))
 		wait := s.startContenders(sessions, quorum.OpenOptions{})
 		time.Sleep(s.Lease * 3 / 4)
-		_, logReadCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.ReadLog{}))
+		// A node's anti-entropy pass also reads the logs, if it runs between the expiry and the opens.
+		contenderName := fmt.Sprintf("client-%d", s.clientCount)
+		_, logReadCount := s.addFilter(simnet.Deliver, selector{client: contenderName, types: []wire.Message{&wire.ReadLog{}}})
 		s.requireSuccess("open", wait())
 		s.requireAtMost("probes per database", probeCount.Load()/databaseCount, 20)
 		s.requireAtMost("late log reads", logReadCount.Load(), 0)
