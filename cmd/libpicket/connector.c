@@ -56,6 +56,23 @@ bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots
     return has_database(connection, slots, has_write_transaction);
 }
 
+bool picket_has_unread_row(const abi_function *slots, void *statement) {
+    return ((int (*)(void *))slots[SLOT_data_count])(statement) > 0;
+}
+
+bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
+                              statement_filter *matches) {
+    void *statement = NULL;
+    while ((statement =
+                ((void *(*)(sqlite3 *, void *))slots[SLOT_next_stmt])(connection, statement))) {
+        if (((int (*)(void *))slots[SLOT_stmt_busy])(statement) &&
+            !((int (*)(void *))slots[SLOT_stmt_readonly])(statement) && matches(slots, statement)) {
+            return true;
+        }
+    }
+    return false;
+}
+
 static bool is_in_object(const void *address, const char *name) {
     Dl_info location;
     return dladdr(address, &location) != 0 && strstr(location.dli_fname, name) != NULL;

@@ -17,6 +17,15 @@ bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots
 // Reports whether connection has a write transaction on a Picket database.
 bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots);
 
+typedef bool statement_filter(const abi_function *slots, void *statement);
+
+bool picket_has_unread_row(const abi_function *slots, void *statement);
+
+// Reports whether connection has an unfinished write for which matches is true. It visits every
+// prepared statement. The caller holds the mutex of connection.
+bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
+                              statement_filter *matches);
+
 // Prepares a new connection, if the host is Python, Node.js or the shell. In Python it may take the
 // GIL, so only the automatic extension may call it.
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots);

@@ -52,6 +52,19 @@ static const char wrap_iterators_script[] =
 static const char record_failure_script[] =
     "try { globalThis[" STATE_KEY "].hasFailed = true; } catch {}";
 
+// The Symbol.dispose method of node:sqlite discards every exception of close().
+static const char replace_dispose_script[] =
+    "try {"
+    "  const { prototype } = process.getBuiltinModule('node:sqlite').DatabaseSync;"
+    "  const { close } = prototype, key = Symbol.for('picket.dispose');"
+    "  if (prototype[Symbol.dispose] && !prototype[key]) {"
+    "    Object.defineProperty(prototype, key, { value: true });"
+    "    prototype[Symbol.dispose] = function () {"
+    "      try { close.call(this); } catch (error) { if (error?.code === 'EIO') throw error; }"
+    "    };"
+    "  }"
+    "} catch {}";
+
 // Returns NULL outside a JavaScript thread.
 static void *get_isolate(void) {
     return FIND_HOST_SYMBOL(GET_ISOLATE) && FIND_HOST_SYMBOL(THROW_EXCEPTION) &&
@@ -90,8 +103,10 @@ static void throw_error(void *isolate) {
 // Reports whether a rollback is that of a failed commit in the function of slot_index.
 static bool is_failed_commit(sqlite3 *connection, const abi_function *slots, int slot_index) {
     // The reset after a step with SQLITE_BUSY rolls back too, and the connector reports that.
+    // Beside a write with an unread row, that code is from another statement.
     return get_isolate() != NULL && ((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) &&
-           ((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) != ABI_BUSY &&
+           (((int (*)(sqlite3 *))slots[SLOT_errcode])(connection) != ABI_BUSY ||
+            picket_has_pending_write(connection, slots, picket_has_unread_row)) &&
            picket_find_caller(slots[slot_index]) != NULL && picket_has_database(connection, slots);
 }
 
@@ -108,16 +123,24 @@ static void handle_addon_rollback(void *connection) {
     }
 }
 
+// The close() of a statement can leave only the frame of Finalize, which destructors call too.
+static bool is_in_builtin_close(void) {
+    return picket_has_named_caller("Sync5CloseERKN2v8") ||
+           (picket_has_named_caller("13StatementSync8Finalize") &&
+            !picket_has_named_caller("13StatementSyncD") &&
+            !picket_has_named_caller("12DatabaseSync"));
+}
+
 // node:sqlite also ignores the commit of an unfinished statement in close(). The get() of Node.js
 // 22 resets its statement in a tail call, which leaves no frame. A destructor must not throw.
 static void handle_builtin_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    bool is_ignored = is_failed_commit(connection, slots, SLOT_reset)
-                          ? !picket_has_named_caller(BUILTIN_NAMESPACE) ||
-                                picket_has_named_caller("3GetERKN2v8") ||
-                                picket_has_named_caller("21StatementSyncIterator6Return")
-                          : is_failed_commit(connection, slots, SLOT_finalize) &&
-                                picket_has_named_caller("Sync5CloseERKN2v8");
+    bool is_ignored =
+        is_failed_commit(connection, slots, SLOT_reset)
+            ? !picket_has_named_caller(BUILTIN_NAMESPACE) ||
+                  picket_has_named_caller("3GetERKN2v8") ||
+                  picket_has_named_caller("21StatementSyncIterator6Return")
+            : is_failed_commit(connection, slots, SLOT_finalize) && is_in_builtin_close();
     if (is_ignored) {
         throw_error(get_isolate());
     }
@@ -138,7 +161,9 @@ void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots
 }
 
 void picket_watch_builtin_connection(sqlite3 *connection, const abi_function *slots) {
-    if (picket_has_named_caller(BUILTIN_NAMESPACE)) {
+    void *isolate = get_isolate();
+    if (isolate != NULL && picket_has_named_caller(BUILTIN_NAMESPACE)) {
         set_rollback_hook(connection, slots, handle_builtin_rollback);
+        run_script(isolate, replace_dispose_script);
     }
 }

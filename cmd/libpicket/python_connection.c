@@ -247,27 +247,16 @@ void picket_end_close(void *connection, sqlite3 *handle) {
 
 // Failed commits
 
-static bool is_blob(void *statement) {
-    return CALL_SQLITE(const char *, sql, (void *))(statement) == NULL;
+static bool is_blob(const abi_function *slots, void *statement) {
+    return ((const char *(*)(void *))slots[SLOT_sql])(statement) == NULL;
 }
 
-static bool has_sql(void *statement) { return !is_blob(statement); }
-
-static bool has_unread_row(void *statement) {
-    return CALL_SQLITE(int, data_count, (void *))(statement) > 0;
+static bool has_sql(const abi_function *slots, void *statement) {
+    return !is_blob(slots, statement);
 }
 
-// Reports whether handle has an unfinished write for which matches is true. It visits every
-// prepared statement. The caller holds the mutex of handle.
-static bool has_pending_write(sqlite3 *handle, bool (*matches)(void *statement)) {
-    void *statement = NULL;
-    while ((statement = CALL_SQLITE(void *, next_stmt, (sqlite3 *, void *))(handle, statement))) {
-        if (CALL_SQLITE(int, stmt_busy, (void *))(statement) && is_write(statement) &&
-            matches(statement)) {
-            return true;
-        }
-    }
-    return false;
+static bool has_pending_write(sqlite3 *handle, statement_filter *matches) {
+    return picket_has_pending_write(handle, module_slots, matches);
 }
 
 static bool is_autocommit(sqlite3 *handle) {
@@ -278,8 +267,8 @@ static bool has_write_transaction(sqlite3 *handle) {
     return CALL_SQLITE(int, txn_state, (sqlite3 *, const char *))(handle, NULL) == ABI_TXN_WRITE;
 }
 
-static bool is_expired(void *statement) {
-    return module_slots[SLOT_expired] == NULL || CALL_SQLITE(int, expired, (void *))(statement);
+static bool is_expired(const abi_function *slots, void *statement) {
+    return slots[SLOT_expired] == NULL || ((int (*)(void *))slots[SLOT_expired])(statement);
 }
 
 // After another connection has changed the schema, sqlite3_step rolls back, and then repeats the
@@ -306,13 +295,13 @@ static void handle_rollback(void *handle) {
     bool is_in_blob_method = current_call.is_active && current_call.handle == NULL;
     bool is_in_call = current_call.is_active && current_call.handle == handle;
     if (!is_in_blob_method && (has_pending_write(handle, is_blob) ||
-                               (!is_in_call && has_pending_write(handle, has_unread_row)))) {
+                               (!is_in_call && has_pending_write(handle, picket_has_unread_row)))) {
         record_unreported_failure(handle);
     } else if (is_in_blob_method || (is_in_call && !is_schema_retry(handle))) {
         current_call.handle = handle;
         current_call.finished_close_count = get_close_counters(handle)->finished_count;
         current_call.has_failed = true;
-        if (current_call.has_earlier_write && has_pending_write(handle, has_unread_row)) {
+        if (current_call.has_earlier_write && has_pending_write(handle, picket_has_unread_row)) {
             record_unreported_failure(handle);
         }
     }

@@ -10,6 +10,7 @@
 
 #include "caller.h"
 #include "connector.h"
+#include "failure.h"
 #include "register.h"
 
 bool picket_is_shell(void) { return strcmp(program_invocation_short_name, "sqlite3") == 0; }
@@ -31,9 +32,11 @@ bool picket_take_failed_open(void) {
     return has_failed;
 }
 
-static bool is_commit(const char *sql) {
-    return sql != NULL && strncmp(sql, "COMMIT", strlen("COMMIT")) == 0;
+static bool has_prefix(const char *sql, const char *prefix) {
+    return sql != NULL && strncmp(sql, prefix, strlen(prefix)) == 0;
 }
+
+static bool is_commit(const char *sql) { return has_prefix(sql, "COMMIT"); }
 
 static bool is_running_commit(sqlite3 *connection, const abi_function *slots) {
     void *statement = NULL;
@@ -54,6 +57,23 @@ static bool has_reported_failure;
 static void exit_if_in_command(sqlite3 *connection, const abi_function *slots, const char *cause) {
     if (picket_find_caller(slots[SLOT_exec]) != NULL && picket_has_database(connection, slots)) {
         fprintf(stderr, "Error: picket: the commit of the command has failed: %s\n", cause);
+        has_reported_failure = true;
+        exit(EXIT_FAILURE);
+    }
+}
+
+// .dump prints a failed read only within its output, and ignores one that loads the schema. It
+// runs between these two statements.
+static void exit_if_dump_has_failed(const abi_function *slots, const char *sql) {
+    static unsigned long start_count;
+    bool is_start = has_prefix(sql, "SAVEPOINT dump;"), is_end = has_prefix(sql, "RELEASE dump;");
+    if (is_start) {
+        start_count = picket_failure_count;
+    } else if (is_end && picket_failure_count != start_count &&
+               picket_find_caller(slots[SLOT_exec]) != NULL) {
+        char *cause = picket_copy_last_error();
+        fprintf(stderr, "Error: picket: the dump is incomplete: %s\n", cause);
+        free(cause);
         has_reported_failure = true;
         exit(EXIT_FAILURE);
     }
@@ -124,6 +144,7 @@ static void handle_statement_end(void *argument, const char *sql, uint64_t nanos
     connection_record *record = argument;
     sqlite3 *connection = record->connection;
     const abi_function *slots = record->slots;
+    exit_if_dump_has_failed(slots, sql);
     bool is_open = is_in_transaction(record);
     if (is_open && !record->is_in_transaction) {
         record->is_begun_by_input = picket_find_caller(slots[SLOT_exec]) == NULL;

@@ -22,6 +22,33 @@ func requireNodeWithSQLite(t *testing.T) string {
 	return ""
 }
 
+func requirePythonWithAPSW(t *testing.T) string {
+	t.Helper()
+	pythonPath := harness.RequirePython(t)
+	if err := harness.NewCommand(t, pythonPath, "-c", "import apsw").Run(); err != nil {
+		harness.SkipUnlessCI(t, "the test needs python3-apsw: %v", err)
+	}
+	return pythonPath
+}
+
+func TestCopiedJournalNameIsRefused(t *testing.T) {
+	t.Parallel()
+	pythonPath := requirePythonWithAPSW(t)
+	cluster := startCluster(t)
+	writeRow := func(name, mode string) string {
+		return strings.TrimSpace(runCommand(t, cluster.NewCommand(pythonPath, getSourcePath("test/sqlite/testdata/apsw_wrapper.py"), harness.BuildExtension(t), name, mode)))
+	}
+	for _, name := range []string{"delete", "wal"} {
+		creator := openConnection(t, cluster, name+"?_journal_mode="+name)
+		creator.executeStatements(createItems)
+		creator.close()
+		require.Regexp(t, "^14 .*copy of a journal's name", writeRow(name, ""), name)
+		expectStored(cluster, name, countItems, "0")
+	}
+	require.Equal(t, "0", writeRow("delete", "memory"))
+	expectStored(cluster, "delete", countItems, "1")
+}
+
 // Each script prints the name and the result code of each write to the database "refused".
 func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 	t.Parallel()
@@ -43,17 +70,18 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 	}
 	t.Run("node:sqlite", func(t *testing.T) {
 		codes := runScript(t, requireNodeWithSQLite(t), "builtin_commits.js")
-		for _, method := range []string{"get", "all", "run", "iterate", "return", "close"} {
+		for _, method := range []string{"get", "all", "run", "iterate", "return", "close", "dispose", "returnAfterBusy"} {
 			require.Contains(t, []string{"EIO", "10"}, codes[method], method)
+		}
+		for _, method := range []string{"statementClose", "statementDispose"} {
+			if code, isSupported := codes[method]; isSupported {
+				require.Equal(t, "EIO", code, method)
+			}
 		}
 		knownbug.ExpectFailure(t, "an abandoned iterator delays the commit of a later write", findHiddenFailure(t, codes["laterWrite"]))
 	})
 	t.Run("APSW", func(t *testing.T) {
-		pythonPath := harness.RequirePython(t)
-		if err := harness.NewCommand(t, pythonPath, "-c", "import apsw").Run(); err != nil {
-			harness.SkipUnlessCI(t, "the test needs python3-apsw: %v", err)
-		}
-		codes := runScript(t, pythonPath, "apsw_commits.py")
+		codes := runScript(t, requirePythonWithAPSW(t), "apsw_commits.py")
 		require.Equal(t, "10", codes["fetchall"])
 		knownbug.ExpectFailure(t, "APSW drops the result of an unfinished write", findHiddenFailure(t, codes["fetchone"]))
 	})

@@ -203,6 +203,34 @@ func TestShellFailsIfWritesJoinABlockedImport(t *testing.T) {
 	}
 }
 
+// Each run fails another request of the dump, from the load of the schema to the last row.
+func TestShellExitsIfADumpIsIncomplete(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	creator := openConnection(t, cluster, "dump")
+	creator.executeStatements(createItems, "INSERT INTO item(value) VALUES (zeroblob(3000)), (zeroblob(3000))")
+	creator.close()
+	runDump := func(requestNumber int) (string, error) {
+		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+		shell.Stdin = strings.NewReader(fmt.Sprintf(".load %s\n.open file:dump?vfs=picket\nPRAGMA picket_fail_%d;\n.dump\nPRAGMA picket_fail_0;\n", extensionPath, requestNumber))
+		output, err := shell.Output()
+		return string(output), err
+	}
+	expectedOutput, err := runDump(0)
+	require.NoError(t, err)
+	require.Contains(t, expectedOutput, "INSERT INTO item")
+	for requestNumber := 1; ; requestNumber++ {
+		output, err := runDump(requestNumber)
+		if err == nil { // The last line is 0 if no request has failed.
+			require.Equal(t, expectedOutput, output, "request %d", requestNumber)
+			require.Greater(t, requestNumber, 2)
+			return
+		}
+		require.Less(t, requestNumber, 100)
+	}
+}
+
 func TestLoadInAProgramThatLinksPythonStatically(t *testing.T) {
 	t.Parallel()
 	archivePaths, err := filepath.Glob("/usr/lib/*/libpython3.*[0-9].a")

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "_cgo_export.h"
+#include "failure.h"
 #include "glue.h"
 #include "register.h"
 
@@ -30,6 +31,8 @@ picket_request_queue picket_requests = {.descriptor = -1};
 picket_request_queue *picket_current_queue = &picket_requests;
 
 const char *(*picket_ensure_runtime)(void);
+
+_Atomic unsigned long picket_failure_count;
 
 bool picket_enable_handoff(void) {
     if (picket_requests.descriptor < 0) {
@@ -115,6 +118,9 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
         picketServeRequest(&request);
     } else {
         hand_off_request(&request);
+    }
+    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ) {
+        picket_failure_count++;
     }
     if (vfs != NULL && request.log_size > 0) {
         picket_set_thread_error(request.log, request.log_size);

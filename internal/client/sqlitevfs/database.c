@@ -27,7 +27,7 @@ void picket_forget_open_files(void) {
 picket_file *picket_find_database(const char *journal_name) {
     pthread_mutex_lock(&open_files_mutex);
     picket_file *file = LIST_FIRST(&open_files);
-    while (file != NULL && file->journal_name != journal_name &&
+    while (file != NULL && LOAD(file->journal_name) != journal_name &&
            LOAD(file->super_journal_name) != journal_name) {
         file = LIST_NEXT(file, link);
     }

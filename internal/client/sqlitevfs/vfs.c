@@ -35,6 +35,22 @@ int picket_ignore_control(abi_file *file, int opcode, void *argument) { return A
 
 static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 
+// sqlite3_database_file_object reads the memory before name, so name must be SQLite's own copy.
+// SQLite stores the name of a WAL directly after that of the rollback journal.
+static bool is_original_name(const char *name, int flags) {
+    size_t distance = flags & ABI_OPEN_WAL ? strlen(name) - strlen("-wal") + sizeof "-journal" : 0;
+    return picket_find_database((const char *)((uintptr_t)name - distance)) != NULL;
+}
+
+// Several connections can have a journal of one name, and it must end the writes of its own.
+static int refuse_copied_name(picket_vfs *vfs) {
+    static const char cause[] = "a VFS that wraps picket has passed a copy of a journal's name to "
+                                "xOpen: pass SQLite's pointer, or use PRAGMA journal_mode=MEMORY";
+    picket_log(vfs, ABI_CANTOPEN, cause);
+    picket_set_thread_error(cause, sizeof cause);
+    return ABI_CANTOPEN;
+}
+
 static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags, int *out_flags) {
     picket_vfs *vfs = picket_get_current_vfs((picket_vfs *)base);
     file->pMethods = NULL;
@@ -51,6 +67,9 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
             *out_flags = (flags & ~(ABI_OPEN_READWRITE | ABI_OPEN_CREATE)) | ABI_OPEN_READONLY;
         }
         return code;
+    }
+    if ((flags & (ABI_OPEN_WAL | ABI_OPEN_MAIN_JOURNAL)) && !is_original_name(name, flags)) {
+        return refuse_copied_name(vfs);
     }
     if (flags & ABI_OPEN_WAL) {
         abi_file *database = vfs->sqlite.database_file_object(name);

@@ -4,7 +4,7 @@
 "use strict";
 
 const assert = require("node:assert");
-const { DatabaseSync } = require("node:sqlite");
+const { DatabaseSync, StatementSync } = require("node:sqlite");
 
 const INSERT = "INSERT INTO item(value) VALUES ('new') RETURNING id";
 const writers = {
@@ -22,14 +22,42 @@ const writers = {
     database.close();
     return iterator;
   },
+  dispose: (database) => {
+    startWrite(database.prepare(INSERT));
+    database[Symbol.dispose]();
+    database[Symbol.dispose](); // It ignores a closed database.
+    return true;
+  },
+  returnAfterBusy: (database) => {
+    const iterator = startWrite(database.prepare(INSERT));
+    assert.throws(() => database.exec("SAVEPOINT batch"), { errcode: 5 });
+    return iterator.return();
+  },
   laterWrite: (database) => {
-    const iterator = database.prepare(INSERT).iterate();
-    iterator.next();
-    iterators.push(iterator);
+    startWrite(database.prepare(INSERT));
     return database.prepare("DELETE FROM item WHERE id = 0").run();
   },
 };
 const iterators = [];
+
+function startWrite(statement) {
+  const iterator = statement.iterate();
+  iterator.next();
+  iterators.push(iterator);
+  return iterator;
+}
+
+// Node.js 22 and 24 lack these methods.
+for (const [name, key] of Object.entries({ statementClose: "close", statementDispose: Symbol.dispose })) {
+  if (StatementSync.prototype[key]) {
+    writers[name] = (database) => {
+      const statement = database.prepare(INSERT);
+      startWrite(statement);
+      statement[key]();
+      return true;
+    };
+  }
+}
 
 function writeOnce(name, method) {
   const database = new DatabaseSync(`file:${name}?vfs=picket`);
