@@ -10,6 +10,7 @@
 
 #include "caller.h"
 #include "connection.h"
+#include "failure.h"
 #include "host.h"
 #include "node.h"
 #include "python.h"
@@ -27,6 +28,13 @@ static bool has_write_transaction(sqlite3 *connection, const abi_function *slots
                                   const char *schema) {
     return ((int (*)(sqlite3 *, const char *))slots[SLOT_txn_state])(connection, schema) ==
            ABI_TXN_WRITE;
+}
+
+static bool take_restart(sqlite3 *connection, const abi_function *slots, const char *schema) {
+    abi_file *database = NULL;
+    ((int (*)(sqlite3 *, const char *, int, void *))slots[SLOT_file_control])(
+        connection, schema, ABI_FCNTL_FILE_POINTER, &database);
+    return picket_take_restart(database);
 }
 
 // matches may be NULL.
@@ -54,6 +62,10 @@ bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots
 
 bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots) {
     return has_database(connection, slots, has_write_transaction);
+}
+
+bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots) {
+    return has_database(connection, slots, take_restart);
 }
 
 bool picket_has_unread_row(const abi_function *slots, void *statement) {

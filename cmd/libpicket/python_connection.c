@@ -271,13 +271,15 @@ static bool is_expired(const abi_function *slots, void *statement) {
     return slots[SLOT_expired] == NULL || ((int (*)(void *))slots[SLOT_expired])(statement);
 }
 
-// After another connection has changed the schema, sqlite3_step rolls back, and then repeats the
-// statement without an error. Its other rollbacks count as failures, because Python raises nothing
-// for them if another thread has meanwhile cleared the connection's result code.
+// After another connection has changed the schema, or at the request of the VFS, sqlite3_step rolls
+// back, and then repeats the statement without an error. Its other rollbacks count as failures,
+// because Python raises nothing for them if another thread has meanwhile cleared the connection's
+// result code.
 static bool is_schema_retry(sqlite3 *handle) {
     return picket_find_caller(module_slots[SLOT_step]) != NULL &&
            picket_find_caller(module_slots[SLOT_reset]) == NULL &&
-           has_pending_write(handle, is_expired);
+           (picket_take_connection_restart(handle, module_slots) ||
+            has_pending_write(handle, is_expired));
 }
 
 static void record_unreported_failure(sqlite3 *handle) {

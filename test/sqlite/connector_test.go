@@ -107,6 +107,15 @@ func TestPythonCallbacksUseASharedConnection(t *testing.T) {
 	}
 }
 
+func TestPythonRaisesNothingForARestartedWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for name, statement := range map[string]string{"insert": "INSERT INTO item VALUES (4)", "begin": "BEGIN IMMEDIATE"} {
+		runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/restarted_write.py"), harness.BuildExtension(t), name, statement))
+		expectStored(cluster, name, countItems, "4")
+	}
+}
+
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {
 	t.Parallel()
 	command := harness.NewCommand(t, harness.RequirePython(t), getSourcePath("test/sqlite/testdata/close_at_exit.py"), harness.BuildExtension(t), filepath.Join(t.TempDir(), "local.db"))

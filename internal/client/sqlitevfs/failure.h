@@ -11,6 +11,10 @@
 // Counts the calls into Go that have failed with SQLITE_IOERR.
 extern _Atomic unsigned long picket_failure_count;
 
+// Reports, once, whether database has just answered SQLITE_SCHEMA to make SQLite repeat a
+// statement.
+bool picket_take_restart(abi_file *database);
+
 #pragma GCC visibility pop
 
 #endif

@@ -58,6 +58,7 @@ typedef struct picket_file {
     bool has_first_page;    // original_getter has been asked for page 1 in that transaction.
     bool is_exclusive;      // The locking mode of the current or the last transaction.
     bool follows_default;   // is_exclusive is from the connection's default mode.
+    bool is_restarting;     // From picket_restart_statement until the next attempt takes a lock.
     int held_level;         // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
@@ -186,6 +187,7 @@ int picket_handle_locking_mode(picket_file *file, char **arguments);
 int picket_follow_default_mode(picket_file *file);
 int picket_suspend_exclusive_mode(picket_file *file);
 bool picket_reclaim_exclusive_mode(picket_file *file);
+int picket_restart_statement(picket_file *file);
 void picket_resume_exclusive_mode(picket_file *file);
 
 // pager.c

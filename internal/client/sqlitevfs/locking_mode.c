@@ -5,6 +5,7 @@
 #include <string.h>
 #include <strings.h>
 
+#include "failure.h"
 #include "glue.h"
 
 // Set while this file runs a PRAGMA, which must reach SQLite unchanged.
@@ -118,6 +119,21 @@ static bool has_hidden_end(picket_file *file) {
            file->vfs->sqlite.txn_state(*file->connection, picket_find_schema(file)) == ABI_TXN_NONE;
 }
 
+// Returns the code after which sqlite3_step rolls back and repeats its statement.
+int picket_restart_statement(picket_file *file) {
+    file->is_restarting = true;
+    return ABI_SCHEMA;
+}
+
+bool picket_take_restart(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    bool is_restarting = file != NULL && file->is_restarting;
+    if (is_restarting) {
+        file->is_restarting = false;
+    }
+    return is_restarting;
+}
+
 // Makes SQLite end such transactions in normal mode, which it does after a failure to start one and
 // after a failure to get a page. SQLITE_SCHEMA then restarts the statement, which takes new locks.
 // SQLite restarts a preparation only once, so this covers the whole connection.
@@ -136,7 +152,7 @@ static int complete_hidden_ends(picket_file *file) {
             (void)schema.file->original_getter(schema.pager, invalid_page_number, &page, 0);
         }
     }
-    return ABI_SCHEMA;
+    return picket_restart_statement(file);
 }
 
 // Reports whether the next transaction can continue a hidden one. Its shared lock has kept every
@@ -172,6 +188,7 @@ static int intercept_page_getter(picket_file *file, bool is_required) {
 
 // Precedes each transaction, and may be repeated at its start.
 int picket_suspend_exclusive_mode(picket_file *file) {
+    file->is_restarting = false;
     if (file->is_mode_suspended) {
         // With nolock=1 the mode stays suspended, because SQLite never calls xUnlock.
         file->has_first_page &= !file->pager->noLock;

@@ -137,7 +137,7 @@ int picket_lock_database(abi_file *base, int level) {
     if (code == ABI_OK && level == ABI_LOCK_SHARED) {
         code = picket_suspend_exclusive_mode(file);
     } else if (code == ABI_OK && picket_reclaim_exclusive_mode(file) && file->wal != NULL) {
-        code = ABI_SCHEMA; // SQLite would stop locking the WAL index. It restarts the statement.
+        code = picket_restart_statement(file); // SQLite would stop locking the WAL index.
     }
     if (code == ABI_OK && level == ABI_LOCK_SHARED &&
         (file->state->is_reader || !picket_has_lease(file))) {
@@ -222,6 +222,7 @@ static bool try_unlock_index(picket_wal *wal, int slot) {
 }
 
 static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
+    file->is_restarting = false;
     int held_slots = file->wal->state->held_slots;
     if (held_slots == 0 && !is_exclusive) {
         return picket_suspend_exclusive_mode(file);
