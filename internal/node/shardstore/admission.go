@@ -14,6 +14,10 @@ const (
 	// creditDivisor is the ratio of the memory that a fold frees at its end to what writers may use in advance.
 	// Writers so advance at the pace of a long merge instead of timing out, and memory stays within twice the budget.
 	creditDivisor = 3
+	// reserveDivisor is the ratio of the budget to the memory that other shards may use beyond the limit, beside stalled ones.
+	reserveDivisor = 8
+	// maxStalledShardCount bounds the memory, since each further stalled shard may keep the reserve that it has filled.
+	maxStalledShardCount = 8
 )
 
 // getMemoryLimit returns the size of the unfolded deltas above which writers wait.
@@ -22,9 +26,21 @@ func (s *Store) getMemoryLimit() int64 {
 	return budget*3/2 + min(s.foldCredit.Load(), budget/2)
 }
 
-// waitForMemory delays a part of deltaSize bytes while folds are too far behind.
-func (s *Store) waitForMemory(deltaSize int) error {
-	if deltaSize == 0 || s.pendingSize.Load() <= s.getMemoryLimit() || !s.IsRecovered() {
+// hasMemory reports whether the shard of key may add deltas now.
+func (s *Store) hasMemory(key Key) bool {
+	size := s.pendingSize.Load()
+	return size <= s.getMemoryLimit() ||
+		size-s.stalledSize.Load() <= s.memoryBudget.Load()/reserveDivisor && s.stalledShardCount.Load() <= maxStalledShardCount && !s.isShardStalled(key)
+}
+
+func (s *Store) isShardStalled(key Key) bool {
+	shard := s.findShard(key)
+	return shard != nil && shard.isStalled.Load()
+}
+
+// waitForMemory delays deltaSize bytes for the shard of key while folds are too far behind.
+func (s *Store) waitForMemory(key Key, deltaSize int) error {
+	if deltaSize == 0 || s.hasMemory(key) || !s.IsRecovered() {
 		return nil
 	}
 	for timeout := time.After(memoryTimeout); ; {
@@ -34,7 +50,7 @@ func (s *Store) waitForMemory(deltaSize int) error {
 		}
 		memoryFreed := s.memoryFreed
 		s.mutex.Unlock()
-		if s.pendingSize.Load() <= s.getMemoryLimit() {
+		if s.hasMemory(key) {
 			return nil
 		}
 		select {

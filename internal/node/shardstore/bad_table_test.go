@@ -14,16 +14,27 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // restartWithBadTable makes the table page of block unreadable, and returns an intact copy of the replica.
 func (r *replica) restartWithBadTable(block uint64) (badDisk *badSectorDisk, peer *replica) {
 	r.t.Helper()
 	path, _, tableOffset := r.GetBlockLocation(testKey, block)
+	return r.restartWithBadSector(path, tableOffset)
+}
+
+// restartWithBadBlock is restartWithBadTable for the content of block.
+func (r *replica) restartWithBadBlock(block uint64) (badDisk *badSectorDisk, peer *replica) {
+	r.t.Helper()
+	path, blockOffset, _ := r.GetBlockLocation(testKey, block)
+	return r.restartWithBadSector(path, blockOffset)
+}
+
+func (r *replica) restartWithBadSector(path string, offset int64) (badDisk *badSectorDisk, peer *replica) {
+	r.t.Helper()
 	require.NoError(r.t, r.Close())
 	r.options.PageBlockCount = 0
-	badDisk, peer = &badSectorDisk{FileSystem: r.fileSystem, path: path, offset: tableOffset}, openReplica(r.t, r.fileSystem.Clone(), r.options)
+	badDisk, peer = &badSectorDisk{FileSystem: r.fileSystem, path: path, offset: offset}, openReplica(r.t, r.fileSystem.Clone(), r.options)
 	var err error
 	r.Store, err = shardstore.Open(badDisk, "shards", r.options)
 	require.NoError(r.t, err)
@@ -129,7 +140,7 @@ func TestPatchPassesMemoryLimitForBlockedFold(t *testing.T) {
 	})
 }
 
-func TestKnownBugBlockedFoldStopsOtherShards(t *testing.T) {
+func TestBlockedFoldDoesNotStopOtherShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, history := createReplica(t, wideBlockCount)
 		r.options.MemoryBudget, r.options.FoldMode = 16<<10, shardstore.FoldInPlace
@@ -140,12 +151,6 @@ func TestKnownBugBlockedFoldStopsOtherShards(t *testing.T) {
 
 		other := shardtest.NewHistory(shardstore.Key{Name: "other", Shard: testKey.Shard}, testLayout, 2)
 		other.Commit(48)
-		time.Sleep(time.Minute)
-		err := other.WriteBatch(r.Store, 0)
-		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the checkpoints of other databases", err)
-		require.ErrorIs(t, err, wire.StatusOverloaded)
-
-		require.NoError(t, r.patchFrom(peer))
 		require.NoError(t, other.WriteBatch(r.Store, 0))
 		require.NoError(t, other.VerifyCurrent(r.Store))
 	})

@@ -32,16 +32,38 @@ func (s *Store) appendRunLocked(shard *shard, added *run, location wal.Location)
 		s.bufferedShardCount.Add(1)
 	}
 	shard.runs, shard.parts = append(shard.runs, added), append(shard.parts, loggedPart{added.serial, location})
-	shard.pendingSize += added.getMemorySize()
-	s.pendingSize.Add(added.getMemorySize())
+	s.addPendingSizeLocked(shard, added.getMemorySize())
+}
+
+// addPendingSizeLocked accounts for a change of the shard's runs. The caller holds its mutex.
+func (s *Store) addPendingSizeLocked(shard *shard, size int64) {
+	shard.pendingSize += size
+	if s.pendingSize.Add(size); shard.isStalled.Load() {
+		s.stalledSize.Add(size)
+	}
+}
+
+// setStalledLocked sets shard.isStalled, which is always false without runs. The caller holds the shard's mutex.
+func (s *Store) setStalledLocked(shard *shard, isStalled bool) {
+	if isStalled = isStalled && len(shard.runs) > 0; shard.isStalled.Swap(isStalled) == isStalled {
+		return
+	}
+	sign := int64(-1)
+	if isStalled {
+		sign = 1
+	}
+	s.stalledSize.Add(sign * shard.pendingSize)
+	s.stalledShardCount.Add(sign)
+	s.wakeWriters()
 }
 
 // setRunsLocked replaces the runs of shard. The caller holds its mutex.
 func (s *Store) setRunsLocked(shard *shard, runs []*run) {
-	size := getRunsMemorySize(runs)
-	s.pendingSize.Add(size - shard.pendingSize)
+	s.addPendingSizeLocked(shard, getRunsMemorySize(runs)-shard.pendingSize)
 	s.bufferedShardCount.Add(int64(min(len(runs), 1) - min(len(shard.runs), 1)))
-	shard.runs, shard.pendingSize = runs, size
+	if shard.runs = runs; len(runs) == 0 {
+		s.setStalledLocked(shard, false)
+	}
 	s.wakeWriters()
 }
 

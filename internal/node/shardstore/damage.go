@@ -131,6 +131,9 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 			}
 		}
 	}
+	if blocking := shard.blockingWindow.Load(); blocking != nil && *blocking == first-first%windowSize {
+		deltas = shard.appendLostBlocks(deltas, span{max(damaged.first, shard.countSlots(page.State.BlockCount)), min(damaged.end, shard.extent)})
+	}
 	if len(deltas) > 0 {
 		patch, err := shard.parseRun(deltas, page.State.MaxWrittenLSN)
 		if err != nil {
@@ -147,6 +150,16 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 		shard.damage = slices.Delete(shard.damage, damageIndex, damageIndex+1)
 	}
 	return nil
+}
+
+// appendLostBlocks appends whole deltas with checksum 0, which a fold stores without a read. They stand in for the
+// blocks that a peer's version has cut off: no peer can supply those, and every later version lacks or replaces them.
+func (h *shard) appendLostBlocks(deltas []byte, blocks span) []byte {
+	var zeros [blockSize]byte
+	for index := blocks.first; index < blocks.end; index++ {
+		deltas = delta.AppendWholeBlock(deltas, h.getBlockIndex(index), 0, zeros[:])
+	}
+	return deltas
 }
 
 // DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.

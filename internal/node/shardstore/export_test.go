@@ -43,3 +43,8 @@ func (s *Store) SaveHeader(key Key) (restore func() error) {
 }
 
 const MaxPinCount = maxPinCount
+
+const MaxStalledShardCount = maxStalledShardCount
+
+// GetStalledSize returns the memory of the shards whose latest fold has failed.
+func (s *Store) GetStalledSize() int64 { return s.stalledSize.Load() }

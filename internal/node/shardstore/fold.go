@@ -19,7 +19,7 @@ var errNotRetained = errors.New("cannot retain deltas")
 func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) (err error) {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
-	defer func() { shard.noteFoldResult(err) }()
+	defer func() { s.noteFoldResult(shard, err) }()
 	mode, fullDiskMode := s.options.FoldMode, FoldInPlace
 	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
 		// One small delta would otherwise copy a whole frozen window.
@@ -32,9 +32,11 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 		mode = fullDiskMode
 	}
 	err = s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
-	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && mode != FoldInPlace && shard.getHeader().RunFiles[olderLevel].ID != 0 {
-		// A bad table page needs all of its blocks written, and a delta in a run file that stays keeps its block from that.
-		mode = foldAllRunFiles
+	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && (mode != FoldInPlace || retainsSmallDeltas) {
+		// A patch replaces a bad sector only if the fold writes it. This attempt omits no delta of a window that it writes.
+		if mode != FoldInPlace {
+			mode = foldAllRunFiles
+		}
 		err = s.foldShardLocked(ctx, shard, mode, false)
 	}
 	if errors.Is(err, errNotRetained) || mode != fullDiskMode && errors.Is(err, wire.StatusDiskFull) {
@@ -214,6 +216,7 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 	}
 	m := s.borrowMerger(state, unmerged, pace)
 	defer s.returnMerger(m)
+	m.writesWholeWindows = plan.writesWholeWindows
 	// The incomplete reference lets the caller remove the file after a failure.
 	state.RunFiles[plan.firstLevel] = m.output.index.reference
 	if err := s.writeWindows(w, end, m, pace); err != nil {

@@ -266,7 +266,7 @@ func (f *fork) writeDeltas(deltas []byte, isLast bool) ([]byte, error) {
 	if len(deltas) == 0 || len(deltas) < f.store.options.PageBlockCount*blockSize && !isLast {
 		return deltas, nil
 	}
-	if err := f.store.waitForMemory(len(deltas)); err != nil {
+	if err := f.store.waitForMemory(f.key, len(deltas)); err != nil {
 		return nil, err
 	}
 	return deltas[:0], f.continueStream(func(shard *shard) error {

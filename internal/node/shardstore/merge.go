@@ -13,6 +13,8 @@ type merger struct {
 	fileExtent slot
 	// unmerged is the index of the older run file if the fold keeps that file.
 	unmerged *runIndex
+	// writesWholeWindows is that of the foldPlan.
+	writesWholeWindows bool
 
 	union    delta.Union
 	unions   []byte
@@ -48,17 +50,19 @@ func (m *merger) divertDeltas(w *window) error {
 	if err != nil {
 		return err
 	}
-	isDense := size >= getWriteBackSize(w.span)
 	// A delta in the file that stays would apply on top of the newer block.
 	shadowed := m.unmerged.getWindow(w.first)
 	// Large deltas wait for a merge of both files, where they share table writes and flushes. In a frozen window one would copy all blocks.
 	writesLargeDeltas := m.unmerged == nil && w.file.findFrozenFile(w.first) == nil
+	isBlockDue := func(change overlayDelta) bool {
+		return change.slot >= m.fileExtent || writesLargeDeltas && len(change.Ranges) >= largeDeltaSize
+	}
+	isWindowDue := size >= getWriteBackSize(w.span) || m.writesWholeWindows && slices.ContainsFunc(m.merged, isBlockDue)
 	clear(w.deltas)
 	w.deltas = w.deltas[:0]
 	for index := range m.merged {
 		change := &m.merged[index]
-		isDue := isDense || change.slot >= m.fileExtent || writesLargeDeltas && len(change.Ranges) >= largeDeltaSize
-		if isDue && !shadowed.hasSlot(change.slot) {
+		if (isWindowDue || isBlockDue(*change)) && !shadowed.hasSlot(change.slot) {
 			w.deltas = append(w.deltas, *change)
 		} else if err := m.output.appendDelta(change); err != nil {
 			return err

@@ -13,7 +13,7 @@ const (
 	FoldInPlace
 	// FoldToRunFiles uses run files even for shards that are too small to gain from them. Tests set it.
 	FoldToRunFiles
-	// foldAllRunFiles is FoldToRunFiles that always replaces both run files.
+	// foldAllRunFiles is FoldToRunFiles that always replaces both run files, with foldPlan.writesWholeWindows.
 	foldAllRunFiles
 )
 
@@ -36,6 +36,8 @@ type foldPlan struct {
 	firstLevel int
 	// writesRunFile permits a new file at firstLevel. Otherwise all deltas go to the shard file.
 	writesRunFile bool
+	// writesWholeWindows keeps the deltas of a window together, in the shard file if one of them is due.
+	writesWholeWindows bool
 	// isAppend says that the shard may have blocks beyond the written ones, whose table entries must stay.
 	isAppend bool
 }
@@ -54,7 +56,7 @@ func planFold(mode FoldMode, state *header, runs []*run, extent slot) foldPlan {
 	case mode == FoldInPlace:
 		return foldPlan{firstLevel: olderLevel}
 	case files.getEnd() > extent || mode == foldAllRunFiles:
-		return foldPlan{firstLevel: olderLevel, writesRunFile: true}
+		return foldPlan{firstLevel: olderLevel, writesRunFile: true, writesWholeWindows: mode == foldAllRunFiles}
 	case len(runs) == 0:
 		return foldPlan{firstLevel: levelCount}
 	case newerSize+addedSize >= max(getMergeCost(addedSize, olderSize), olderSize/maxLevelRatio):

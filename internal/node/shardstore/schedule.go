@@ -124,8 +124,9 @@ func (p *foldPool) startFold(ctx context.Context, candidate foldCandidate) {
 	}
 	s.scheduledSize.Add(candidate.pendingSize)
 	s.tasks.Go(func() {
-		s.waitAfterFailure(ctx, s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas), p.signal)
-		s.scheduledSize.Add(-candidate.pendingSize)
+		err := s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas)
+		s.scheduledSize.Add(-candidate.pendingSize) // After a failure, other folds must free that memory.
+		s.waitAfterFailure(ctx, err, p.signal)
 		candidate.shard.isScheduled.Store(false)
 		<-p.slots
 		channels.Notify(p.signal)

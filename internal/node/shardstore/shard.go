@@ -87,6 +87,8 @@ type shard struct {
 	wasTruncated atomic.Bool
 	// blockingWindow is nil unless the latest fold has failed on an unreadable block. It is then the first slot of that window.
 	blockingWindow atomic.Pointer[slot]
+	// isStalled says that the shard has runs, and that its latest fold has failed. A change needs mutex.
+	isStalled atomic.Bool
 	// unreadableSince is nil unless reportOpenError has marked the shard.
 	unreadableSince atomic.Pointer[time.Time]
 	// damage is sorted and has at most one span per window. Store.mutex guards it.

@@ -97,6 +97,8 @@ type Store struct {
 	diskCapacity int64
 	memoryBudget atomic.Int64
 	pendingSize  atomic.Int64
+	// stalledSize is the part of pendingSize in the stalledShardCount shards with isStalled.
+	stalledSize, stalledShardCount atomic.Int64
 	// foldCredit is the sum of the credits of the running folds, and scheduledSize the memory that background folds will free.
 	foldCredit, scheduledSize atomic.Int64
 	isRecovered               atomic.Bool

@@ -133,7 +133,7 @@ func (s *Store) lockForPeer(key Key, page *wire.ChangePage, deltaSize int) (*sha
 	if err := validatePeerState(key, &page.State); err != nil {
 		return nil, err
 	}
-	if err := s.waitForMemory(deltaSize); err != nil {
+	if err := s.waitForMemory(key, deltaSize); err != nil {
 		return nil, err
 	}
 	shard, err := s.lockShard(key)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // A failed system call says nothing about a file's content. It fails the operation, and never changes a file, a version or
@@ -126,17 +127,22 @@ func (w *window) wrapReadError(index slot) error {
 	return unreadableBlockError{fmt.Errorf("%w %d of %v: %w", errUnreadableBlock, w.shard.getBlockIndex(index), w.shard.key, w.readErr), index}
 }
 
-// noteFoldResult sets blockingWindow.
-func (h *shard) noteFoldResult(err error) {
+// noteFoldResult sets blockingWindow and isStalled. A full disk concerns all shards, so it stalls none.
+func (s *Store) noteFoldResult(shard *shard, err error) {
 	var first *slot
 	if unreadable, isUnreadable := errors.AsType[unreadableBlockError](err); isUnreadable {
 		first = new(unreadable.slot - unreadable.slot%windowSize)
 	}
-	h.blockingWindow.Store(first)
+	shard.blockingWindow.Store(first)
+	if isStalled := err != nil && !wire.IsDiskFullError(err); isStalled != shard.isStalled.Load() {
+		shard.mutex.Lock()
+		defer shard.mutex.Unlock()
+		s.setStalledLocked(shard, isStalled)
+	}
 }
 
 // FindBlockingDamage is FindDamage for the range without whose patch the shard cannot fold. Once
-// its deltas fill the memory, every other write to the store waits for that patch.
+// its deltas fill the memory, every other write to the shard waits for that patch.
 func (s *Store) FindBlockingDamage(key Key) (block uint64, isFound bool) {
 	shard := s.findShard(key)
 	if shard == nil {

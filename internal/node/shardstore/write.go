@@ -47,7 +47,7 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if part.Source.Name != "" && part.Index == 0 {
 		return s.forkPart(Key{name, index}, epoch, part)
 	}
-	if err := s.waitForMemory(len(part.Deltas)); err != nil {
+	if err := s.waitForMemory(Key{name, index}, len(part.Deltas)); err != nil {
 		return err
 	}
 	shard, err := s.lockShard(Key{name, index})

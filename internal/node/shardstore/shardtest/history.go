@@ -42,6 +42,28 @@ func (h *History) GetBlockCount() int { return len(h.commits[h.GetLSN()].blocks)
 
 // Commit adds a version of blockCount blocks that changes a few bytes of each of changedBlocks.
 func (h *History) Commit(blockCount int, changedBlocks ...int) {
+	h.commitChanges(blockCount, changedBlocks, func(content []byte) {
+		for offset, count := h.random.IntN(placement.BlockSize-100), 0; count < 100; count++ {
+			content[offset+count] = byte(h.random.Uint32())
+		}
+	})
+}
+
+// CommitZeros adds a version that clears changedBlocks.
+func (h *History) CommitZeros(changedBlocks ...int) {
+	h.commitChanges(h.GetBlockCount(), changedBlocks, func(content []byte) { clear(content) })
+}
+
+// CommitLargeDeltas is Commit with random bytes in the whole of each changed or new block.
+func (h *History) CommitLargeDeltas(blockCount int, changedBlocks ...int) {
+	h.commitChanges(blockCount, changedBlocks, func(content []byte) {
+		for offset := range content {
+			content[offset] = byte(h.random.Uint32())
+		}
+	})
+}
+
+func (h *History) commitChanges(blockCount int, changedBlocks []int, changeContent func([]byte)) {
 	previous := h.commits[h.GetLSN()].blocks
 	next := commit{blocks: make([][]byte, blockCount), deltas: make(map[uint64][]byte)}
 	copy(next.blocks, previous)
@@ -52,9 +74,7 @@ func (h *History) Commit(blockCount int, changedBlocks ...int) {
 		}
 		content := bytes.Repeat([]byte{byte(h.GetLSN()) | 1}, placement.BlockSize)
 		copy(content, next.blocks[index])
-		for offset, count := h.random.IntN(placement.BlockSize-100), 0; count < 100; count++ {
-			content[offset+count] = byte(h.random.Uint32())
-		}
+		changeContent(content)
 		checksum := delta.ComputeChecksum(delta.GetSeed(h.Key.Name), index, content)
 		if isNew {
 			next.deltas[index] = delta.AppendWholeBlock(nil, index, checksum, content)
