@@ -44,6 +44,13 @@ func (s *scenario) requireRelease() {
 	}))
 }
 
+// requireRefusedTakeover checks the reservation for the requester. The one for the old owner refuses only plain opens.
+func (s *scenario) requireRefusedTakeover() {
+	_, wait := s.requestHandover(new(time.Duration(0)))
+	_, err := wait()
+	s.requireError("a second requester's open", err, quorum.ErrLocked)
+}
+
 // The owner gets no answer to a renewal, so only the group of its moved log can tell it.
 func TestHandoverRequestTravelsWithCommits(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
@@ -74,6 +81,7 @@ func TestHandoverReservesLease(t *testing.T) {
 		s.requireRelease()
 		_, err := owner.client.openSession(s.model, quorum.OpenOptions{LockTimeout: new(wire.HandoverLifetime / 2)})
 		s.requireError("the old owner's next open", err, quorum.ErrLocked)
+		s.requireRefusedTakeover()
 		unblock()
 		s.requireSuccess("the owner has handed over", waitForOwner())
 		_, err = wait()
@@ -220,6 +228,7 @@ func TestRepeatedRequestProlongsReservation(t *testing.T) {
 		s.requireRelease()
 		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
 		s.requireError("another process's open", err, quorum.ErrLocked)
+		s.requireRefusedTakeover()
 		unblock()
 		s.requireSuccess("the owner has handed over", waitForOwner())
 		_, err = wait()

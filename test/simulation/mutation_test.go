@@ -37,6 +37,9 @@ func listMutations() []mutation {
 		{"reservation of a handover", harness.Patch{
 			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "return nil",
 		}, "TestHandoverReservesLease", "the old owner's next open"},
+		{"reservation against a second requester", harness.Patch{
+			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "if request.HandoverToken != 0 { return nil }",
+		}, "TestHandoverReservesLease", "a second requester's open"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
 		}, "TestPromiseCommitSurvivesPowerLoss", "is not durable"},
