@@ -25,6 +25,8 @@ A fold [fails until repair patches an unreadable block](bug-failed-read-taken-fo
 The reserve ends above eight stalled shards, since each may keep the reserve that it has filled. A disk that fails every fold would otherwise exhaust the memory.
 Leaving stalled shards out of the count was rejected: one of them would double the buffer, which may be a quarter of the memory.
 
+The same review found that a merge ignored an unreadable delta if an older delta of the block was whole. It then stored the block as lost, after a failed read. Now only a later whole delta excuses one.
+
 A block that no replica can read still stops the checkpoints of its own shard once the buffer is full. Marking it as lost would destroy it if the failure is temporary.
 
 ## Cost
@@ -33,4 +35,4 @@ Beside stalled shards, the buffer can exceed its limit by an eighth of its size 
 
 ## Tests
 
-`TestFoldWritesSmallPatch`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards` and `TestStalledShardsLeaveMemoryForOthers`.
+`TestFoldWritesSmallPatch`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards`, `TestStalledShardsLeaveMemoryForOthers` and `TestMergeKeepsUnreadableDeltaAboveWholeOne`.

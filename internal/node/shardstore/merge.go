@@ -89,14 +89,14 @@ func (m *merger) mergeDeltas(w *window) (size int, err error) {
 		if count > 1 {
 			for _, key := range keys[:count] {
 				change := &w.deltas[uint32(key)]
-				isDamaged, isUnreadable = isDamaged || change.Checksum == 0, isUnreadable || change.isUnreadable
+				isDamaged, isUnreadable = isDamaged || change.Checksum == 0, change.isUnreadable || isUnreadable && !change.IsWhole()
 				m.union.AddBlock(change.Block)
 			}
 			start := len(m.unions)
 			m.unions = m.union.Flush(m.unions)
 			newest.Block, _, _ = delta.SplitBlock(m.unions[start:]) // Flush appends a valid block.
 		}
-		if isDamaged && !newest.IsWhole() {
+		if isUnreadable || isDamaged && !newest.IsWhole() {
 			if isUnreadable {
 				err = w.wrapReadError(newest.slot)
 			}

@@ -128,3 +128,33 @@ func TestStalledShardsLeaveMemoryForOthers(t *testing.T) {
 		require.Zero(t, r.GetStalledSize())
 	})
 }
+
+// The union of the block's deltas is whole, but it lacks the change in the unreadable page.
+func TestMergeKeepsUnreadableDeltaAboveWholeOne(t *testing.T) {
+	const badBlock = 12
+	r, history := createReplica(t, wideBlockCount)
+	r.options.FoldMode = shardstore.FoldToRunFiles
+	r.restartOn(r.fileSystem.Kill())
+	history.CommitZeros(badBlock)
+	r.writeCommits(history, 1, listBlocks(13, wideBlockCount, 1))
+	require.NoError(t, r.FoldAll())
+	r.writeCommits(history, 1, []int{badBlock})
+	require.NoError(t, r.FoldAll())
+	paths := r.ListRunPaths(testKey)
+	require.Len(t, paths, 2)
+	r.writeCommits(history, 1, listBlocks(13, wideBlockCount, 1))
+
+	// The verification caches the index of each run file.
+	r.restartOn(r.fileSystem.Kill())
+	require.NoError(t, history.VerifyCurrent(r.Store))
+	r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+		if operation.Kind == memdisk.OperationRead && operation.Path == paths[1] {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.ErrorIs(t, r.FoldAll(), syscall.EIO)
+	r.fileSystem.SetFaultHook(nil)
+	require.NoError(t, r.FoldAll())
+	require.NoError(t, history.VerifyCurrent(r.Store))
+}
