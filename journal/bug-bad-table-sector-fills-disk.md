@@ -19,15 +19,7 @@ Other writes that were checked: blocks, saved blocks, the witness file and the l
 and a failure there marks the replica. The temporary file of `identity.json`, `map` and `watermark` could be left by a crash, and is now emptied before it is written.
 
 Replacing a replica whose writes keep failing was rejected. Such a replica still serves as a source, so three of them could each verify the other two and then all discard their files.
-Its deltas stay in the log and in memory, where they count against the write buffer.
-
-## What remains
-
-A fold that needs a block which no peer can supply fails until that block is readable. Once the shard's deltas fill the write buffer, the node refuses the batches of every database.
-The block is then bad on all three replicas, so each of them can stop in this way, although a block that is bad on every copy should fail only its own reads.
-`TestKnownBugBlockedFoldStopsOtherShards` shows it on one store.
-
-No fix has been tried. Marking the block as lost would free the memory, but [a failed read is no proof of damage](bug-failed-read-taken-for-bad-content.md).
+Its deltas stay in the log and in memory, where they count against the write buffer. [A reserve keeps the other shards going](bug-small-patch-blocks-fold.md).
 
 ## Cost
 

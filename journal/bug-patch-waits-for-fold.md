@@ -15,7 +15,7 @@ A shard remembers the window at which its latest fold failed. The patch of that 
 Every other repair task fails after 5 s while the buffer is full, and each round starts its queue anew, so the shard could have waited forever behind them.
 Its task now comes first, and makes that patch before it tries to catch up.
 
-If no peer can supply the block, the fold still waits for the disk or a peer, and a full buffer then delays the node's other shards too.
+If no peer can supply the block, the fold still waits for the disk or a peer. [A later fix](bug-small-patch-blocks-fold.md) covers a block that the peers have cut off, and the node's other shards.
 
 ## Cost
 

@@ -27,7 +27,10 @@ Leaving stalled shards out of the count was rejected: one of them would double t
 
 The same review found that a merge ignored an unreadable delta if an older delta of the block was whole. It then stored the block as lost, after a failed read. Now only a later whole delta excuses one.
 
-A block that no replica can read still stops the checkpoints of its own shard once the buffer is full. Marking it as lost would destroy it if the failure is temporary.
+## What remains
+
+A block that no replica can read still stops the checkpoints of its own shard once the buffer is full. `TestKnownBugBlockedFoldStopsItsShard` shows it on one store.
+Marking it as lost would destroy it if the failure is temporary. Moving the window's deltas to a run file needs no read, and has not been tried. It would not cover a window that grows, a bad run file or a full disk.
 
 ## Cost
 

@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The patch of a block of zeros is a small delta, which a fold prefers to divert or retain. The write of the blocks around it needs it.
@@ -77,6 +78,21 @@ func TestFoldPassesUnreadableBlockThatPeerHasCutOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugBlockedFoldStopsItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, wideBlockCount)
+		r.options.MemoryBudget = 16 << 10
+		_, peer := r.restartWithBadTable(12)
+		history.CommitLargeDeltas(wideBlockCount, listBlocks(13, wideBlockCount, 1)...)
+		require.NoError(t, history.WriteBatch(peer.Store, 1))
+		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the checkpoints of its shard", history.WriteBatch(r.Store, 1))
+
+		require.NoError(t, r.patchFrom(peer))
+		require.NoError(t, history.WriteBatch(r.Store, 1))
+		require.NoError(t, history.VerifyCurrent(r.Store))
+	})
 }
 
 // createStalledShard fills the write buffer with a new shard whose file cannot be written.
