@@ -10,7 +10,7 @@ The monitors' search used the same list of nodes, so it could also clear a group
 
 ## Fix
 
-The search skips only a node in the new state `NodeRetired`. While a group needs the search, the monitors give that state to a draining node that is down, and is in no group's `Members`, `Leaving` or `Replaced`.
+The search skips only a node in the new state `NodeRetired`. While a group needs the search, the monitors give that state to a draining node that is down, and is in no group's `Members`, `Leaving` or `Replaced`, once [the status calls it `drained`](bug-retirement-discards-last-copy.md).
 
 The condition on the groups alone would not do. A node that has left every group still becomes a source of repair when it returns, and `--cancel` makes it a member again. So repair ignores a retired node, and the monitors refuse to cancel its drain.
 A retirement raises every generation, so a replica knows of it before it takes a write of the new history.

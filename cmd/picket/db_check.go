@@ -11,7 +11,8 @@ func newCheckCommand(flags *databaseFlags) *cobra.Command {
 		Use:   "check",
 		Short: "List the databases that have lost every copy of a shard or of a commit",
 		Long: `Check each database's log and the versions of its replicas, as is needed after
-` + "`picket node abandon`" + `. It reads no blocks, so it finds neither bad blocks nor lost commits of which no node has a trace.
+` + "`picket node abandon`" + `. It also lists those with a block that the nodes have found bad on every replica.
+It reads no blocks itself, and cannot find lost commits of which no node has a trace.
 It needs admin.json, and an answer from every replica.
 
 Exit status: 0 if no database is damaged, otherwise 1.`,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
@@ -59,10 +60,40 @@ func (c *change) updateLossState(editor *placement.Editor) {
 			}
 		}
 	}
-	if placement.RetireDrainedNodes(editor) {
+	if c.retireDrainedNodes(editor) {
 		// A replica must know that the node is no source before an owner reuses the LSNs on its disk.
 		raiseAllGenerations(editor)
 	}
+}
+
+// retireDrainedNodes retires the candidates that the status calls drained, and reports whether there is one.
+// The disk of any other may have the last copy of some data.
+func (c *change) retireDrainedNodes(editor *placement.Editor) (isChanged bool) {
+	current := editor.GetMap()
+	candidates := current.ListRetirementCandidates()
+	if len(candidates) == 0 {
+		return false
+	}
+	// Only an audit that began after the candidates had stopped and left their groups shows that no copy depends on them.
+	if c.audit == nil || slices.ContainsFunc(candidates, func(node placement.Node) bool { return node.Version > c.audit.MapVersion }) ||
+		slices.ContainsFunc(current.Groups, func(group *placement.Group) bool { return group.Generation > c.audit.MapVersion }) {
+		c.isMoveAwaitingAudit = true
+		return false
+	}
+	reports := status.Reports{}
+	for _, node := range current.Nodes {
+		if report, hasReport := c.reports[node.ID]; hasReport && node.IsUp {
+			reports[node.ID] = report
+		}
+	}
+	cluster := status.Evaluate(current, reports, c.audit)
+	for _, node := range candidates {
+		if cluster.GetNode(node.ID).State == status.NodeDrained {
+			node.State, isChanged = placement.NodeRetired, true
+			editor.SetNode(node)
+		}
+	}
+	return isChanged
 }
 
 func raiseAllGenerations(editor *placement.Editor) {

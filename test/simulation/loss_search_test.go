@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -139,5 +141,63 @@ func TestDrainedNodeBringsNoLostCommitsBack(t *testing.T) {
 		s.requireSuccess("open a reader", err)
 		s.requireFirstByte(reader, 'N')
 		s.requireSuccess("close the reader", reader.Close(s.ctx))
+	})
+}
+
+// The surviving log has records and no database. The lost commits have filled the shards and emptied them again.
+func TestEmptyShardAheadOfAnUnfinishedCreationIsDamage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.databases = nil
+		process := s.startOperator()
+		_, _, err := process.client.Open(s.ctx, s.model.name, quorum.OpenOptions{Creates: true, DefersCreation: true})
+		s.requireSuccess("start a creation", err)
+		process.Close()
+		time.Sleep(2 * s.Lease)
+		restoreDisks := s.copyDisks("CDE")
+		unblockA := s.blockMessages(selector{client: s.getMember('A').name, types: []wire.Message{&wire.ListLocks{}}})
+		unblockB := s.blockMessages(selector{client: s.getMember('B').name, types: []wire.Message{&wire.ListLocks{}}})
+		unblockLogs := s.blockMessages(selectTypes("AB", &wire.Acquire{}, &wire.Seal{}, &wire.Append{}, &wire.SetCheckpoint{}))
+		s.commitInNewProcess("LLLLLLLLLLLLLLLLLLLLLLLLLLLLLL")
+		process = s.startOperator()
+		s.requireSuccess("delete", process.DeleteDatabase(s.ctx, s.model.name, false))
+		process.Close()
+		s.acceptRestoredDisks("CDE", func() {
+			restoreDisks()
+			unblockA()
+			unblockB()
+			unblockLogs()
+		})
+		time.Sleep(time.Minute)
+		process = s.startOperator()
+		defer process.Close()
+		damages, err := process.FindDamage(s.ctx)
+		s.requireSuccess("check", err)
+		s.requireEqual("databases that the check lists", len(damages), 1)
+		s.requireEqual("the group needs the search", s.monitors.getMap().Groups[0].NeedsFullSearch(), true)
+		_, err = process.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{Creates: true})
+		s.requireError("open", err, commitlog.ErrBrokenChain)
+
+		s.requireSuccess("delete after the loss", process.DeleteDatabase(s.ctx, s.model.name, false))
+		s.commitInNewProcess("N")
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('N')
+	})
+}
+
+// The disk of the stopped node might have the last copy of what the damaged database lacks.
+func TestNoNodeIsRetiredWhileADatabaseIsDamaged(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.NodeCount = 6 }, func(s *scenario) {
+		s.createStripes()
+		s.blockRepair()
+		s.loseLastCommits()
+		s.waitForDamage()
+		stopped := s.getMember('E')
+		stopped.killProcess()
+		s.drainMember('E')
+		time.Sleep(time.Minute)
+		s.requireEqual("state of E", s.monitors.getMap().GetNode(stopped.id).State, placement.NodeDraining)
+		s.requireEqual("refused starts", s.countRefusedStarts(stopped), 0)
+		s.requireDamageUntilDelete(false)
+		s.databases = nil
 	})
 }

@@ -114,14 +114,14 @@ func (c *Catalog) findLostLogEnds(ctx context.Context, shardLists []*wire.ShardL
 	if err != nil {
 		return nil, err
 	}
-	lastPositions := map[string]wire.Position{}
+	statesByName := map[string]wire.LockState{}
 	for _, state := range states {
-		lastPositions[state.Name] = state.Last
+		statesByName[state.Name] = state
 	}
 	for _, list := range shardLists {
 		for _, shard := range list.ListStates() {
 			name := placement.GetLockName(shard.Name)
-			if last := lastPositions[name]; shard.IsAheadOf(last) && wire.CanHaveLostCommits(clusterMap, name, last) {
+			if state := statesByName[name]; shard.IsAheadOf(state.Last, isIncomplete(state)) && wire.CanHaveLostCommits(clusterMap, name, state.Last) {
 				damages[name] = Damage{HasBrokenLog: true}
 			}
 		}

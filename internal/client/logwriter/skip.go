@@ -19,7 +19,7 @@ func (w *Writer) SkipPurgedLSNs(ctx context.Context, recovery *logreader.Recover
 	}
 	base, recordCount := recovery.Checkpoint, len(recovery.Records)
 	base.Position = wire.Position{LSN: w.lease.GetEpoch()}
-	isInterrupted := recordCount > 0 && wire.GetRecordKind(recovery.Records[recordCount-1].Payload) == wire.RecordSkip
+	isInterrupted := recovery.EndsWithSkip()
 	if !isInterrupted && (recordCount > 0 || recovery.Checkpoint.Exists || base.LSN <= recovery.Checkpoint.LSN+1) {
 		return nil
 	}

@@ -57,9 +57,9 @@ func checkMajoritiesUp(view *cluster.View) error {
 }
 
 // checkShardVersions wraps commitlog.ErrBrokenChain if one of shards is ahead of last.
-func checkShardVersions(shards []wire.ShardState, last wire.Position) error {
+func checkShardVersions(shards []wire.ShardState, last wire.Position, hasRecords bool) error {
 	for _, state := range shards {
-		if state.IsAheadOf(last) {
+		if state.IsAheadOf(last, hasRecords) {
 			return fmt.Errorf("%w: it ends at LSN %d, but shard %d has version %d", commitlog.ErrBrokenChain, last.LSN, state.Shard, state.MaxWrittenLSN)
 		}
 	}
@@ -83,7 +83,8 @@ func (s *Session) verifySealedLog(ctx context.Context, recovery *Recovery, progr
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last)); err != nil {
+		hasRecords := len(recovery.Records) > 0 && !recovery.EndsWithSkip()
+		if err := errors.Join(recovery.CheckEnd(versions.LastLSN), checkShardVersions(versions.Shards, last, hasRecords)); err != nil {
 			return nil, err
 		}
 		if skipsStoppedNodes {
@@ -126,7 +127,8 @@ func verifyUnsealedLog(ctx context.Context, readerLease *lease.Lease, loader *lo
 	if err != nil || !wire.CanHaveLostCommits(client.GetView().Map, name, last) {
 		return err
 	}
-	return errors.Join(logreader.CheckEnd(last, versions.LastLSN), checkShardVersions(versions.Shards, last))
+	// An empty replica of a name without a database harms only an owner, whose open finds it.
+	return errors.Join(logreader.CheckEnd(last, versions.LastLSN), checkShardVersions(versions.Shards, last, false))
 }
 
 // verifyAfterLoss is verifySealedLog for the log that a reader has found. The reader alone remembers the result.

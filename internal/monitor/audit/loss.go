@@ -95,7 +95,8 @@ func addLostLogEnds(clusterMap *placement.Map, audits []*groupAudit, shards []wi
 	for _, shard := range shards {
 		name := placement.GetLockName(shard.Name)
 		a, database := audits[clusterMap.Layout.GetLockGroup(name)], wire.HashName(name)
-		if last := ends[database]; a.hasAllMajorities && shard.IsAheadOf(last) && wire.CanHaveLostCommits(clusterMap, name, last) {
+		// Exists is also set for the records of an unfinished creation or delete.
+		if last := ends[database]; a.hasAllMajorities && shard.IsAheadOf(last, false) && wire.CanHaveLostCommits(clusterMap, name, last) {
 			a.lostLogs = append(a.lostLogs, database)
 		}
 	}

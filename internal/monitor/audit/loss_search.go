@@ -63,7 +63,7 @@ func selectCleanGroups(clusterMap *placement.Map, earlier inventories, shards []
 	}
 	for _, shard := range shards {
 		name := placement.GetLockName(shard.Name)
-		if database := wire.HashName(name); shard.IsAheadOf(minEnds[database]) {
+		if database := wire.HashName(name); shard.IsAheadOf(minEnds[database], logs[database] != nil && logs[database].hasRecords) {
 			if isSuspect[clusterMap.Layout.GetLockGroup(name)] = true; logs[database] != nil {
 				markSuspect(logs[database])
 			}
@@ -83,6 +83,8 @@ type storedLog struct {
 	// lastPositions has the last position on each node, and voterLSNs its LSN on each member that votes.
 	lastPositions map[placement.GroupIndex][]wire.Position
 	voterLSNs     map[placement.GroupIndex][]uint64
+	// hasRecords says that some node has a record after its checkpoint in the home group.
+	hasRecords bool
 }
 
 func (l *storedLog) getNextGroup(layout placement.Layout, position wire.Position) placement.GroupIndex {
@@ -99,7 +101,7 @@ func indexLogs(clusterMap *placement.Map, stored inventories) map[wire.NameHash]
 		for index, list := range groups {
 			for _, summary := range list.Logs {
 				if summary.IsHome && logs[summary.Database] == nil {
-					logs[summary.Database] = &storedLog{index, map[placement.GroupIndex][]wire.Position{}, map[placement.GroupIndex][]uint64{}}
+					logs[summary.Database] = &storedLog{index, map[placement.GroupIndex][]wire.Position{}, map[placement.GroupIndex][]uint64{}, false}
 				}
 			}
 		}
@@ -112,6 +114,7 @@ func indexLogs(clusterMap *placement.Map, stored inventories) map[wire.NameHash]
 				if log == nil {
 					continue
 				}
+				log.hasRecords = log.hasRecords || summary.IsHome && summary.LastLSN > summary.TrimLSN
 				if log.lastPositions[index] = append(log.lastPositions[index], summary.Last); isMember && list.IsVoter {
 					log.voterLSNs[index] = append(log.voterLSNs[index], summary.Last.LSN)
 				}

@@ -81,23 +81,20 @@ func (m *Map) ListSearchedNodes() (nodes []NodeID) {
 	return nodes
 }
 
-// RetireDrainedNodes retires each draining node that is down and in no group, if a group needs the full search.
-// It reports whether it has retired one.
-func RetireDrainedNodes(editor *Editor) (isChanged bool) {
-	m := editor.GetMap()
+// ListRetirementCandidates returns each draining node that is down and in no group, if a group needs the full search.
+func (m *Map) ListRetirementCandidates() (nodes []Node) {
 	if !slices.ContainsFunc(m.Groups, (*Group).NeedsFullSearch) {
-		return false
+		return nil
 	}
 	for _, node := range m.Nodes {
 		hasRole := func(group *Group) bool {
 			return group.Leaving == node.ID || findMemberIndex(group.Members, node.ID) >= 0 || findMemberIndex(group.Replaced, node.ID) >= 0
 		}
 		if node.State == NodeDraining && !node.IsUp && !slices.ContainsFunc(m.Groups, hasRole) {
-			node.State, isChanged = NodeRetired, true
-			editor.SetNode(node)
+			nodes = append(nodes, node)
 		}
 	}
-	return isChanged
+	return nodes
 }
 
 // HasLossSince reports whether the home group of name, or one of logGroups, has had a loss after the map earlier.

@@ -54,9 +54,10 @@ func (s *ShardList) ListStates() []ShardState {
 }
 
 // IsAheadOf reports whether the replica has commits that a log has lost. last is the end of that log, read after the replica's state.
-// An empty replica of a name without a database does not count, because the lost commits have ended with a deletion.
-func (s *ShardState) IsAheadOf(last Position) bool {
-	return s.MaxWrittenLSN > last.LSN && (last.Exists || s.BlockCount > 0 || s.MaxWrittenLSN > s.AppliedLSN)
+// An empty replica does not count if the name has neither a database nor records after its checkpoint: the lost
+// commits have ended with a deletion, and the next owner skips their LSNs.
+func (s *ShardState) IsAheadOf(last Position, hasRecords bool) bool {
+	return s.MaxWrittenLSN > last.LSN && (last.Exists || hasRecords || s.BlockCount > 0 || s.MaxWrittenLSN > s.AppliedLSN)
 }
 
 // CanHaveLostCommits reports whether data beyond last, the end of the log of name, shows a loss. Otherwise it belongs to a purged database.
