@@ -23,6 +23,8 @@ type command struct {
 	err       error
 	// processes are those of the sender of a heartbeat.
 	processes observedProcesses
+	// startPosition is diskRegistry.getStartPosition for a heartbeat.
+	startPosition wire.LogPosition
 }
 
 func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
@@ -45,6 +47,8 @@ type change struct {
 	audit *wire.AuditReport
 	// lossSearch is zero unless a search has ended since the previous change.
 	lossSearch lossSearch
+	// restoredNodes have old disks, which only a returning witness has noticed. The value says that all have stopped voting.
+	restoredNodes map[placement.NodeID]bool
 	// isMoveAwaitingAudit is set by buildMap if only a further audit can finish a move.
 	isMoveAwaitingAudit bool
 }
@@ -89,7 +93,7 @@ func (c *change) buildMap() *placement.Map {
 			if row := editor.GetMap().GetNode(request.Report.Node); row.IsRetired() || isFromReplacedProcess(row, &request.Report) {
 				continue
 			}
-			if isNewProcess := c.applyHeartbeat(editor, request, command.processes); c.recordOldDisk(editor, request) || isNewProcess {
+			if isNewProcess := c.applyHeartbeat(editor, request, command); c.recordOldDisk(editor, request) || isNewProcess {
 				bootedNodes[request.Report.Node] = true
 			}
 		case *wire.DrainNode:
@@ -100,6 +104,7 @@ func (c *change) buildMap() *placement.Map {
 			command.result = c.abandonDisks(editor, request)
 		}
 	}
+	c.recordRestoredNodes(editor, bootedNodes)
 	c.updateLossState(editor)
 	editor.RaiseGenerations(bootedNodes)
 	placement.Plan(editor, c)
@@ -118,7 +123,7 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 }
 
 // applyHeartbeat adds or updates the node's row, and reports whether it registers a new process.
-func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat, processes observedProcesses) bool {
+func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat, command *command) bool {
 	row := placement.Node{
 		ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, HostLabel: heartbeat.HostLabel, State: placement.NodeLost,
 	}
@@ -131,10 +136,11 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 	}
 	isNewProcess := !row.IsInitialized || row.BootID != heartbeat.Report.BootID
 	if isNewProcess {
-		if row.Predecessor = (placement.Registration{}); processes.confirmsLatestProcess(&row) {
+		if row.Predecessor = (placement.Registration{}); command.processes.confirmsLatestProcess(&row) {
 			row.Predecessor = row.GetRegistration()
 		}
 		row.BootVersion = c.base.Version + 1
+		row.Starts = addStart(&row, command.startPosition, heartbeat.MinIncarnation)
 	}
 	editor.SetNode(registerNode(row, heartbeat))
 	return isNewProcess

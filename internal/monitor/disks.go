@@ -94,10 +94,16 @@ func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbe
 	if !hasUnrecordedOldDisk(&row, heartbeat) {
 		return false
 	}
-	row.OldDisk = placement.OldDisk{BootID: heartbeat.Report.BootID, Version: c.base.Version + 1}
+	row.Starts = placement.StartHistory{} // The node catches up from current disks.
+	c.setOldDisk(editor, row, heartbeat.Report.BootID)
+	return true
+}
+
+// setOldDisk records that the process bootID has an old disk. The caller raises the generations of the node's groups.
+func (c *change) setOldDisk(editor *placement.Editor, row placement.Node, bootID uint64) {
+	row.OldDisk = placement.OldDisk{BootID: bootID, Version: c.base.Version + 1}
 	editor.SetNode(row)
 	c.logger.Warn("a node's disk is older than what the node has reported", "node", row.ID.GetName())
-	return true
 }
 
 // acceptOldDisks executes request, which gives the groups of its nodes a new generation.

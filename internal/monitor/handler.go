@@ -98,6 +98,7 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 		if !needsStore {
 			return leader.answerHeartbeat(&request.Report)
 		}
+		command.startPosition = leader.disks.getStartPosition(request)
 	}
 	return nil, leader.queueCommand(command)
 }

@@ -38,13 +38,15 @@ type leader struct {
 	auditSignal         chan struct{}
 	isMoveAwaitingAudit bool
 	lossSearch          lossSearch
+	// restoredNodes is change.restoredNodes for the next version.
+	restoredNodes map[placement.NodeID]bool
 }
 
 func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Options) *leader {
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()), disks: newDiskRegistry(diskRecords),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
-		auditSignal: make(chan struct{}, 1),
+		auditSignal: make(chan struct{}, 1), restoredNodes: map[placement.NodeID]bool{},
 	}
 }
 
@@ -91,6 +93,10 @@ func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapU
 // recordHeartbeat notes that the node is alive, and reports whether the reply must wait for the store.
 func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
+	// The positions and the map of a node that has missed a restore must change nothing.
+	if err := l.checkReturningWitness(heartbeat); err != nil {
+		return false, err
+	}
 	l.disks.recordHeartbeat(heartbeat)
 	if report.MapVersion > l.current.Version && !l.isMapObsolete {
 		// Either another monitor has saved a version, or the monitors have lost their disks,
@@ -133,7 +139,9 @@ func (l *leader) startChange(now time.Time) *change {
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
 		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit, lossSearch: l.lossSearch,
+		restoredNodes: maps.Clone(l.restoredNodes),
 	}
+	clear(l.restoredNodes)
 	l.commands, l.needsPlan, l.planTime, l.lossSearch = nil, false, now, lossSearch{}
 	return next
 }

@@ -151,5 +151,9 @@ func (n *Node) fetchMap(source transport.Endpoint, timeout time.Duration) error 
 	if err != nil {
 		return err
 	}
+	// The monitors decide whether the node may continue. With that map it would be a source first.
+	if n.witness.getRecords().ProvesRestore(body.Update.Nodes) {
+		return fmt.Errorf("map version %d: %w", body.Update.Version, wire.StatusLostHistory)
+	}
 	return n.installMap(&body.Update)
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -37,9 +38,11 @@ func (t *flushTrigger) FinishNotify() { channels.Notify(t.heartbeatRequest) }
 // addDiskReport completes heartbeat with the disk positions, and makes trigger wait for the first flush that they omit.
 func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 	heartbeat.Disks = n.witness.getRecords()
-	if n.clusterMap.Load() == nil {
+	clusterMap := n.clusterMap.Load()
+	if clusterMap == nil {
 		return
 	}
+	heartbeat.MinIncarnation = n.getMinIncarnation(clusterMap)
 	if !trigger.isWaiting.Load() && trigger.limiter.Allow() {
 		trigger.isWaiting.Store(true)
 		commitLog, _ := n.locks.GetLogs()
@@ -51,6 +54,7 @@ func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 }
 
 // notifyWitnesses sends the disk's position directly, for as long as no monitor passes it on.
+// It also follows the witnesses' map, because clients ignore a node that is far behind it.
 func (n *Node) notifyWitnesses() {
 	clusterMap := n.getRegisteredMap()
 	if clusterMap == nil {
@@ -59,7 +63,11 @@ func (n *Node) notifyWitnesses() {
 	request := &wire.Heartbeat{Report: wire.NodeReport{Node: n.options.ID, BootID: n.bootID}, Disks: wire.DiskRecords{n.getDiskRecord()}}
 	for _, id := range clusterMap.ListWitnesses(n.options.ID) {
 		if row := clusterMap.GetNode(id); row.IsInitialized {
-			n.options.Network.Send(transport.GetNodeEndpoint(row), transport.ClassControl, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+			n.options.Network.Send(transport.GetNodeEndpoint(row), transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+				if err == nil && reply.MapVersion > n.clusterMap.Load().Version {
+					n.fetchMapFromNode(id)
+				}
+			}))
 		}
 	}
 }
@@ -69,5 +77,18 @@ func (n *Node) handleDiskRecords(records wire.DiskRecords) {
 	if len(records) > 0 {
 		n.checkDisk(records[0].Position)
 		n.witness.assignRecords(records[1:])
+	}
+}
+
+// handleDirectHeartbeat takes the position of sender. A process that this node's map lacks may have started
+// on a restored disk, so it cannot replace a position of another incarnation, which would prove that.
+func (n *Node) handleDirectHeartbeat(sender placement.NodeID, heartbeat *wire.Heartbeat) {
+	isAccepted := heartbeat.Disks.GetCommitLogPosition(sender).Incarnation == n.witness.getRecords().GetCommitLogPosition(sender).Incarnation
+	if clusterMap := n.getNewestMap(); !isAccepted && clusterMap != nil {
+		row := clusterMap.GetNode(sender)
+		isAccepted = row != nil && row.BootID == heartbeat.Report.BootID
+	}
+	if isAccepted {
+		n.witness.raisePosition(sender, heartbeat.Disks)
 	}
 }

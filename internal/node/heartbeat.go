@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -104,6 +105,8 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat
 		}
 		if err == nil {
 			channels.TrySend(updates, body)
+		} else if errors.Is(err, wire.StatusLostHistory) {
+			n.options.OnFatalError(fmt.Errorf("%w: %w", ErrLostHistory, err))
 		}
 		outcome <- err
 	}))

@@ -15,6 +15,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
+// maxStartSeconds keeps an incarnation within the range of its loss.
+const maxStartSeconds = 1 << 36
+
 var errOldDisk = errors.New("its disk is older than what it has reported")
 
 // diskCheck is the state of the comparison between the disk and the positions that the node has reported.
@@ -110,8 +113,7 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 		return nil
 	}
 	n.logOldShardLog(actual, reported)
-	// The map version alone suffices unless the monitors have been restored too.
-	incarnation := placement.GetLossRank(clusterMap.CountLosses()) + clusterMap.Version
+	incarnation := n.getMinIncarnation(clusterMap)
 	for _, position := range actual.MergePosition(reported) {
 		incarnation = max(incarnation, position.Incarnation+1)
 	}
@@ -125,6 +127,12 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 	}
 	n.diskCheck.hasIncarnation.Store(true)
 	return nil
+}
+
+// getMinIncarnation returns wire.Heartbeat.MinIncarnation. Restored monitors reuse map versions, so the start time in seconds
+// puts it above the incarnations of a lost history. A wrong clock only makes that evidence incomplete.
+func (n *Node) getMinIncarnation(clusterMap *placement.Map) uint64 {
+	return placement.GetLossRank(clusterMap.CountLosses()) + max(clusterMap.Version, uint64(min(max(n.startTime.Unix(), 0), maxStartSeconds)))
 }
 
 func (n *Node) logOldShardLog(actual, reported wire.DiskPosition) {

@@ -94,7 +94,7 @@ func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Messag
 	key := newConnectionKey(endpoint, class)
 	connection, err := c.getConnection(key)
 	if err == nil {
-		err = connection.startCall(endpoint.Registration, request, completion)
+		err = connection.startCall(endpoint, request, completion)
 	}
 	if err != nil {
 		completion.Complete(nil, c.describeError(key, err))

@@ -24,9 +24,10 @@ const (
 var errConnectionClosed = errors.New("connection closed by the server")
 
 type pendingCall struct {
-	completion   Completion
-	startTime    time.Time
-	registration placement.Registration
+	completion    Completion
+	startTime     time.Time
+	registration  placement.Registration
+	minMapVersion uint64
 }
 
 // clientConnection matches the replies on one connection to their requests.
@@ -56,7 +57,7 @@ func newClientConnection(client *Client, key connectionKey) *clientConnection {
 }
 
 // startCall calls completion later if, and only if, it returns nil.
-func (c *clientConnection) startCall(registration placement.Registration, request wire.Message, completion Completion) error {
+func (c *clientConnection) startCall(endpoint Endpoint, request wire.Message, completion Completion) error {
 	if queuedSize := c.queuedSize.Load(); queuedSize >= c.client.classes[c.key.class].maxQueuedSize {
 		return fmt.Errorf("%w: %d bytes are waiting to be sent", wire.StatusOverloaded, queuedSize)
 	}
@@ -65,7 +66,7 @@ func (c *clientConnection) startCall(registration placement.Registration, reques
 	if err != nil {
 		return err
 	}
-	if err := c.addCall(requestID, pendingCall{completion, time.Now(), registration}); err != nil {
+	if err := c.addCall(requestID, pendingCall{completion, time.Now(), endpoint.Registration, endpoint.MinMapVersion}); err != nil {
 		c.buffers.putBuffer(buffer)
 		return err
 	}
@@ -151,7 +152,11 @@ func (c *clientConnection) handleFrame(received frame) error {
 	c.callsMutex.Unlock()
 	if isPending {
 		err := EnforceRegistration(call.registration, &c.reply)
-		call.completion.Complete(&c.reply, nil)
+		if mapErr := CheckMapVersion(call.minMapVersion, &c.reply); mapErr != nil {
+			call.completion.Complete(nil, c.client.describeError(c.key, mapErr))
+		} else {
+			call.completion.Complete(&c.reply, nil)
+		}
 		return err
 	}
 	if announcement, isAnnouncement := c.reply.Body.(*wire.Revocations); isAnnouncement {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -122,7 +121,7 @@ func (c *clientConnection) applyRevocations() {
 	err := revocations.CheckCertificate(certificate)
 	if encoded := revocations.Encode(c.key.class == ClassControl); err == nil && c.markAnnounced(encoded) {
 		// If the connection fails, the next one sends the list again.
-		err = c.startCall(placement.Registration{}, &wire.Revocations{Encoded: encoded}, CompletionFunc(func(*wire.Reply, error) {}))
+		err = c.startCall(Endpoint{}, &wire.Revocations{Encoded: encoded}, CompletionFunc(func(*wire.Reply, error) {}))
 	}
 	if err != nil {
 		c.closeStream(err)

@@ -128,7 +128,7 @@ func TestKnownBugRestoreBesideStoppedWitnessHidesCommits(t *testing.T) {
 }
 
 func listRestoreMutations() []mutation {
-	return []mutation{
+	return append(listReturningNodeMutations(), []mutation{
 		{"heartbeats to the witnesses", harness.Patch{
 			Path: "internal/node/diskreport.go", Function: "notifyWitnesses", Statement: "return",
 		}, "TestPromiseWitnessesLearnPositionsWithoutMonitors", "open on ABCDE"},
@@ -147,5 +147,5 @@ func listRestoreMutations() []mutation {
 		{"search for the reader's last record", harness.Patch{
 			Path: "internal/client/logreader/follow.go", Function: "findLastRecord", Statement: "return true, nil",
 		}, "TestSurvivingReaderFollowsTheRestoredLog", "first byte"},
-	}
+	}...)
 }

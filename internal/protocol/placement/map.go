@@ -81,6 +81,8 @@ type Node struct {
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
 	MachineID uint64
+	// Starts has the registrations since the disk was last known to be old or empty.
+	Starts StartHistory
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -98,6 +100,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		n.OldDisk.CodeFields(c)
 		codec.CodeInteger(c, &n.BootVersion)
 		n.Predecessor.CodeFields(c)
+		n.Starts.CodeFields(c)
 	})
 }
 

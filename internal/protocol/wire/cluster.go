@@ -158,6 +158,8 @@ type Heartbeat struct {
 	Disks DiskRecords
 	// HasOldDisk says that this process has found its disk behind a position that the node had reported.
 	HasOldDisk bool
+	// MinIncarnation bounds from below every incarnation that this process begins from now on. It is 0 for release 0.2.0.
+	MinIncarnation uint64
 }
 
 // CodeFields implements codec.Value.
@@ -169,6 +171,9 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &h.HasOldDisk)
 	codec.CodeString(c, &h.HostLabel)
 	codec.CodeFixed64(c, &h.MachineID)
+	if c.HasVersion(version3) {
+		codec.CodeInteger(c, &h.MinIncarnation)
+	}
 }
 
 // GetType implements Message.

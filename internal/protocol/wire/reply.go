@@ -38,6 +38,7 @@ const (
 	StatusConflict
 	StatusStaleReading
 	StatusPinLost
+	StatusLostHistory
 )
 
 var statusDescriptions = [...]string{
@@ -63,6 +64,7 @@ var statusDescriptions = [...]string{
 	StatusConflict:        "another record has that LSN",
 	StatusStaleReading:    "clock reading of the request is too old",
 	StatusPinLost:         "pin has expired or was lost",
+	StatusLostHistory:     "the cluster was restored without this node",
 }
 
 func (s Status) Error() string {

@@ -119,19 +119,21 @@ func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, de
 }
 
 type call struct {
-	client       *Process
-	class        transport.TrafficClass
-	encoding     []byte
-	message      Message
-	completion   transport.Completion
-	timeout      *time.Timer
-	isCompleted  atomic.Bool
-	registration placement.Registration
+	client        *Process
+	class         transport.TrafficClass
+	encoding      []byte
+	message       Message
+	completion    transport.Completion
+	timeout       *time.Timer
+	isCompleted   atomic.Bool
+	registration  placement.Registration
+	minMapVersion uint64
 }
 
 // Send implements transport.Network.
 func (p *Process) Send(endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	c := &call{client: p, class: class, completion: completion, encoding: encodeMessage(&wire.Request{Body: request}), registration: endpoint.Registration}
+	c.minMapVersion = endpoint.MinMapVersion
 	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
 	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, ErrTimeout) })
 	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
@@ -150,6 +152,11 @@ func (c *call) completeCall(reply *wire.Reply, err error) {
 	}
 	if reply != nil && !c.client.network.ignoresRegistrations.Load() {
 		c.enforceRegistration(reply)
+	}
+	if reply != nil {
+		if err = transport.CheckMapVersion(c.minMapVersion, reply); err != nil {
+			reply = nil
+		}
 	}
 	if !c.isCompleted.Swap(true) {
 		c.completion.Complete(reply, err)

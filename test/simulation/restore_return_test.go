@@ -1,0 +1,310 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// copyServersWithoutE takes a snapshot of the monitors and of the other members. restoreServers boots them from it.
+func (s *scenario) copyServersWithoutE() (restoreServers func()) {
+	time.Sleep(witnessDelay)
+	const members = "ABCD"
+	restoreDisks, restoreMonitors := s.copyDisks(members), s.monitors.store.TakeSnapshot()
+	return func() {
+		s.applyToMembers(members, (*nodeHost).cutPower)
+		startMonitors := s.cutPower(nil)
+		restoreDisks()
+		restoreMonitors()
+		s.observer.forgetHistory()
+		startMonitors()
+		s.applyToMembers(members, (*nodeHost).startProcess)
+		time.Sleep(10 * time.Second)
+	}
+}
+
+// pauseMember returns the function that resumes the member, which then may refuse its disk.
+func (s *scenario) pauseMember(letter rune) (resume func()) {
+	host := s.getMember(letter)
+	host.mutex.Lock()
+	host.expectsRefusal = true
+	host.mutex.Unlock()
+	running := host.getProcess()
+	running.Pause()
+	return running.Resume
+}
+
+func (s *scenario) restartMembers(members string) {
+	s.applyToMembers(members, (*nodeHost).cutPower)
+	s.applyToMembers(members, (*nodeHost).startProcess)
+	time.Sleep(10 * time.Second)
+}
+
+// acceptRecognizedDisks accepts the disks that the map calls old.
+func (s *scenario) acceptRecognizedDisks() {
+	s.acceptOldDisks(strings.Map(func(letter rune) rune {
+		if s.monitors.getMap().GetNode(s.getMember(letter).id).OldDisk.Version == 0 {
+			return -1
+		}
+		return letter
+	}, memberLetters))
+}
+
+const lostValues = "LLLLLLLLLLLLLLLLLLLLLLLLLLLLLL"
+
+func TestNodeThatMissedARestoreIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPaused     bool
+		beforeReturn func(s *scenario)
+	}{
+		"stopped": {},
+		"paused":  {isPaused: true},
+		"return without monitors": {beforeReturn: func(s *scenario) {
+			startMonitors := s.cutPower(nil)
+			s.getMember('E').startProcess()
+			time.Sleep(10 * time.Second)
+			s.getMember('E').killProcess()
+			startMonitors()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				absent, restoreServers := s.getMember('E'), s.copyServersWithoutE()
+				s.databases = nil
+				s.commitInNewProcess(lostValues)
+				time.Sleep(witnessDelay)
+				resume := func() {}
+				if test.isPaused {
+					resume = s.pauseMember('E')
+				} else {
+					absent.shutDownMachine()
+				}
+				restoreServers()
+				s.commitInNewProcess("N")
+				time.Sleep(witnessDelay)
+				if test.beforeReturn != nil {
+					test.beforeReturn(s)
+				}
+				resume()
+				s.requireRefusedStarts(absent)
+				s.requireStoredValue('N')
+
+				absent.replaceDisk(nil)
+				s.requireEqual("refused starts on an empty disk", s.countRefusedStarts(absent), 0)
+				s.waitForHealth(status.Healthy)
+				s.requireStoredValue('N')
+			})
+		})
+	}
+}
+
+// No heartbeat has reported the new commit when E returns.
+func TestNodeThatMissedARestoreWaitsForTheOtherReports(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		absent, restoreServers := s.getMember('E'), s.copyServersWithoutE()
+		s.databases = nil
+		s.commitInNewProcess(lostValues)
+		time.Sleep(witnessDelay)
+		absent.cutPower()
+		restoreServers()
+		s.applyToMembers("ABCD", func(host *nodeHost) {
+			time.AfterFunc(time.Second, s.blockMessages(selector{client: host.name, types: []wire.Message{&wire.Heartbeat{}}}))
+		})
+		s.commitInNewProcess("N")
+		s.requireRefusedStarts(absent)
+
+		absent.replaceDisk(nil)
+		s.acceptRecognizedDisks()
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('N')
+	})
+}
+
+// The restored members have caught up from each other, but nothing has opened a database.
+func TestNodeThatMissedARestoreBringsItsCommitsBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		restoreServers := s.copyServersWithoutE()
+		owner := s.commitAndCrash("CDE")
+		time.Sleep(witnessDelay)
+		s.getMember('E').cutPower()
+		restoreServers()
+		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('E')), 0)
+		s.verifyIfAvailable("state after the return", owner)
+		s.acceptRecognizedDisks()
+		s.requireHealth()
+		s.verifyOn("ABC", owner)
+	})
+}
+
+// A, B and C cannot catch up from each other, however often they start.
+func TestTwoNodesThatMissedARestoreBringTheirCommitsBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		time.Sleep(witnessDelay)
+		restoreDisks, restoreMonitors := s.copyDisks("ABC"), s.monitors.store.TakeSnapshot()
+		s.commitAndCrash("ABD")
+		owner := s.commitAndCrash("BCD")
+		time.Sleep(witnessDelay)
+		s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+		startMonitors := s.cutPower(nil)
+		restoreDisks()
+		restoreMonitors()
+		startMonitors()
+		for range 3 {
+			s.restartMembers("ABC")
+		}
+		s.restartMembers("DE")
+		s.acceptRecognizedDisks()
+		s.requireHealth()
+		s.verifyOn("ABC", owner)
+	})
+}
+
+// returnAfterRestarts returns an error unless E is refused. The other members restart before and after their restore.
+func (s *scenario) returnAfterRestarts(lostRestartCount, laterRestartCount int) error {
+	s.createStripes()
+	absent, restoreServers := s.getMember('E'), s.copyServersWithoutE()
+	s.databases = nil
+	for range lostRestartCount {
+		s.restartMembers("ABCD")
+	}
+	s.commitInNewProcess(lostValues)
+	time.Sleep(witnessDelay)
+	absent.cutPower()
+	restoreServers()
+	s.commitInNewProcess("N")
+	for range laterRestartCount {
+		s.restartMembers("ABCD")
+	}
+	time.Sleep(witnessDelay)
+	return checkEqual(s.countRefusedStarts(absent) > 0, true)
+}
+
+// Both histories use the same map versions for different processes.
+func TestNodeThatMissedARestoreIsRefusedAfterRestarts(t *testing.T) {
+	for lostRestartCount := range 7 {
+		for _, laterRestartCount := range []int{0, len(placement.StartHistory{}) - 1} {
+			t.Run(fmt.Sprint(lostRestartCount, " lost, ", laterRestartCount, " later"), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					s.requireSuccess("refusal of E", s.returnAfterRestarts(lostRestartCount, laterRestartCount))
+				})
+			})
+		}
+	}
+}
+
+func TestKnownBugManyRestartsHideARestore(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		knownbug.ExpectFailure(t, "the map forgets a restore after eight further starts", s.returnAfterRestarts(0, len(placement.StartHistory{})))
+	})
+}
+
+func TestRefusedNodeKeepsItsCommitsForASecondRestore(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		absent, restoreServers := s.getMember('E'), s.copyServersWithoutE()
+		owner := s.commitAndCrash("CDE")
+		time.Sleep(witnessDelay)
+		absent.cutPower()
+		restoreServers()
+		databases := s.startOperator()
+		defer databases.Close()
+		other := s.requireOpen(databases, survivorDatabaseName)
+		s.requireSuccess("commit", commitBlock(other, 'N'))
+		_ = other.Close(s.ctx) // Its checkpoint is blocked.
+		time.Sleep(witnessDelay)
+		s.requireRefusedStarts(absent)
+
+		restoreServers()
+		s.acceptRecognizedDisks()
+		s.requireHealth()
+		s.verifyOn("ABC", owner)
+	})
+}
+
+func TestNodeThatMissedPowerLossesReturns(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("paused ", isPaused), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				s.databases = nil
+				s.commitInNewProcess("abc")
+				time.Sleep(witnessDelay)
+				resume := s.pauseMember('E')
+				if !isPaused {
+					s.getMember('E').cutPower()
+				}
+				for range 10 {
+					startMonitors := s.cutPower(nil)
+					s.applyToMembers("ABCD", (*nodeHost).cutPower)
+					startMonitors()
+					s.restartMembers("ABCD")
+					s.commitInNewProcess("d")
+				}
+				resume()
+				s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('E')), 0)
+				s.waitForHealth(status.Healthy)
+				s.requireStoredValue('d')
+			})
+		})
+	}
+}
+
+// E reaches no monitor after its pause, so it keeps running.
+func TestReadTransactionIgnoresAProcessThatMissedARestore(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		survivor, other := s.startOperator(), s.startOperator()
+		defer survivor.Close()
+		defer other.Close()
+		s.commitSecondBlock(other, 'a')
+		restoreServers, unblock := s.copyServersWithoutE(), s.blockCheckpoints()
+		owner := s.requireOpen(other, survivorDatabaseName)
+		s.commitValues(owner, "0123456789")
+		reader, err := survivor.volumes.OpenReader(s.ctx, survivorDatabaseName)
+		s.requireSuccess("open a reader", err)
+		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		_ = owner.Close(s.ctx) // Its checkpoint is blocked.
+		time.Sleep(witnessDelay)
+		resume := s.pauseMember('E')
+		s.blockHeartbeats('E')
+		// The pins on the replicas expire or are lost, so the read needs new ones.
+		restoreServers()
+		unblock()
+		s.commitSecondBlock(other, 'n')
+		resume()
+		time.Sleep(10 * time.Second)
+
+		value, err := readSecondBlock(reader)
+		if err == nil {
+			s.requireEqual("second block", value, "a")
+		}
+		reader.EndRead()
+		s.requireFirstByte(reader, 0)
+	})
+}
+
+func listReturningNodeMutations() []mutation {
+	return []mutation{
+		{"refusal of a node that has missed a restore", harness.Patch{
+			Path: "internal/monitor/restore.go", Function: "checkReturningWitness", Statement: "return nil",
+		}, "TestNodeThatMissedARestoreIsRefused", "refuses one start after another"},
+		{"map check of a reply", harness.Patch{
+			Path: "internal/transport/registration.go", Function: "CheckMapVersion", Statement: "return nil",
+		}, "TestReadTransactionIgnoresAProcessThatMissedARestore", "second block"},
+	}
+}
