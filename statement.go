@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"regexp"
 
 	"github.com/mattn/go-sqlite3"
 )
@@ -13,6 +14,7 @@ import (
 type statement struct {
 	*sqlite3.SQLiteStmt
 	connection *Conn
+	query      string
 }
 
 func (s *statement) Close() error {
@@ -21,22 +23,29 @@ func (s *statement) Close() error {
 }
 
 func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	return s.connection.recordResult(s.SQLiteStmt.ExecContext(ctx, arguments))
+	result, err := s.SQLiteStmt.ExecContext(ctx, arguments)
+	s.connection.recordResult(s.query, err)
+	return result, err
 }
 
 // ExecContext implements driver.ExecerContext.
 func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	return c.recordResult(c.SQLiteConn.ExecContext(ctx, query, arguments))
+	result, err := c.SQLiteConn.ExecContext(ctx, query, arguments)
+	c.recordResult(query, err)
+	return result, err
 }
 
-// recordResult notes a transaction that an error has rolled back and left open, as that of an outermost RELEASE does.
-// It would take in the writes of the pool's next user.
-func (c *Conn) recordResult(result driver.Result, err error) (driver.Result, error) {
-	if err != nil || c.hasFailedTransaction {
+var releasePattern = regexp.MustCompile(`(?im)(^|;|\*/)\s*RELEASE\s+(SAVEPOINT\s+)?\S+\s*(;|\z)`)
+
+// recordResult notes a transaction that a failed outermost RELEASE has rolled back and left open. It would take in the
+// writes of the pool's next user. After another statement's SQLITE_FULL, the transaction can be intact.
+func (c *Conn) recordResult(query string, err error) {
+	if err != nil {
 		sqliteError, _ := errors.AsType[sqlite3.Error](err)
-		c.hasFailedTransaction = (c.hasFailedTransaction || sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull) && !c.AutoCommit()
+		isCommitError := sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull
+		c.hasFailedTransaction = c.hasFailedTransaction || isCommitError && releasePattern.MatchString(query)
 	}
-	return result, err
+	c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit()
 }
 
 // Prepare implements driver.Conn.
@@ -50,7 +59,7 @@ func (c *Conn) PrepareContext(ctx context.Context, query string) (driver.Stmt, e
 	if err != nil {
 		return nil, err
 	}
-	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c}
+	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c, query}
 	c.statements.Store(tracked, nil)
 	return tracked, nil
 }

@@ -32,8 +32,9 @@ For the others, `nested_failure.c` looks through the connection's statements aft
 | The load of the statistics, or any within `PRAGMA table_list` | `SQLITE_LOCKED`, which keeps the transaction, so ignoring it is harmless. A failed spill needs the rollback, and gets `SQLITE_IOERR_NOMEM`, which SQLite does not ignore |
 | The load of the schema with `writable_schema=ON` | `SQLITE_IOERR_NOMEM` |
 | FTS4's scan within an integrity check | `SQLITE_LOCKED`, and the check is interrupted |
-| A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again |
-| R*Tree's query of `sqlite_stat1` | The connection fails until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
+| Any within an integrity check of SQLite 3.44 or 3.45, which turn its error into a row | `SQLITE_LOCKED` |
+| A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again. An interrupted reset is repeated, and the connection fails if an authorizer prevents it |
+| R*Tree's query of `sqlite_stat1` | The connection's Picket databases fail until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
 
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
 
@@ -41,6 +42,7 @@ The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its
 
 - The first fix gave `SQLITE_BUSY` beside any statement without text, also where SQLite reports the error. The transaction stayed open but could not continue, so a program that repeated the statement looped with its write lock,
   and APSW's `with` block left a transaction open that swallowed later ones. Now only the statements whose errors SQLite ignores get a code that keeps the transaction.
+- The first reset failed the connection after a timeout's interrupt, trusted a PRAGMA that an authorizer had ignored, and turned `writable_schema` off. A model that tested it found those, and the check of SQLite 3.45.
 - `SQLITE_IOERR_NOMEM` for a first lock was ignored by `PRAGMA table_list` of SQLite 3.39.
 
 Rejected without a build:
@@ -53,7 +55,11 @@ Rejected without a build:
 
 ## What remains
 
-Three rows of the table break the promise of `SQLITE_IOERR` on a connection that recovers: the program sees `SQLITE_NOMEM` or `SQLITE_INTERRUPT`, or must reopen. Nothing is committed.
+If the statement that first uses an R*Tree with an auxiliary column is only prepared or explained, it succeeds after the rollback. Every later statement fails, but Python's `commit()` runs none.
+`SQLITE_LOCKED` would keep the transaction, but the statement that is run would then find no rows without any call of the VFS. SQLite 3.39 and 3.40 ignore `SQLITE_IOERR_NOMEM` there too.
+
+Other rows of the table break the promise of `SQLITE_IOERR` on a connection that recovers: the program sees `SQLITE_NOMEM` or `SQLITE_INTERRUPT`, or must reopen.
+`ALTER TABLE` gives `SQLITE_ERROR` for a view whose virtual table has failed to connect. Nothing is committed.
 The list of statements comes from sweeps of about 85 statements on SQLite 3.39 to 3.55. A later release, or another virtual table, can ignore other errors.
 
 ## Cost
@@ -63,5 +69,5 @@ A successful call only gains two comparisons.
 
 ## Tests
 
-`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 21 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
-15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, except for the failed spill.
+`TestFailureInNestedStatementSplitsNoTransaction` fails each request of 27 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
+15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, except for the failed spill. The rule for SQLite 3.45 has no test, because the suite has no such version; its finder's script passes.

@@ -149,3 +149,19 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	require.NoError(t, findLostWrite("pooled"))
 	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", findLostWrite("kept"))
 }
+
+// SQLite undoes only the statement that exceeds max_page_count.
+func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	pool := openPool(t, cluster, "orders")
+	pool.SetMaxOpenConns(1)
+	execute := func(statement string) error {
+		_, err := pool.ExecContext(t.Context(), statement)
+		return err
+	}
+	require.NoError(t, errors.Join(execute(createItems), execute("PRAGMA max_page_count=10"), execute("BEGIN"), execute(insertItem)))
+	require.Equal(t, sqlite3.ErrFull, getCode(execute(insertItems("item", 100, 3000))))
+	require.NoError(t, errors.Join(execute(insertItem), execute("COMMIT"), pool.Close()))
+	expectStored(cluster, "orders", countItems, "2")
+}

@@ -35,7 +35,7 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 	programPath := compileC(t, getSourcePath("test/sqlite/testdata/nested_failure.c"))
 	const insertRow = "INSERT INTO item(value) VALUES ('new');"
 	const updateBox = "UPDATE box SET low = 450, high = 451 WHERE id = 50"
-	const connectBox = "SELECT count(*) FROM box;"
+	const connectBox = "SELECT count(*) FROM box; SELECT count(*) FROM area;"
 	cases := map[string]struct {
 		prefix, statement string
 		knownResult       string
@@ -50,6 +50,10 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 		"fts-insert":             {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
 		"fts-totals":             {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", ""},
 		"fts-totals-transaction": {"SELECT * FROM term('text'); BEGIN;" + insertRow, "INSERT INTO term VALUES ('new text')", ""},
+		"fts-reset-interrupted":  {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", ""},
+		"fts-reset-ignored":      {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", "reopen"},
+		"rtree-first-explain":    {"BEGIN;" + insertRow, "EXPLAIN QUERY PLAN DELETE FROM box WHERE id = 70", "rollback"},
+		"alter-beside-view":      {"CREATE TEMP VIEW IF NOT EXISTS summary AS SELECT * FROM note", "ALTER TABLE item RENAME COLUMN id TO number", "1"},
 		"fts4-insert":            {"BEGIN;" + insertRow, "INSERT INTO page VALUES ('new text')", ""},
 		"integrity-check":        {"SELECT * FROM page; BEGIN;" + insertRow, "PRAGMA integrity_check(page); SELECT * FROM page", ""},
 		"writable-schema":        {"PRAGMA writable_schema=ON", insertRow, "7"},
@@ -59,6 +63,8 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 		"rtree-read-only":        {connectBox + "BEGIN", "SELECT count(*) FROM box WHERE low > 500", ""},
 		"rtree-update":           {connectBox, updateBox, ""},
 		"rtree-transaction":      {"BEGIN; DELETE FROM box WHERE id BETWEEN 400 AND 470", updateBox, ""},
+		"rtree-plain-update":     {"SELECT count(*) FROM area", "UPDATE area SET low = 450, high = 451 WHERE id = 50", ""},
+		"table-list-rtree":       {"BEGIN;" + insertRow, "PRAGMA table_list", "reopen"},
 		"rtree-first-query":      {countItems, "SELECT * FROM box WHERE id = 70", "reopen"},
 		"rtree-first-delete":     {"BEGIN;" + insertRow, "DELETE FROM box WHERE id = 70", "reopen"},
 	}
@@ -77,7 +83,11 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 				}
 				knownbug.ExpectFailure(t, "an outage within a nested statement has another code, or needs a reopen", violation)
 			}
-			require.Subset(t, []string{"0", "10", "checks-fts4", knownResult}, results)
+			allowedResults := []string{"0", "10", "checks-fts4", knownResult}
+			if knownResult == "rollback" {
+				allowedResults = append(allowedResults, "reopen")
+			}
+			require.Subset(t, allowedResults, results)
 		})
 	})
 }

@@ -55,6 +55,10 @@ static bool is_integrity_check(const abi_routines *sqlite, sqlite3_stmt *stateme
                                             has_column(sqlite, statement, 0, "quick_check"));
 }
 
+static bool is_other_than_check(const abi_routines *sqlite, sqlite3_stmt *statement) {
+    return sqlite->stmt_busy(statement) && !is_integrity_check(sqlite, statement);
+}
+
 // The integrity check of an FTS3 or FTS4 table takes a failure of this query for its last row.
 static bool is_fts3_content_scan(const abi_routines *sqlite, sqlite3_stmt *statement) {
     static const char suffix[] = "' AS x";
@@ -72,26 +76,39 @@ static bool has_statement(picket_file *file,
     return statement != NULL;
 }
 
-static bool has_writable_schema(picket_file *file) {
+// The integrity check of SQLite 3.44 and 3.45 turns each error of a virtual table into a row.
+static bool reports_errors_as_rows(picket_file *file) {
+    int version = file->vfs->sqlite.libversion_number();
+    return version >= 3044000 && version < 3046000 && has_statement(file, is_integrity_check) &&
+           has_statement(file, is_other_than_check);
+}
+
+// Returns the setting. A negative value leaves it unchanged.
+static bool configure_writable_schema(picket_file *file, int value) {
     int is_enabled = false;
-    file->vfs->sqlite.db_config(*file->connection, ABI_DBCONFIG_WRITABLE_SCHEMA, -1, &is_enabled);
+    file->vfs->sqlite.db_config(*file->connection, ABI_DBCONFIG_WRITABLE_SCHEMA, value,
+                                &is_enabled);
     return is_enabled;
 }
 
 // code is SQLITE_IOERR or SQLITE_FULL.
 static int convert_failure(picket_file *file, picket_operation operation, int code) {
     if (has_statement(file, is_rtree_estimate)) {
-        (void)CALL_FILE(file, OP_FAIL_CONNECTION);
+        for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
+            if (schema.file != NULL) {
+                (void)CALL_FILE(schema.file, OP_FAIL_CONNECTION);
+            }
+        }
         // Beside an open cursor, the next statement needs no lock. Otherwise this has no effect.
         file->vfs->sqlite.interrupt(*file->connection);
         return code;
     }
-    if (has_statement(file, is_schema_query) && has_writable_schema(file)) {
+    if (has_statement(file, is_schema_query) && configure_writable_schema(file, -1)) {
         return ABI_IOERR_NOMEM; // After another code, SQLite would keep a part of the schema.
     }
     if (has_statement(file, is_fts3_content_scan) && has_statement(file, is_integrity_check)) {
         file->vfs->sqlite.interrupt(*file->connection); // Its verdict would be wrong.
-    } else if (!has_statement(file, ignores_errors)) {
+    } else if (!has_statement(file, ignores_errors) && !reports_errors_as_rows(file)) {
         file->needs_schema_reset |=
             has_statement(file, is_blob) && has_statement(file, is_running_write);
         return code;
@@ -138,9 +155,16 @@ void picket_reset_virtual_tables(picket_file *file) {
     if (!file->needs_schema_reset) {
         return;
     }
-    file->needs_schema_reset = false;
-    if (file->vfs->sqlite.exec(*file->connection, "PRAGMA writable_schema=RESET", NULL, NULL,
-                               NULL) != ABI_OK) {
+    // The PRAGMA clears this setting, unless an authorizer has made SQLite skip it.
+    bool was_writable = configure_writable_schema(file, -1);
+    configure_writable_schema(file, true);
+    int code =
+        file->vfs->sqlite.exec(*file->connection, "PRAGMA writable_schema=RESET", NULL, NULL, NULL);
+    file->needs_schema_reset = configure_writable_schema(file, -1);
+    configure_writable_schema(file, was_writable);
+    // After an interrupt, the next release repeats it. No write lock is granted until then.
+    if (file->needs_schema_reset && code != ABI_INTERRUPT) {
+        file->needs_schema_reset = false;
         (void)CALL_FILE(file, OP_FAIL_CONNECTION);
     }
 }

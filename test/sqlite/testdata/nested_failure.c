@@ -2,9 +2,11 @@
 // After an error, it repeats the transaction.
 // Usage: nested_failure EXTENSION_PATH URI JOURNAL_MODE PREFIX STATEMENT
 //
+// A URI with "interrupted" or "ignored" selects the behaviour of prevent_reset.
 // The extension has PRAGMA picket_fail_N, which fails the Nth request from then on, and otherwise
 // answers whether one has failed. Prints each distinct result code of STATEMENT, "rows" if a
-// failure has changed the rows of a success, and "reopen" if the connection stays failed.
+// failure has changed the rows of a success, "rollback" if a success has ended the
+// transaction, and "reopen" if the connection stays failed.
 #include <stdbool.h>
 #include <string.h>
 
@@ -19,9 +21,12 @@ static const char create_tables[] =
     "CREATE VIRTUAL TABLE page USING fts4(body); INSERT INTO page VALUES ('old text');"
     "WITH RECURSIVE series(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM series WHERE i < 600)"
     "INSERT INTO box SELECT i, i, i + 1, NULL FROM series; INSERT INTO item VALUES (1, 'old'); "
-    "ANALYZE";
+    ""
+    "CREATE VIRTUAL TABLE area USING rtree(id, low, high); INSERT INTO area SELECT id, low, high "
+    "FROM box; ANALYZE";
 static const char select_content[] =
-    "SELECT * FROM box WHERE id = 70; SELECT hex(block) FROM term_data WHERE id = 1; SELECT sql "
+    "SELECT * FROM area; SELECT * FROM box WHERE id = 70; SELECT hex(block) FROM term_data WHERE "
+    "id = 1; SELECT sql "
     "FROM sqlite_schema; SELECT * FROM item; SELECT value FROM item INDEXED BY item_value ORDER BY "
     "value; SELECT * "
     "FROM note('text'); SELECT * "
@@ -55,6 +60,21 @@ static void copy_database(sqlite3 *destination, sqlite3 *source) {
     expect_equal("backup", sqlite3_backup_finish(backup), SQLITE_OK);
 }
 
+static sqlite3 *interrupted_connection;
+
+// Prevents the VFS's reset of the schema: every one, or with an interrupt the first one.
+static int prevent_reset(void *connection, int action, const char *name, const char *value,
+                         const char *schema, const char *trigger) {
+    if (action != SQLITE_PRAGMA || value == NULL || strcmp(value, "RESET") != 0) {
+        return SQLITE_OK;
+    }
+    if (connection != NULL && connection == interrupted_connection) {
+        interrupted_connection = NULL;
+        sqlite3_interrupt(connection);
+    }
+    return connection == NULL ? SQLITE_IGNORE : SQLITE_OK;
+}
+
 int main(int argument_count, char **arguments) {
     const char *uri = arguments[2], *prefix = arguments[4], *statement = arguments[5];
     load_extension(arguments[1]);
@@ -69,6 +89,10 @@ int main(int argument_count, char **arguments) {
     bool is_printed[256] = {0}, has_failed = false;
     for (int request_number = 0; request_number <= 1 || has_failed; request_number++) {
         sqlite3 *connection = open_database(uri, NULL);
+        if (strstr(uri, "interrupted") != NULL || strstr(uri, "ignored") != NULL) {
+            interrupted_connection = strstr(uri, "interrupted") != NULL ? connection : NULL;
+            sqlite3_set_authorizer(connection, prevent_reset, interrupted_connection);
+        }
         expect_result(connection, prefix, SQLITE_OK);
         sqlite3_db_release_memory(connection);
         int is_autocommit = sqlite3_get_autocommit(connection);
@@ -84,8 +108,8 @@ int main(int argument_count, char **arguments) {
         if (!is_printed[code]) {
             is_printed[code] = printf("%d\n", code);
         }
-        if (code == SQLITE_OK) {
-            expect_equal("autocommit", sqlite3_get_autocommit(connection), is_autocommit);
+        if (code == SQLITE_OK && sqlite3_get_autocommit(connection) != is_autocommit) {
+            puts("rollback");
         }
         if (code == SQLITE_OK && !is_autocommit) {
             code = sqlite3_exec(connection, "COMMIT", NULL, NULL, NULL);
