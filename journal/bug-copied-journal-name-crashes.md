@@ -21,3 +21,8 @@ Each open of a journal searches the list of the process's open files. This was n
 ## Tests
 
 `TestCopiedJournalNameIsRefused` ends with SIGSEGV without the fix.
+
+## A regression in forked children
+
+A model that tested the connectors found that this check also refused the first write of a forked child in an inherited transaction, with `SQLITE_CANTOPEN` and the wrong cause. The child's list of open databases starts empty.
+In a forked child, an unknown address now gives `SQLITE_IOERR` and the message about `fork`. A wrapper that copies the name gets that answer there too. `TestHostProcess/fork_after_load` fails without this.

@@ -8,12 +8,12 @@ A model that tested nested statements paused the nodes during `.dump` in shell 3
 
 ## Fix
 
-The VFS counts the calls that fail with `SQLITE_IOERR`. If that count changes between the command's `SAVEPOINT dump` and `RELEASE dump`, the shell prints the cause and exits with 1 (`shell.c`), as after a failed `.import`.
+The VFS counts the reads that fail with `SQLITE_IOERR`. If that count changes between the command's `SAVEPOINT dump` and `RELEASE dump`, the shell prints the cause and exits with 1 (`shell.c`), as after a failed `.import`.
 Shells 3.40.1 and 3.50.4 contain both statements. The exit also keeps later commands from using the partial schema.
 
 ## Cost
 
-An interactive shell exits too. As for `.import`, `.trace` and `.auth` together can disable the check. No other dot-command was examined.
+An interactive shell exits too. As for `.import`, `.trace` and `.auth` together can disable the check. [Other dot-commands](bug-shell-commands-ignore-failed-reads.md) have a check too.
 
 ## Tests
 

@@ -13,3 +13,5 @@ and the product behaved as designed. No run showed lost data or a wrong answer.
 | `TestManyContendersPollRarelyAndReadTheLogsBeforeExpiry` | It counted the reads of a node's anti-entropy pass as the contender's | It counts only the contender's |
 
 The heartbeat test fails without `areHalfOfNodesDown`, the contenders' test without the prefetch, and the checkpoint test if `checkSpaceForBatch` does not count the commits.
+
+A model that tested the connectors found that `TestRestartedMembersVoteWithFullDisks` still failed in some runs with `-first-seed 507`: a rising epoch floor fenced a new filler database on one of the three members that its owner could reach. `fillDisksOfCDE` now creates the three databases first, on all members.

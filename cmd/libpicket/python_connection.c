@@ -251,6 +251,15 @@ static bool is_blob(const abi_function *slots, void *statement) {
     return ((const char *(*)(void *))slots[SLOT_sql])(statement) == NULL;
 }
 
+// Excludes the statement of a running sqlite3_blob_open, which is the newest one. It has no writes,
+// and that call reports its failure, or repeats it after a change of the schema.
+static bool is_open_blob(const abi_function *slots, void *statement) {
+    sqlite3 *handle = CALL_SQLITE(sqlite3 *, db_handle, (void *))(statement);
+    return is_blob(slots, statement) &&
+           (statement != CALL_SQLITE(void *, next_stmt, (sqlite3 *, void *))(handle, NULL) ||
+            picket_find_caller(slots[SLOT_blob_open]) == NULL);
+}
+
 static bool has_sql(const abi_function *slots, void *statement) {
     return !is_blob(slots, statement);
 }
@@ -296,7 +305,7 @@ static void handle_rollback(void *handle) {
     picket_notify_owner_of_rollback(handle);
     bool is_in_blob_method = current_call.is_active && current_call.handle == NULL;
     bool is_in_call = current_call.is_active && current_call.handle == handle;
-    if (!is_in_blob_method && (has_pending_write(handle, is_blob) ||
+    if (!is_in_blob_method && (has_pending_write(handle, is_open_blob) ||
                                (!is_in_call && has_pending_write(handle, picket_has_unread_row)))) {
         record_unreported_failure(handle);
     } else if (is_in_blob_method || (is_in_call && !is_schema_retry(handle))) {

@@ -62,20 +62,37 @@ static void exit_if_in_command(sqlite3 *connection, const abi_function *slots, c
     }
 }
 
-// .dump prints a failed read only within its output, and ignores one that loads the schema. It
-// runs between these two statements.
-static void exit_if_dump_has_failed(const abi_function *slots, const char *sql) {
+static void exit_for_failed_read(void) {
+    char *cause = picket_copy_last_error();
+    fprintf(stderr, "Error: picket: a read has failed, so the output may be incomplete: %s\n",
+            cause);
+    free(cause);
+    has_reported_failure = true;
+    exit(EXIT_FAILURE);
+}
+
+// .dump and .clone ignore failed reads, and can leave a partial schema for later commands. Each
+// runs between these statements.
+static void exit_if_copy_has_failed(const abi_function *slots, const char *sql) {
     static unsigned long start_count;
-    bool is_start = has_prefix(sql, "SAVEPOINT dump;"), is_end = has_prefix(sql, "RELEASE dump;");
-    if (is_start) {
+    static bool is_started;
+    if (has_prefix(sql, "SAVEPOINT dump;") || has_prefix(sql, "PRAGMA writable_schema=ON;")) {
         start_count = picket_failure_count;
-    } else if (is_end && picket_failure_count != start_count &&
-               picket_find_caller(slots[SLOT_exec]) != NULL) {
-        char *cause = picket_copy_last_error();
-        fprintf(stderr, "Error: picket: the dump is incomplete: %s\n", cause);
-        free(cause);
-        has_reported_failure = true;
-        exit(EXIT_FAILURE);
+        is_started = picket_find_caller(slots[SLOT_exec]) != NULL;
+    } else if (is_started && (has_prefix(sql, "RELEASE dump;") ||
+                              has_prefix(sql, "PRAGMA writable_schema=OFF;"))) {
+        is_started = false;
+        if (picket_failure_count != start_count) {
+            exit_for_failed_read();
+        }
+    }
+}
+
+// Many other dot-commands take a failed read for the end of their rows. After a failed statement
+// of its input, the shell exits with a failure by itself.
+static void check_reads_at_exit(int status, void *unused) {
+    if (status == EXIT_SUCCESS && picket_failure_count != 0 && !has_reported_failure) {
+        exit_for_failed_read();
     }
 }
 
@@ -144,7 +161,7 @@ static void handle_statement_end(void *argument, const char *sql, uint64_t nanos
     connection_record *record = argument;
     sqlite3 *connection = record->connection;
     const abi_function *slots = record->slots;
-    exit_if_dump_has_failed(slots, sql);
+    exit_if_copy_has_failed(slots, sql);
     bool is_open = is_in_transaction(record);
     if (is_open && !record->is_in_transaction) {
         record->is_begun_by_input = picket_find_caller(slots[SLOT_exec]) == NULL;
@@ -191,7 +208,8 @@ void picket_watch_shell_commits(sqlite3 *connection, const abi_function *slots) 
     if (record == NULL) {
         record = malloc(sizeof *record);
         if (record == NULL ||
-            (SLIST_EMPTY(&records) && on_exit(check_transactions_at_exit, NULL) != 0)) {
+            (SLIST_EMPTY(&records) && (on_exit(check_reads_at_exit, NULL) != 0 ||
+                                       on_exit(check_transactions_at_exit, NULL) != 0))) {
             fputs("Error: picket: out of memory\n", stderr);
             exit(EXIT_FAILURE);
         }

@@ -84,6 +84,7 @@ enum {
 enum {
     SLOT_column_name = 30,
     SLOT_data_count = 48,
+    SLOT_db_handle = 49,
     SLOT_errcode = 52,
     SLOT_exec = 55,
     SLOT_expired = 56,
@@ -101,6 +102,7 @@ enum {
     SLOT_step = 94,
     SLOT_update_hook = 100,
     SLOT_blob_close = 122,
+    SLOT_blob_open = 123,
     SLOT_file_control = 127,
     SLOT_mutex_enter = 131,
     SLOT_mutex_leave = 133,

@@ -106,6 +106,25 @@ static bool ensure_runtime(picket_vfs *vfs) {
     return failure == NULL;
 }
 
+static bool is_needed_for_read(const picket_call *call) {
+    switch (call->operation) {
+    case OP_READ:
+    case OP_READ_WAL:
+    case OP_COUNT_FRAMES:
+    case OP_GET_SIZE:
+    case OP_CHECK_LEASE:
+    case OP_CHECK_HANDOVER:
+    case OP_INVALIDATE_CACHE:
+    case OP_OPEN_WAL:
+    case OP_MAP_INDEX:
+        return true;
+    case OP_LOCK_INDEX:
+        return (call->argument & (ABI_SHM_UNLOCK | ABI_SHM_EXCLUSIVE)) == 0;
+    default:
+        return false;
+    }
+}
+
 int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     if (picket_is_forked(vfs) || !ensure_runtime(vfs)) {
         return ABI_IOERR;
@@ -119,7 +138,8 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     } else {
         hand_off_request(&request);
     }
-    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ) {
+    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ &&
+        is_needed_for_read(call)) {
         picket_failure_count++;
     }
     if (vfs != NULL && request.log_size > 0) {

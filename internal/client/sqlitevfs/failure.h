@@ -8,7 +8,8 @@
 
 #pragma GCC visibility push(hidden)
 
-// Counts the calls into Go that have failed with SQLITE_IOERR.
+// Counts the reads of databases, and the calls that prepare them, that have failed with
+// SQLITE_IOERR. It excludes writes and closes, which can fail after a successful commit.
 extern _Atomic unsigned long picket_failure_count;
 
 // Reports, once, whether database has just answered SQLITE_SCHEMA to make SQLite repeat a

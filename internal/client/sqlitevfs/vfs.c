@@ -69,7 +69,8 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
         return code;
     }
     if ((flags & (ABI_OPEN_WAL | ABI_OPEN_MAIN_JOURNAL)) && !is_original_name(name, flags)) {
-        return refuse_copied_name(vfs);
+        // A forked child has no record of the databases that it has inherited.
+        return picket_is_forked((picket_vfs *)base) ? ABI_IOERR : refuse_copied_name(vfs);
     }
     if (flags & ABI_OPEN_WAL) {
         abi_file *database = vfs->sqlite.database_file_object(name);

@@ -452,19 +452,24 @@ def check_enclosing_write_commits() -> None:
         assert count_items(reader) == old_count + 5, f"5 inserts have stored {count_items(reader) - old_count} rows"
 
 
-def check_conflict_after_rollback() -> None:
-    """A conflict's rollback beside a cursor that has outlasted a rollback loses no earlier write."""
-    with closing(open_database("accepted", False)) as writer, closing(open_database("accepted")) as reader:
+def check_conflict_after_rollback(is_shared: bool) -> None:
+    """A conflict's rollback beside a cursor that has outlasted a rollback loses no earlier write.
+
+    A shared connection refuses the earlier write instead.
+    """
+    with closing(open_database("accepted", is_shared)) as writer, closing(open_database("accepted")) as reader:
         for insert_count in [0, 1]:
             old_count = count_items(reader)
             cursors = start_writes_and_roll_back(writer)
             for _ in range(insert_count):
-                writer.execute(PLAIN_INSERT)
+                code = get_result_code(lambda connection: connection.execute(PLAIN_INSERT).close(), writer)
+                assert code == (sqlite3.SQLITE_BUSY if is_shared else sqlite3.SQLITE_OK), f"result code {code}"
             with suppress(sqlite3.IntegrityError):
                 writer.execute("INSERT OR ROLLBACK INTO item(id) VALUES (1)")
             del cursors
             writer.commit()
-            assert count_items(reader) == old_count + insert_count, "the conflict has discarded an earlier write"
+            expected_count = old_count + (0 if is_shared else insert_count)
+            assert count_items(reader) == expected_count, "the stored rows differ from the successful writes"
 
 
 def check_discarded_blob_is_reported() -> None:
@@ -578,6 +583,9 @@ def check_schema_change_is_no_failure() -> None:
             writer.executemany(PLAIN_INSERT, [(), ()])
             other.executescript("CREATE TABLE added(id); DROP TABLE added")
             writer.execute(INSERT)
+            other.executescript("CREATE TABLE added(id); DROP TABLE added")
+            close_blob(writer)
+            writer.commit()
 
 
 def check_blob_failure_is_reported_once() -> None:
@@ -751,7 +759,8 @@ def run_checks() -> None:
     check_commit_precedes_rows()
     check_callbacks_can_wait_for_threads()
     check_enclosing_write_commits()
-    check_conflict_after_rollback()
+    check_conflict_after_rollback(is_shared=False)
+    check_conflict_after_rollback(is_shared=True)
     check_discarded_blob_is_reported()
     check_shared_cursor_is_not_fetched()
     check_commit_in_destructor_of_other_thread()

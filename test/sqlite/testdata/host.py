@@ -73,7 +73,14 @@ def fork_after_load() -> None:
         expect_error(lambda: insert_rows(connection, 1), sqlite3.SQLITE_IOERR)
         connection.close()
 
+    def write_in_transaction() -> None:
+        expect_error(lambda: connection.execute("DELETE FROM item").execute("COMMIT"), sqlite3.SQLITE_IOERR)
+        assert "fork" in load_extension().execute("SELECT picket_last_error()").fetchone()[0]
+
     run_in_child(use_in_child)
+    connection.execute("BEGIN IMMEDIATE")
+    run_in_child(write_in_transaction)
+    connection.execute("ROLLBACK")
     insert_rows(connection, 50)
     epoch = status[status.index('"epoch"'):].split(",")[0]
     assert epoch in connection.execute("PRAGMA picket_status").fetchone()[0]

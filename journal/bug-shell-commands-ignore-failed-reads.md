@@ -1,0 +1,26 @@
+# The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read
+
+A model that tested the connectors ran dot-commands during an outage and after a handover. `.clone` wrote empty tables, `.sha3sum` printed a wrong hash, others printed nothing, and the exit status was 0. Release 0.2.0 has it too.
+
+## Cause
+
+These commands take a failed `sqlite3_step` for the end of the rows. [The earlier check](bug-incomplete-dump-succeeds.md) covered only `.dump`.
+
+## Fix
+
+If a read of a Picket database has failed and the shell is about to exit with 0, it prints the cause and exits with 1. This covers every command. A failed SQL statement of the input already gives a failure status, and the shell continues after it as before.
+`.clone` runs between two statements that the extension can recognize, so the shell exits directly after it, as after `.dump`.
+The count of failures now excludes writes and closes, so a checkpoint that fails to write after a stored commit does not change the status.
+
+## Cost
+
+The status is also 1 after a failed read in `-cmd` or `-init`, whose errors the shell otherwise ignores without `-bail`.
+
+## What remains
+
+After the other commands, the shell runs the rest of its input, also with `-bail`, and the message comes only at its exit.
+An exit at the end of the failed statement was considered and not built. The profile callback gets only the statement's text, and `.sha3sum` runs its query through the function that runs the input, so that rule would also end the shell after an ordinary failed query. A failed preparation calls no callback.
+
+## Tests
+
+`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It expects the failure of `-bail`.

@@ -1,0 +1,55 @@
+package sqlite_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+func TestShellReportsFailedReads(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		creator := openConnection(t, cluster, mode+"?_journal_mode="+mode)
+		creator.executeStatements(createItems, "INSERT INTO item(value) VALUES (zeroblob(3000)), (zeroblob(3000))")
+		creator.close()
+		// The last line of the output is 0 if no request has failed.
+		runShell := func(requestNumber int, input string, arguments ...string) (string, error) {
+			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), arguments...)
+			shell.Dir = t.TempDir()
+			shell.Stdin = strings.NewReader(fmt.Sprintf(".load %s\n.open file:%s?vfs=picket\nPRAGMA picket_fail_%d;\n%s\nPRAGMA picket_fail_0;\n", extensionPath, mode, requestNumber, input))
+			output, err := shell.Output()
+			return string(output), err
+		}
+		var violation error
+		for _, command := range []string{".clone copy.db", ".sha3sum", ".tables"} {
+			expectedOutput, err := runShell(0, command, "-bail")
+			require.NoError(t, err, command)
+			for requestNumber := 1; ; requestNumber++ {
+				output, err := runShell(requestNumber, command, "-bail")
+				if err == nil {
+					require.Equal(t, expectedOutput, output, "%s, request %d", command, requestNumber)
+					require.Greater(t, requestNumber, 1, command)
+					break
+				}
+				require.Less(t, requestNumber, 100, command)
+				if strings.HasSuffix("\n"+output, "\n1\n") {
+					require.NotContains(t, command, ".clone", "the script has continued after request %d", requestNumber)
+					violation = errors.New("the script has continued after " + command)
+				}
+			}
+		}
+		knownbug.ExpectFailure(t, "-bail does not stop after a dot-command that ignores a failed read", violation)
+
+		output, err := runShell(1, countItems+";\n"+countItems+";")
+		require.Error(t, err)
+		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
+	})
+}
