@@ -23,11 +23,11 @@ The leading monitor compares the witnessed positions of each heartbeat with thos
 
 | Since the restore | Outcome |
 |---|---|
-| Three other nodes have appended records. A node that has voted and restarted again counts as one | The sender stops with an error that names both remedies. It gets no map and changes no data |
+| Three other nodes have appended records to their present disks. A node that has voted and restarted again counts as one | The sender stops with an error that names both remedies. It gets no map and changes no data |
 | Fewer have | The map calls the restored disks old. Once their nodes have read that and still report no records, the sender joins, as if it had been started first |
 | Nodes that have not reported could make the difference | The sender waits, and logs why |
 
-A paused process is still registered, and runs until its next heartbeat is answered. Three rules cover that time, and a node that reaches no monitor:
+A paused process is still registered, and runs until its next heartbeat is answered. Three rules limit the harm in that time, and from a node that reaches no monitor. They [do not cover shard repair](#a-paused-node-is-a-source-of-repair):
 
 - It takes no map from another node that proves the restore, so it is no source of a catch-up.
 - It keeps a witnessed position against a direct heartbeat of an unknown process in another incarnation.
@@ -38,7 +38,7 @@ A paused process is still registered, and runs until its next heartbeat is answe
 A witnessed position was flushed. A start's position is frozen until the first vote, and the process itself names its lowest incarnation. So only a disk that has lost flushed writes skips a witnessed position,
 whatever the clocks and the order of messages. The comparison for old disks rests on the same facts. A power loss, a pause, blank monitors and `restore-map` skip nothing.
 
-No rule here deletes data or makes a quorum smaller. An ignored reply is a failure without a status, like a lost one, so no client concludes that its request had no effect.
+No rule here makes a quorum smaller. Calling the restored disks old is safe only if the count of writers is complete, and [after a disk replacement it is not](#a-replaced-disk-hides-a-writer). An ignored reply is a failure without a status, like a lost one, so no client concludes that its request had no effect.
 
 ## Failed attempts
 
@@ -63,6 +63,37 @@ The node is admitted as before in these cases:
 
 If nothing was written, only the nodes that it witnesses are called old, which matters above nine nodes. A `restore-map` to its newer map also drops that finding.
 A paused node whose lost map version is as high as the new registrations answers clients until a monitor answers it. These cases come from reading, except the first.
+
+A model that tested restores found three more cases on real processes. Each began with a restore of the monitor and four of five nodes, and commits to six databases.
+The causes come from reading. None of the suggested fixes has been built.
+
+### A paused node is a source of repair
+
+The paused node resumed while no monitor ran. Four databases then gave `shard replica has begun a newer version`, in seven of seven runs, and 2 s without a monitor sufficed. Release 0.2.0 fails too.
+The errors stayed after the monitor had refused the node and its directory had been emptied. The status was `healthy`, and `db check` listed nothing.
+A node that was stopped, or that resumed beside a running monitor, did no harm. A partition from the monitors was not tried.
+
+Only clients set `Endpoint.MinMapVersion`. `Repairer.fetchList` accepts the paused node's listing despite its old map, and repair copies the lost history's higher shard versions over the new ones.
+
+Suggested fix: use no listing as a source whose map version is below `ListMinMapVersions`, and check anti-entropy for the same mistake. That would not cover a lost map version as high as the new registrations.
+
+### A replaced disk hides a writer
+
+Restored nodes got empty disks, one at a time, before the stopped node returned. After two replacements, three databases opened without an error with the lost history and no new commit, and others gave `SQLITE_IOERR`, in two of two runs. Release 0.2.0 does the same.
+After one replacement, the monitor called the three disks with the new commits old and all groups stopped, in three of four runs. `accept-old-disk` was not tried.
+
+An empty disk clears the node's `Starts`, and its new process has no `appended_records`. `countWriters` then finds fewer than three writers, and the monitor concludes that nothing was committed.
+
+Suggested fix: count a node as a writer if it was registered since the restore and has no `Starts`. Three replacements would still leave fewer than two skipped positions, and so no proof of the restore.
+
+### The restored nodes take the lost map
+
+The lost history had eight node restarts, and the paused node resumed while no monitor ran. All four restored nodes exited with `the monitors have replaced this process`, in two of two runs.
+The fix above has introduced this exit. Without that fix no node exited, but the databases failed too.
+
+`notifyWitnesses` fetches any higher map from a witness. The paused node's map is of the lost history and registers other processes, so `installMap` ends the node.
+
+Suggested fix: reject a map from another node if it replaces this process, or fetch only from a witness whose map cannot be of another history. The first must not weaken the fence against a process that really has been replaced.
 
 ## Tests
 
