@@ -133,7 +133,7 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
-	// hasFailedTransaction lasts from a RELEASE with SQLITE_IOERR or SQLITE_FULL to the end of its transaction.
+	// hasFailedTransaction lasts from an Exec whose SQLITE_IOERR or SQLITE_FULL has left an empty transaction to the end of that.
 	hasFailedTransaction bool
 	// statements has the open results of Prepare and PrepareContext as keys.
 	statements sync.Map

@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
-	"regexp"
 
 	"github.com/mattn/go-sqlite3"
 )
@@ -14,7 +13,6 @@ import (
 type statement struct {
 	*sqlite3.SQLiteStmt
 	connection *Conn
-	query      string
 }
 
 func (s *statement) Close() error {
@@ -23,29 +21,23 @@ func (s *statement) Close() error {
 }
 
 func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	result, err := s.SQLiteStmt.ExecContext(ctx, arguments)
-	s.connection.recordResult(s.query, err)
-	return result, err
+	return s.connection.recordResult(s.SQLiteStmt.ExecContext(ctx, arguments))
 }
 
 // ExecContext implements driver.ExecerContext.
 func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	result, err := c.SQLiteConn.ExecContext(ctx, query, arguments)
-	c.recordResult(query, err)
-	return result, err
+	return c.recordResult(c.SQLiteConn.ExecContext(ctx, query, arguments))
 }
 
-var releasePattern = regexp.MustCompile(`(?im)(^|;|\*/)\s*RELEASE\s+(SAVEPOINT\s+)?\S+\s*(;|\z)`)
-
 // recordResult notes a transaction that a failed outermost RELEASE has rolled back and left open. It would take in the
-// writes of the pool's next user. After another statement's SQLITE_FULL, the transaction can be intact.
-func (c *Conn) recordResult(query string, err error) {
-	if err != nil {
-		sqliteError, _ := errors.AsType[sqlite3.Error](err)
-		isCommitError := sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull
-		c.hasFailedTransaction = c.hasFailedTransaction || isCommitError && releasePattern.MatchString(query)
+// writes of the pool's next user. A transaction that is intact after SQLITE_FULL still has its write lock.
+func (c *Conn) recordResult(result driver.Result, err error) (driver.Result, error) {
+	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull {
+		isWriting, _ := c.queryPragma("main", "picket_is_writing") // Without an answer, the connection is kept.
+		c.hasFailedTransaction = c.hasFailedTransaction || isWriting == "0"
 	}
 	c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit()
+	return result, err
 }
 
 // Prepare implements driver.Conn.
@@ -59,7 +51,7 @@ func (c *Conn) PrepareContext(ctx context.Context, query string) (driver.Stmt, e
 	if err != nil {
 		return nil, err
 	}
-	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c, query}
+	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c}
 	c.statements.Store(tracked, nil)
 	return tracked, nil
 }

@@ -9,8 +9,9 @@ After an outermost `RELEASE` has failed, `OP_Savepoint` turns autocommit off aga
 
 ## Fix
 
-The Go pool discards a connection that is still in a transaction after a `RELEASE` with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
+The Go pool discards a connection that is in a transaction without a write lock after an `Exec` with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
 The first version discarded it after any statement with those codes. A model that tested it lost the first half of such a transaction, because `SQLITE_FULL` can undo one statement alone.
+The second looked for `RELEASE` in the text. Another model showed that it missed comments and quoted names, and matched an intact batch.
 
 ## What remains
 
@@ -23,4 +24,4 @@ One new connection after such a failure.
 
 ## Tests
 
-`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains. `TestPoolKeepsTransactionAfterFullStatement` fails with the first version.
+`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains. `TestPoolKeepsTransactionAfterFullStatement` fails with both earlier versions.

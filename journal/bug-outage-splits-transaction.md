@@ -33,7 +33,7 @@ For the others, `nested_failure.c` looks through the connection's statements aft
 | The load of the schema with `writable_schema=ON` | `SQLITE_IOERR_NOMEM` |
 | FTS4's scan within an integrity check | `SQLITE_LOCKED`, and the check is interrupted |
 | Any within an integrity check of SQLite 3.44 or 3.45, which turn its error into a row | `SQLITE_LOCKED` |
-| A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again. An interrupted reset is repeated, and the connection fails if an authorizer prevents it |
+| A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again. The connection fails if an interrupt or an authorizer prevents that |
 | R*Tree's query of `sqlite_stat1` | The connection's Picket databases fail until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
 
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
@@ -42,7 +42,8 @@ The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its
 
 - The first fix gave `SQLITE_BUSY` beside any statement without text, also where SQLite reports the error. The transaction stayed open but could not continue, so a program that repeated the statement looped with its write lock,
   and APSW's `with` block left a transaction open that swallowed later ones. Now only the statements whose errors SQLite ignores get a code that keeps the transaction.
-- The first reset failed the connection after a timeout's interrupt, trusted a PRAGMA that an authorizer had ignored, and turned `writable_schema` off. A model that tested it found those, and the check of SQLite 3.45.
+- Repeating an interrupted reset at the next release ran it within a schema load. The schema stayed empty, and a tester's `INSERT` went to an attached table of the same name. That was undone.
+- The first reset trusted a PRAGMA that an authorizer had ignored, and turned `writable_schema` off. A model that tested it found those, and the check of SQLite 3.45.
 - `SQLITE_IOERR_NOMEM` for a first lock was ignored by `PRAGMA table_list` of SQLite 3.39.
 
 Rejected without a build:

@@ -122,7 +122,7 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
 	proxies, configPath := cluster.StartMessageProxies()
-	const writeInSavepoint = "SAVEPOINT batch;" + insertItem + "; RELEASE batch"
+	const writeInSavepoint = "SAVEPOINT batch;" + insertItem + "; RELEASE batch /* A comment. */"
 	pools := map[string]*sql.DB{"pooled": openPoolWithConfig(t, configPath, "pooled"), "kept": openPoolWithConfig(t, configPath, "kept")}
 	kept := takeConnection(t, pools["kept"])
 	writers := map[string]interface {
@@ -162,6 +162,7 @@ func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
 	}
 	require.NoError(t, errors.Join(execute(createItems), execute("PRAGMA max_page_count=10"), execute("BEGIN"), execute(insertItem)))
 	require.Equal(t, sqlite3.ErrFull, getCode(execute(insertItems("item", 100, 3000))))
+	require.Equal(t, sqlite3.ErrFull, getCode(execute("SAVEPOINT batch;"+insertItems("item", 100, 3000)+"; RELEASE batch")))
 	require.NoError(t, errors.Join(execute(insertItem), execute("COMMIT"), pool.Close()))
 	expectStored(cluster, "orders", countItems, "2")
 }

@@ -50,7 +50,7 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 		"fts-insert":             {"BEGIN;" + insertRow, "INSERT INTO note VALUES ('new text')", ""},
 		"fts-totals":             {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", ""},
 		"fts-totals-transaction": {"SELECT * FROM term('text'); BEGIN;" + insertRow, "INSERT INTO term VALUES ('new text')", ""},
-		"fts-reset-interrupted":  {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", ""},
+		"fts-reset-interrupted":  {"SELECT * FROM term('text'); BEGIN; CREATE TABLE entry(value)", "INSERT INTO term VALUES ('new text')", "reopen"},
 		"fts-reset-ignored":      {"SELECT * FROM term('text')", "INSERT INTO term VALUES ('new text')", "reopen"},
 		"rtree-first-explain":    {"BEGIN;" + insertRow, "EXPLAIN QUERY PLAN DELETE FROM box WHERE id = 70", "rollback"},
 		"alter-beside-view":      {"CREATE TEMP VIEW IF NOT EXISTS summary AS SELECT * FROM note", "ALTER TABLE item RENAME COLUMN id TO number", "1"},

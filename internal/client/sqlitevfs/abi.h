@@ -10,7 +10,6 @@ enum {
     ABI_ABORT = 4,
     ABI_BUSY = 5,
     ABI_LOCKED = 6,
-    ABI_INTERRUPT = 9,
     ABI_IOERR = 10,
     ABI_NOTFOUND = 12,
     ABI_FULL = 13,

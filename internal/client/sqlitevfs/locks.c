@@ -110,10 +110,6 @@ static int check_new_level(picket_file *file, int previous_level) {
     return CALL_FILE(file, OP_INVALIDATE_CACHE);
 }
 
-static int admit_writer(picket_file *file) {
-    return file->needs_schema_reset ? ABI_IOERR_LOCK : picket_guard_local_files(file);
-}
-
 static int raise_level(picket_file *file, int level) {
     int previous_level = file->state->level, previous_held_level = file->held_level;
     int code = hold_level(file, level);
@@ -126,7 +122,7 @@ static int raise_level(picket_file *file, int level) {
         code = check_new_level(file, previous_level);
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
-        code = admit_writer(file);
+        code = picket_guard_local_files(file);
     }
     if (code != ABI_OK) {
         set_level(file->state, previous_level);
@@ -235,7 +231,7 @@ static int prepare_index_lock(picket_file *file, int slot, bool is_exclusive) {
     if (slot != WRITE_SLOT || held_slots >> FIRST_READ_SLOT == 0) {
         return ABI_OK;
     }
-    int code = admit_writer(file);
+    int code = picket_guard_local_files(file);
     return code == ABI_OK && file->is_exclusive ? hold_level(file, ABI_LOCK_EXCLUSIVE) : code;
 }
 

@@ -110,7 +110,9 @@ static int convert_failure(picket_file *file, picket_operation operation, int co
         file->vfs->sqlite.interrupt(*file->connection); // Its verdict would be wrong.
     } else if (!has_statement(file, ignores_errors) && !reports_errors_as_rows(file)) {
         file->needs_schema_reset |=
-            has_statement(file, is_blob) && has_statement(file, is_running_write);
+            has_statement(file, is_blob) && has_statement(file, is_running_write) &&
+            file->vfs->sqlite.txn_state(*file->connection, picket_find_schema(file)) !=
+                ABI_TXN_NONE;
         return code;
     }
     // A failed spill needs the rollback, and SQLite does not ignore its code. The other code keeps
@@ -155,16 +157,14 @@ void picket_reset_virtual_tables(picket_file *file) {
     if (!file->needs_schema_reset) {
         return;
     }
-    // The PRAGMA clears this setting, unless an authorizer has made SQLite skip it.
+    file->needs_schema_reset = false; // A later release could be that of a schema load.
+    // The PRAGMA clears this setting, unless an interrupt or an authorizer has prevented it.
     bool was_writable = configure_writable_schema(file, -1);
     configure_writable_schema(file, true);
-    int code =
-        file->vfs->sqlite.exec(*file->connection, "PRAGMA writable_schema=RESET", NULL, NULL, NULL);
-    file->needs_schema_reset = configure_writable_schema(file, -1);
-    configure_writable_schema(file, was_writable);
-    // After an interrupt, the next release repeats it. No write lock is granted until then.
-    if (file->needs_schema_reset && code != ABI_INTERRUPT) {
-        file->needs_schema_reset = false;
+    (void)file->vfs->sqlite.exec(*file->connection, "PRAGMA writable_schema=RESET", NULL, NULL,
+                                 NULL);
+    if (configure_writable_schema(file, -1)) {
         (void)CALL_FILE(file, OP_FAIL_CONNECTION);
     }
+    configure_writable_schema(file, was_writable);
 }

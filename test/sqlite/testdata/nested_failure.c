@@ -2,7 +2,7 @@
 // After an error, it repeats the transaction.
 // Usage: nested_failure EXTENSION_PATH URI JOURNAL_MODE PREFIX STATEMENT
 //
-// A URI with "interrupted" or "ignored" selects the behaviour of prevent_reset.
+// A URI with "interrupted" or "ignored" enables interrupt_at_failure or ignore_reset.
 // The extension has PRAGMA picket_fail_N, which fails the Nth request from then on, and otherwise
 // answers whether one has failed. Prints each distinct result code of STATEMENT, "rows" if a
 // failure has changed the rows of a success, "rollback" if a success has ended the
@@ -62,21 +62,22 @@ static void copy_database(sqlite3 *destination, sqlite3 *source) {
 
 static sqlite3 *interrupted_connection;
 
-// Prevents the VFS's reset of the schema: every one, or with an interrupt the first one.
-static int prevent_reset(void *connection, int action, const char *name, const char *value,
-                         const char *schema, const char *trigger) {
-    if (action != SQLITE_PRAGMA || value == NULL || strcmp(value, "RESET") != 0) {
-        return SQLITE_OK;
+// Acts as a timeout that expires while a request waits.
+static void interrupt_at_failure(void *unused, int code, const char *message) {
+    if (interrupted_connection != NULL && strstr(message, "picket: ") != NULL) {
+        sqlite3_interrupt(interrupted_connection);
     }
-    if (connection != NULL && connection == interrupted_connection) {
-        interrupted_connection = NULL;
-        sqlite3_interrupt(connection);
-    }
-    return connection == NULL ? SQLITE_IGNORE : SQLITE_OK;
+}
+
+static int ignore_reset(void *unused, int action, const char *name, const char *value,
+                        const char *schema, const char *trigger) {
+    return action == SQLITE_PRAGMA && value != NULL && strcmp(value, "RESET") == 0 ? SQLITE_IGNORE
+                                                                                   : SQLITE_OK;
 }
 
 int main(int argument_count, char **arguments) {
     const char *uri = arguments[2], *prefix = arguments[4], *statement = arguments[5];
+    sqlite3_config(SQLITE_CONFIG_LOG, interrupt_at_failure, NULL);
     load_extension(arguments[1]);
     if (sqlite3_libversion_number() >= 3044000) {
         puts("checks-fts4"); // In PRAGMA integrity_check.
@@ -89,16 +90,17 @@ int main(int argument_count, char **arguments) {
     bool is_printed[256] = {0}, has_failed = false;
     for (int request_number = 0; request_number <= 1 || has_failed; request_number++) {
         sqlite3 *connection = open_database(uri, NULL);
-        if (strstr(uri, "interrupted") != NULL || strstr(uri, "ignored") != NULL) {
-            interrupted_connection = strstr(uri, "interrupted") != NULL ? connection : NULL;
-            sqlite3_set_authorizer(connection, prevent_reset, interrupted_connection);
+        if (strstr(uri, "ignored") != NULL) {
+            sqlite3_set_authorizer(connection, ignore_reset, NULL);
         }
         expect_result(connection, prefix, SQLITE_OK);
         sqlite3_db_release_memory(connection);
         int is_autocommit = sqlite3_get_autocommit(connection);
         schedule_failure(connection, request_number);
         unsigned rows = 0;
+        interrupted_connection = strstr(uri, "interrupted") != NULL ? connection : NULL;
         int code = sqlite3_exec(connection, statement, hash_row, &rows, NULL);
+        interrupted_connection = NULL;
         has_failed = schedule_failure(connection, 0);
         expect_equal("the first request has failed", has_failed || request_number != 1, true);
         expected_rows = request_number == 0 ? rows : expected_rows;
