@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// commitAfterLoss abandons all disks, and then writes a commit that every node's witnesses know of.
+func (s *scenario) commitAfterLoss() {
+	s.observer.forgetHistory()
+	s.abandonDisks(memberLetters)
+	s.waitForHealth(status.Healthy)
+	s.commitInNewProcess("N")
+	time.Sleep(witnessDelay)
+}
+
+func TestKnownBugDamagedDiskFromBeforeALossIsNotRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.getMember('A')
+		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
+		s.commitAfterLoss()
+		holder.cutPower()
+		holder.replaceDisk(abandonedDisk)
+		s.requireRefusedStarts(holder)
+
+		s.corruptPayload(abandonedDisk, []byte("LLLLLLLL"))
+		holder.replaceDisk(abandonedDisk)
+		knownbug.ExpectFailure(t, "a damaged disk from before a loss is not refused", checkEqual(s.countRefusedStarts(holder) > 0, true))
+	})
+}
+
+// The later snapshot of the monitors stands for `picket monitor restore-map`.
+func TestKnownBugRestoredMonitorsAdmitDiskFromBeforeALoss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.getMember('A')
+		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
+		restoreEarlierMonitors := s.monitors.store.TakeSnapshot()
+		s.commitAfterLoss()
+		s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+		startMonitors := s.cutPower(nil)
+		restoreLaterMonitors := s.monitors.store.TakeSnapshot()
+		restoreEarlierMonitors()
+		holder.replaceDisk(abandonedDisk)
+		s.observer.forgetHistory()
+		startMonitors()
+		holder.startProcess()
+		time.Sleep(700 * time.Millisecond)
+
+		startMonitors = s.cutPower(nil)
+		restoreLaterMonitors()
+		s.observer.forgetHistory()
+		startMonitors()
+		s.applyToMembers("BCDE", (*nodeHost).startProcess)
+		refusalCount := s.countRefusedStarts(holder)
+		s.requireEqual("losses in the map", s.monitors.getMap().CountLosses(), uint32(1))
+		knownbug.ExpectFailure(t, "a disk from before a loss passes with the first map of restored monitors", checkEqual(refusalCount > 0, true))
+	})
+}
+
+// A is down at the loss, and the database stays damaged, so no owner reuses an LSN of its disk.
+func TestKnownBugEmptyStartAfterALossMakesTheCurrentDiskUnusable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.getMember('A')
+		s.createStripes()
+		s.blockRepair()
+		restoreDisks, unblock := s.copyDisks("CDE"), s.blockMessages(selectTypes("", &wire.ListLocks{}))
+		owner := s.openOn("CDE")
+		for value := range byte(30) {
+			s.requireSuccess("commit after the snapshots", owner.fillBlocks(0, 8, value))
+		}
+		s.requireSuccess("close", owner.closeSession())
+		s.databases = nil
+		holder.cutPower()
+		currentDisk, _ := holder.snapshotDisk()
+		s.acceptRestoredDisks("CDE", func() {
+			restoreDisks()
+			unblock()
+		})
+		s.wipeDisks([]*nodeHost{holder})
+		time.Sleep(time.Minute)
+		s.waitForDamage()
+
+		holder.cutPower()
+		holder.replaceDisk(currentDisk)
+		knownbug.ExpectFailure(t, "one start on an empty directory makes a node refuse its current disk", checkEqual(s.countRefusedStarts(holder), 0))
+	})
+}
+
+func TestKnownBugRefusedStartsMakeAcceptedDisksUnusable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitBeforeLoss(memberLetters)
+		restoreDisks, restoreMonitors := s.copyDisks(memberLetters), s.monitors.store.TakeSnapshot()
+		s.commitAfterLoss()
+		s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+		restoreDisks()
+		s.observer.forgetHistory()
+		s.applyToMembers(memberLetters, s.requireRefusedStarts)
+
+		s.applyToMembers(memberLetters, (*nodeHost).cutPower)
+		startMonitors := s.cutPower(nil)
+		restoreMonitors()
+		s.observer.forgetHistory()
+		startMonitors()
+		s.applyToMembers(memberLetters, (*nodeHost).startProcess)
+		time.Sleep(time.Minute)
+		s.requireEqual("A is up", s.monitors.getMap().GetNode(s.getMember('A').id).IsUp, true)
+		s.applyToMembers(memberLetters, (*nodeHost).killProcess)
+		s.acceptOldDisks(memberLetters)
+		knownbug.ExpectFailure(t, "a node refuses its accepted disk after a restore of all machines", checkEqual(s.countRefusedStarts(s.getMember('A')), 0))
+	})
+}
