@@ -30,7 +30,7 @@ Two changes would tell them apart, and each breaks another promise:
 
 ## A holder that returns
 
-A holder that has witnessed the lost positions [is refused, or exposes the old disks](bug-returning-node-overrides-restored-cluster.md). Any other can only report the loss.
+A holder that has witnessed the lost positions [is refused, or exposes the old disks](bug-returning-node-overrides-restored-cluster.md), with [exceptions](bug-returning-node-overrides-restored-cluster.md#what-remains). Any other can only report the loss.
 
 A record with a successor was committed. If a catch-up or an anti-entropy pass finds another record chosen at its LSN, the node logs the database's name, counts `diverged_logs`, and `picket status` warns.
 That needs two lost records, since a single one cannot be told from a commit that failed. It also needs the log: a later checkpoint removes the evidence.

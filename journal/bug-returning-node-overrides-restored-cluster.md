@@ -65,7 +65,7 @@ If nothing was written, only the nodes that it witnesses are called old, which m
 A paused node whose lost map version is as high as the new registrations answers clients until a monitor answers it. These cases come from reading, except the first.
 
 A model that tested restores found three more cases on real processes. Each began with a restore of the monitor and four of five nodes, and commits to six databases.
-The causes come from reading. None of the suggested fixes has been built.
+The tests of the first and the third stop showing their bugs in a trial build in which repair ignores such listings and `notifyWitnesses` fetches no map. No other test ran on that build. The second cause comes from reading.
 
 ### A paused node is a source of repair
 
@@ -99,3 +99,4 @@ Suggested fix: reject a map from another node if it replaces this process, or fe
 
 `TestNodeThatMissedARestoreIsRefused` and `TestReadTransactionIgnoresAProcessThatMissedARestore` each have a mutation. `restore_return_test.go` also covers restarts in both histories, a return before
 any write, a second restore, and ten power losses beside a stopped or paused node. `TestKnownBugManyRestartsHideARestore` is expected to fail.
+So are `TestKnownBugRepairCopiesShardsOfALostHistory`, `TestKnownBugReplacedDisksHideCommitsAfterARestore` and `TestKnownBugRestoredNodesInstallALostMap`, one for each of the three cases above. The second checks only that the node is refused.

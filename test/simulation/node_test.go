@@ -45,6 +45,8 @@ type nodeHost struct {
 	// expectsRefusal makes node.ErrLostHistory no failure. refusalCount counts the processes that it has ended.
 	expectsRefusal bool
 	refusalCount   int
+	// allowsReplacedExit makes node.ErrReplaced such a refusal.
+	allowsReplacedExit bool
 	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
 	damageTime time.Time
 	// corruptedProcess ran when the disk was last corrupted. Only a later process must find all of the damage.
@@ -138,7 +140,8 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 func (h *nodeHost) countRefusal(err error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.expectsRefusal || !errors.Is(err, node.ErrLostHistory) {
+	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced)
+	if !isExpected {
 		return false
 	}
 	h.refusalCount++

@@ -13,10 +13,11 @@ import (
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// copyServersWithoutE takes a snapshot of the monitors and of the other members. restoreServers boots them from it.
-func (s *scenario) copyServersWithoutE() (restoreServers func()) {
+func (s *scenario) copyServersWithoutE() (restoreServers func()) { return s.copyServers("ABCD") }
+
+// copyServers takes a snapshot of the monitors and of members. restoreServers boots them from it.
+func (s *scenario) copyServers(members string) (restoreServers func()) {
 	time.Sleep(witnessDelay)
-	const members = "ABCD"
 	restoreDisks, restoreMonitors := s.copyDisks(members), s.monitors.store.TakeSnapshot()
 	return func() {
 		s.applyToMembers(members, (*nodeHost).cutPower)
