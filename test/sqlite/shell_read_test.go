@@ -3,6 +3,8 @@ package sqlite_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -52,4 +54,22 @@ func TestShellReportsFailedReads(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
 	})
+}
+
+func TestShellSucceedsAfterFailedCheckpointAtClose(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	creator := openConnection(t, cluster, "closed?_journal_mode=wal")
+	creator.executeStatements(createItems)
+	creator.close()
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), "-bail")
+	shell.Dir = t.TempDir()
+	const openDatabase = ".load %s\n.open file:closed?vfs=picket%s\n"
+	takeover := fmt.Sprintf(openDatabase, extensionPath, "&takeover=1") + "SELECT value FROM item;\n"
+	require.NoError(t, os.WriteFile(filepath.Join(shell.Dir, "takeover.sql"), []byte(takeover), 0o600))
+	// The second shell takes the database over, so the checkpoint at the close of the first one fails.
+	shell.Stdin = strings.NewReader(fmt.Sprintf(openDatabase, extensionPath, "") +
+		"INSERT INTO item(value) VALUES ('stored');\n.system sqlite3 -bail <takeover.sql\n")
+	require.Equal(t, "stored", strings.TrimSpace(runCommand(t, shell)))
 }

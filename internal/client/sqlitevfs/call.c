@@ -125,6 +125,17 @@ static bool is_needed_for_read(const picket_call *call) {
     }
 }
 
+// Only the shell uses picket_failure_count. It has one thread, and so one checkpoint at a time.
+static void count_failed_read(const picket_call *call, int code) {
+    static _Atomic bool is_in_checkpoint;
+    if (call->operation == OP_SET_BACKFILLING) {
+        is_in_checkpoint = call->argument != 0;
+    } else if ((code & 0xff) == ABI_IOERR && code != ABI_IOERR_SHORT_READ &&
+               is_needed_for_read(call) && !is_in_checkpoint) {
+        picket_failure_count++;
+    }
+}
+
 int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     if (picket_is_forked(vfs) || !ensure_runtime(vfs)) {
         return ABI_IOERR;
@@ -138,10 +149,7 @@ int picket_call_go(picket_vfs *vfs, const picket_call *call) {
     } else {
         hand_off_request(&request);
     }
-    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ &&
-        is_needed_for_read(call)) {
-        picket_failure_count++;
-    }
+    count_failed_read(call, request.code);
     if (vfs != NULL && request.log_size > 0) {
         picket_set_thread_error(request.log, request.log_size);
     }

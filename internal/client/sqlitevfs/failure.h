@@ -9,7 +9,7 @@
 #pragma GCC visibility push(hidden)
 
 // Counts the reads of databases, and the calls that prepare them, that have failed with
-// SQLITE_IOERR. It excludes writes and closes, which can fail after a successful commit.
+// SQLITE_IOERR. It excludes writes, checkpoints and closes, which can fail after a commit.
 extern _Atomic unsigned long picket_failure_count;
 
 // Reports, once, whether database has just answered SQLITE_SCHEMA to make SQLite repeat a
