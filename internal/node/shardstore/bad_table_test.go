@@ -155,3 +155,34 @@ func TestBlockedFoldDoesNotStopOtherShards(t *testing.T) {
 		require.NoError(t, other.VerifyCurrent(r.Store))
 	})
 }
+
+// No peer has the first and the last block of the damaged range, so the fold stays blocked, and repair repeats the patch.
+func TestRepeatedPatchOfBlockedFoldIsLoggedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, wideBlockCount)
+		r.options.FoldMode = shardstore.FoldInPlace
+		for _, block := range []uint64{12, 519} {
+			path, blockOffset, _ := r.GetBlockLocation(testKey, block)
+			require.NoError(t, r.fileSystem.FlipBit(path, blockOffset+4095))
+		}
+		_, peer := r.restartWithBadTable(12)
+		commitToAll(t, history, 40, r, peer)
+		repeatPatch := func() (unfoldedSize uint64) {
+			require.Error(t, r.FoldAll())
+			require.Error(t, r.patchFrom(peer))
+			return r.getCounter("shard_unfolded_bytes")
+		}
+		repeatPatch()
+		expectedSize := repeatPatch()
+		for range 3 {
+			require.Equal(t, expectedSize, repeatPatch())
+		}
+
+		for _, block := range []uint64{12, 519} {
+			path, blockOffset, _ := peer.GetBlockLocation(testKey, block)
+			require.NoError(t, peer.fileSystem.FlipBit(path, blockOffset+4095))
+		}
+		r.foldWithPatches(peer)
+		require.NoError(t, history.VerifyCurrent(r.Store))
+	})
+}

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -133,6 +134,7 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 	}
 	if blocking := shard.blockingWindow.Load(); blocking != nil && *blocking == first-first%windowSize {
 		deltas = shard.appendLostBlocks(deltas, span{max(damaged.first, shard.countSlots(page.State.BlockCount)), min(damaged.end, shard.extent)})
+		deltas = shard.omitBufferedBlocks(deltas)
 	}
 	if len(deltas) > 0 {
 		patch, err := shard.parseRun(deltas, page.State.MaxWrittenLSN)
@@ -160,6 +162,29 @@ func (h *shard) appendLostBlocks(deltas []byte, blocks span) []byte {
 		deltas = delta.AppendWholeBlock(deltas, h.getBlockIndex(index), 0, zeros[:])
 	}
 	return deltas
+}
+
+// omitBufferedBlocks returns the whole deltas that differ from their block's newest delta in memory. Repair repeats a patch
+// that leaves the fold blocked, and neither a fold nor the memory limit bounds its log entries. The caller holds writeLock.
+func (h *shard) omitBufferedBlocks(deltas []byte) (changed []byte) {
+	for block, rest, isComplete := delta.SplitBlock(deltas); isComplete; block, rest, isComplete = delta.SplitBlock(rest) {
+		if !h.isNewestDelta(block) {
+			changed = delta.AppendBlock(changed, block)
+		}
+	}
+	return changed
+}
+
+// isNewestDelta reports whether block equals the newest delta of its slot in runs.
+func (h *shard) isNewestDelta(block delta.Block) bool {
+	index := h.countSlots(block.Index)
+	for _, r := range slices.Backward(h.runs) {
+		if elements := r.findElements(index); len(elements) > 0 && elements[0].slot == index {
+			newest := r.getBlock(elements[0])
+			return newest.Checksum == block.Checksum && bytes.Equal(newest.Ranges, block.Ranges)
+		}
+	}
+	return false
 }
 
 // DiscardVersion empties a damaged replica, unless its version is no longer the given one. The epoch remains.
