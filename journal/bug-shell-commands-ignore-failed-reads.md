@@ -12,6 +12,9 @@ If a read of a Picket database has failed and the shell is about to exit with 0,
 `.clone` runs between two statements that the extension can recognize, so the shell exits directly after it, as after `.dump`.
 The count of failures now excludes writes and closes, so a checkpoint that fails to write after a stored commit does not change the status.
 
+The first version still counted the reads of a checkpoint. A model that tested this fix took a database over before the shell closed it in WAL mode, and got status 1 for a script that was stored.
+The count now excludes the calls between `SQLITE_FCNTL_CKPT_START` and `SQLITE_FCNTL_CKPT_DONE`. `TestShellSucceedsAfterFailedCheckpointAtClose` fails without that.
+
 ## Cost
 
 The status is also 1 after a failed read in `-cmd` or `-init`, whose errors the shell otherwise ignores without `-bail`.
