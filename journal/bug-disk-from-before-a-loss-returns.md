@@ -23,7 +23,7 @@ A loss count in the map backup alone would not do. That file is written late and
 ## Cost
 
 No format or message changes. Each loss costs each node one manifest write for each of its three logs.
-Every undamaged copy from before a loss is refused, also one without lost commits, and `accept-old-disk` cannot take it. A node of release 0.2.0 makes no check; the changelog says to finish the upgrade first.
+Every copy from before a loss is refused, also one without lost commits, and `accept-old-disk` cannot take it. A node of release 0.2.0 makes no check; the changelog says to finish the upgrade first.
 
 ## What remains
 
@@ -33,15 +33,15 @@ That takes an operator who removes every disk with a trace of the lost commits i
 A further range for each such replacement would refuse it. That was designed and not built: the search lasts as long as a damaged database exists, and three nodes that boot in that time without their volumes
 would catch up in some groups and then refuse the only disks that their other groups can use.
 
-A model that tested this fix on real clusters found four more cases. The suggested fixes are not built.
+A model that tested this fix on real clusters found four more cases. Two are fixed in part, and the suggested fixes are not built.
 
 ### A damaged disk passes
 
-With one flipped bit or a truncated segment in its commit log, the disk starts. 4 of 6 databases were then wrong, under `healthy`.
-`logstore.Open` resets the catch-up generations of a damaged log, and `checkDiskAgainstLosses` exempts a disk without any, but the shards and hints stay and are served.
+With one flipped bit or a truncated segment in its commit log, the disk started. 4 of 6 databases were then wrong, under `healthy`.
+`logstore.Open` resets the catch-up generations of a damaged log, and `checkDiskAgainstLosses` exempted a disk without any, but the shards and hints stay and are served.
 
-Suggested fix: exempt only an empty disk. A damaged one still has its incarnation in three manifests, and its map backup. If none is readable, refuse a disk with shards or hints.
-The fix must still admit a current disk whose manifest is damaged.
+The check now exempts such a disk only if its commit log has no incarnation either. Both copies of the manifest have the incarnation before it is reported, so a damaged current disk still passes.
+An earlier disk passes too if neither copy is valid. Suggested fix: also read the manifests of the other two logs and the map backup. If none is readable, refuse a disk with shards or hints.
 
 ### Restored monitors let the disk pass
 
@@ -62,11 +62,12 @@ Suggested fix: an empty disk records the loss only once no database is damaged, 
 All nodes are restored to a time before the loss, start, and are refused. Then the monitors are restored too. All five nodes refused their disks when they were killed right after `accept-old-disk`.
 Without the kill, and with two undone losses, a disk from before the next loss passed. This fix introduced the refusal.
 
-`handleDiskRecords` stores the other nodes' positions in the file `witness` before the check ends the process, so those of the undone loss reach the restored monitors.
+`handleDiskRecords` stored the other nodes' positions in the file `witness` before the check ended the process, so those of the undone loss reached the restored monitors.
 The check limits them to the map's loss count, which hides them only until the next loss reuses the number. `beginIncarnationLocked` also lifts each node into the undone range.
 
-Suggested fix: store no witness record before the check has passed. By reading, a witness that missed the restore has the same effect, so also number a new loss above the highest reported range.
+A process now stores no witness record from the monitors before the check has passed. By reading, a witness that missed the restore can still report such positions.
+One attempt to simulate that failed in its set-up, at `accept-old-disk`, so it has no test. Suggested fix: number a new loss above the highest reported range.
 
 ## Tests
 
-`test/simulation/loss_disk_test.go`. `TestKnownBugDiskThatLeavesDuringTheSearchIsNotRefused` and the four tests of `loss_refusal_test.go` show what remains.
+`test/simulation/loss_disk_test.go`. `TestKnownBugDiskThatLeavesDuringTheSearchIsNotRefused` and the three expected failures in `loss_refusal_test.go` show what remains. The other two tests there show the later fixes.

@@ -72,10 +72,13 @@ func (n *Node) notifyWitnesses() {
 	}
 }
 
-// handleDiskRecords takes wire.MapUpdate.Disks.
+// handleDiskRecords takes wire.MapUpdate.Disks. It stores no witness record before the first map, which may refuse the disk.
 func (n *Node) handleDiskRecords(records wire.DiskRecords) {
-	if len(records) > 0 {
-		n.checkDisk(records[0].Position)
+	if len(records) == 0 {
+		return
+	}
+	n.checkDisk(records[0].Position)
+	if n.clusterMap.Load() != nil {
 		n.witness.assignRecords(records[1:])
 	}
 }

@@ -127,12 +127,15 @@ func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 // handleMonitorUpdates returns false after a fatal error.
 func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 	for len(updates) > 0 {
-		reply := <-updates
+		reply, isFirstMap := <-updates, n.clusterMap.Load() == nil
 		// The check of the disk precedes the map that registers this process.
 		n.handleDiskRecords(reply.Disks)
 		if err := n.handleMonitorUpdate(&reply.Update); err != nil {
 			n.options.OnFatalError(err)
 			return false
+		}
+		if isFirstMap {
+			n.handleDiskRecords(reply.Disks)
 		}
 	}
 	return true

@@ -27,7 +27,8 @@ func checkRetirement(self *placement.Node) error {
 // checkDiskAgainstLosses wraps ErrLostHistory if the disk is from before a loss, and the node has voted with another state since.
 // It must precede the installation of clusterMap, the first one, so that the process serves nothing and keeps the map's backup.
 func (n *Node) checkDiskAgainstLosses(clusterMap *placement.Map) error {
-	if !n.hasStoredCatchUp() {
+	// Damage resets the catch-up generations, but leaves the shards and the manifest's incarnation.
+	if commitLog, _ := n.locks.GetLogs(); !n.hasStoredCatchUp() && commitLog.GetPosition().Incarnation == 0 {
 		return nil
 	}
 	reported := n.diskCheck.raiseReported(wire.DiskPosition{})

@@ -18,18 +18,35 @@ func (s *scenario) commitAfterLoss() {
 	time.Sleep(witnessDelay)
 }
 
-func TestKnownBugDamagedDiskFromBeforeALossIsNotRefused(t *testing.T) {
+func TestDamagedDiskIsRefusedOnlyIfItIsFromBeforeALoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		holder := s.getMember('A')
 		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
 		s.commitAfterLoss()
 		holder.cutPower()
+		currentDisk, _ := holder.snapshotDisk()
+		s.corruptPayload(abandonedDisk, []byte("LLLLLLLL"))
 		holder.replaceDisk(abandonedDisk)
 		s.requireRefusedStarts(holder)
 
-		s.corruptPayload(abandonedDisk, []byte("LLLLLLLL"))
+		s.corruptPayload(currentDisk, []byte("NNNNNNNN"))
+		holder.replaceDisk(currentDisk)
+		s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
+		s.requireStoredValue('N')
+	})
+}
+
+func TestKnownBugDiskFromBeforeALossWithoutManifestsIsNotRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.getMember('A')
+		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
+		s.commitAfterLoss()
+		holder.cutPower()
+		for _, path := range []string{"locks/commits/manifest-a", "locks/commits/manifest-b"} {
+			s.requireSuccess("corrupt "+path, abandonedDisk.FlipBit(path, 20))
+		}
 		holder.replaceDisk(abandonedDisk)
-		knownbug.ExpectFailure(t, "a damaged disk from before a loss is not refused", checkEqual(s.countRefusedStarts(holder) > 0, true))
+		knownbug.ExpectFailure(t, "a disk from before a loss is not refused if its commit log has no valid manifest", checkEqual(s.countRefusedStarts(holder) > 0, true))
 	})
 }
 
@@ -90,7 +107,7 @@ func TestKnownBugEmptyStartAfterALossMakesTheCurrentDiskUnusable(t *testing.T) {
 	})
 }
 
-func TestKnownBugRefusedStartsMakeAcceptedDisksUnusable(t *testing.T) {
+func TestRefusedStartsLeaveAcceptedDisksUsable(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.commitBeforeLoss(memberLetters)
 		restoreDisks, restoreMonitors := s.copyDisks(memberLetters), s.monitors.store.TakeSnapshot()
@@ -109,7 +126,7 @@ func TestKnownBugRefusedStartsMakeAcceptedDisksUnusable(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.requireEqual("A is up", s.monitors.getMap().GetNode(s.getMember('A').id).IsUp, true)
 		s.applyToMembers(memberLetters, (*nodeHost).killProcess)
-		s.acceptOldDisks(memberLetters)
-		knownbug.ExpectFailure(t, "a node refuses its accepted disk after a restore of all machines", checkEqual(s.countRefusedStarts(s.getMember('A')), 0))
+		s.acceptRecognizedDisks()
+		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('A')), 0)
 	})
 }
