@@ -133,7 +133,7 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
-	// hasFailedTransaction lasts from an Exec whose SQLITE_IOERR or SQLITE_FULL has left an empty transaction to the end of that.
+	// hasFailedTransaction lasts from a statement whose SQLITE_IOERR or SQLITE_FULL has left an empty transaction to the end of that.
 	hasFailedTransaction bool
 	// statements has the open results of Prepare and PrepareContext as keys.
 	statements sync.Map
@@ -148,7 +148,10 @@ var (
 // IsValid implements driver.Validator, so that the pool discards a connection
 // whose main database or one of whose attached databases has failed.
 func (c *Conn) IsValid() bool {
-	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() || c.hasFailedTransaction && !c.AutoCommit() {
+	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
+		return false
+	}
+	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false
 	}
 	if failureCount := sqlitevfs.GetFailureCount(); failureCount != c.checkedFailureCount {

@@ -55,6 +55,7 @@ func (r *bufferedRows) Next(destination []driver.Value) error {
 // finishWrite takes the results of a query, and runs a write outside a transaction to its end. SQLite would
 // otherwise commit it in Rows.Close, whose error database/sql drops if a context has ended.
 func (c *Conn) finishWrite(result driver.Rows, err error) (driver.Rows, error) {
+	c.recordResult(err)
 	rows, isSQLite := result.(*sqlite3.SQLiteRows)
 	if err != nil || !isSQLite || !isWrite(rows) || !c.AutoCommit() {
 		return result, err

@@ -21,23 +21,26 @@ func (s *statement) Close() error {
 }
 
 func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	return s.connection.recordResult(s.SQLiteStmt.ExecContext(ctx, arguments))
+	result, err := s.SQLiteStmt.ExecContext(ctx, arguments)
+	s.connection.recordResult(err)
+	return result, err
 }
 
 // ExecContext implements driver.ExecerContext.
 func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	return c.recordResult(c.SQLiteConn.ExecContext(ctx, query, arguments))
+	result, err := c.SQLiteConn.ExecContext(ctx, query, arguments)
+	c.recordResult(err)
+	return result, err
 }
 
 // recordResult notes a transaction that a failed outermost RELEASE has rolled back and left open. It would take in the
 // writes of the pool's next user. A transaction that is intact after SQLITE_FULL still has its write lock.
-func (c *Conn) recordResult(result driver.Result, err error) (driver.Result, error) {
+func (c *Conn) recordResult(err error) {
 	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull {
 		isWriting, _ := c.queryPragma("main", "picket_is_writing") // Without an answer, the connection is kept.
 		c.hasFailedTransaction = c.hasFailedTransaction || isWriting == "0"
 	}
 	c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit()
-	return result, err
 }
 
 // Prepare implements driver.Conn.

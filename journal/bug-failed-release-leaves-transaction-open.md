@@ -9,9 +9,10 @@ After an outermost `RELEASE` has failed, `OP_Savepoint` turns autocommit off aga
 
 ## Fix
 
-The Go pool discards a connection that is in a transaction without a write lock after an `Exec` with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
+The Go pool discards a connection that is in a transaction without a write lock after a statement with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
 The first version discarded it after any statement with those codes. A model that tested it lost the first half of such a transaction, because `SQLITE_FULL` can undo one statement alone.
 The second looked for `RELEASE` in the text. Another model showed that it missed comments and quoted names, and matched an intact batch.
+The third kept its flag after `Tx.Rollback`, and missed `Query`. A further model found both.
 
 ## What remains
 
@@ -20,8 +21,8 @@ A refusal there would therefore also fail each correct repetition of the transac
 
 ## Cost
 
-One new connection after such a failure.
+One new connection after such a failure. A `BEGIN` that has run through the pool also ends if its first statement gives `SQLITE_IOERR` before any write, as it does after every later one.
 
 ## Tests
 
-`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains. `TestPoolKeepsTransactionAfterFullStatement` fails with both earlier versions.
+`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains. `TestPoolKeepsTransactionAfterFullStatement` fails with the first two versions, and `TestPoolForgetsFailedTransactionAfterRollback` with the third.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -124,16 +125,21 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	proxies, configPath := cluster.StartMessageProxies()
 	const writeInSavepoint = "SAVEPOINT batch;" + insertItem + "; RELEASE batch /* A comment. */"
 	pools := map[string]*sql.DB{"pooled": openPoolWithConfig(t, configPath, "pooled"), "kept": openPoolWithConfig(t, configPath, "kept")}
+	queried := openPoolWithConfig(t, configPath, "queried")
 	kept := takeConnection(t, pools["kept"])
 	writers := map[string]interface {
 		ExecContext(context.Context, string, ...any) (sql.Result, error)
-	}{"pooled": pools["pooled"], "kept": kept}
+	}{"pooled": pools["pooled"], "kept": kept, "queried": queried}
 	for _, writer := range writers {
 		_, err := writer.ExecContext(t.Context(), createItems)
 		require.NoError(t, err)
 	}
 	refuseRequests(proxies, true, false)
-	runConcurrently(t, []string{"pooled", "kept"}, func(t *testing.T, name string) {
+	runConcurrently(t, []string{"pooled", "kept", "queried"}, func(t *testing.T, name string) {
+		if name == "queried" {
+			require.Equal(t, sqlite3.ErrIoErr, getCode(queried.QueryRowContext(t.Context(), writeInSavepoint).Scan()))
+			return
+		}
 		_, err := writers[name].ExecContext(t.Context(), writeInSavepoint)
 		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
 	})
@@ -147,6 +153,7 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, findLostWrite("pooled"))
+	require.NoError(t, findLostWrite("queried"))
 	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", findLostWrite("kept"))
 }
 
@@ -165,4 +172,24 @@ func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
 	require.Equal(t, sqlite3.ErrFull, getCode(execute("SAVEPOINT batch;"+insertItems("item", 100, 3000)+"; RELEASE batch")))
 	require.NoError(t, errors.Join(execute(insertItem), execute("COMMIT"), pool.Close()))
 	expectStored(cluster, "orders", countItems, "2")
+}
+
+// The refusal of a second database leaves a transaction open as an outage does. BeginTx and Rollback pass no Exec of the driver.
+func TestPoolForgetsFailedTransactionAfterRollback(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	pool := openPool(t, cluster, "orders")
+	pool.SetMaxOpenConns(1)
+	execute := func(statement string) error {
+		_, err := pool.ExecContext(t.Context(), statement)
+		return err
+	}
+	require.NoError(t, errors.Join(execute(createItems), execute(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other")), execute(createOtherItems)))
+	transaction, err := pool.BeginTx(t.Context(), nil)
+	require.NoError(t, err)
+	_, err = transaction.ExecContext(t.Context(), "COMMIT; SAVEPOINT batch;"+insertItem+";"+insertItems("entry", 1, 1)+"; RELEASE batch")
+	require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+	require.NoError(t, transaction.Rollback())
+	require.NoError(t, errors.Join(execute("BEGIN"), execute(insertItem), execute("ROLLBACK"), pool.Close()))
+	expectStored(cluster, "orders", countItems, "0")
 }
