@@ -157,7 +157,7 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", findLostWrite("kept"))
 }
 
-// SQLite undoes only the statement that exceeds max_page_count.
+// SQLite undoes only the statement that exceeds max_page_count, if that has a statement journal. In SQLite 3.39 it needs a constraint for that.
 func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -167,7 +167,7 @@ func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
 		_, err := pool.ExecContext(t.Context(), statement)
 		return err
 	}
-	require.NoError(t, errors.Join(execute(createItems), execute("PRAGMA max_page_count=10"), execute("BEGIN"), execute(insertItem)))
+	require.NoError(t, errors.Join(execute("CREATE TABLE item(id INTEGER PRIMARY KEY, value NOT NULL)"), execute("PRAGMA max_page_count=10"), execute("BEGIN"), execute(insertItem)))
 	require.Equal(t, sqlite3.ErrFull, getCode(execute(insertItems("item", 100, 3000))))
 	require.Equal(t, sqlite3.ErrFull, getCode(execute("SAVEPOINT batch;"+insertItems("item", 100, 3000)+"; RELEASE batch")))
 	require.NoError(t, errors.Join(execute(insertItem), execute("COMMIT"), pool.Close()))
