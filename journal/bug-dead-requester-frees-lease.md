@@ -24,6 +24,9 @@ If a plain open wins, the live owner fails with `handed over`, although no open 
 
 No fix has been tried. The reservation would have to outlast the requester's lease, and end at its barrier, which may reach other members than its grant did.
 
+An open that the reservation refuses names no owner, as `TestKnownBugRefusalDuringHandoverNamesNoOwner` shows. The members cannot tell whether the requester or the former owner will get the lease,
+and the former owner's address would send requests to a server that has usually given the database up. Naming it was rejected without a build.
+
 ## Cost
 
 If the owner dies too, a plain open waits up to 9 s after the acceptance, which is less than the default lease.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -96,5 +97,17 @@ func TestKnownBugPlainOpenEvictsOwnerAfterGrantToDeadRequester(t *testing.T) {
 			s.requireError("plain open", err, quorum.ErrLocked)
 		}
 		knownbug.ExpectFailure(t, "a plain open evicts a live owner whose requester has died with the lease", owner.fillBlocks(1, 1, 'a'))
+	})
+}
+
+// Only a LockedError gives the owner's address to the caller.
+func TestKnownBugRefusalDuringHandoverNamesNoOwner(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		_, waitForOwner := s.handOverToDeadRequester()
+		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
+		s.requireError("plain open", err, quorum.ErrLocked)
+		s.requireEqual("the owner has handed over", waitForOwner(), false)
+		_, hasOwner := errors.AsType[*quorum.LockedError](err)
+		knownbug.ExpectFailure(t, "an open that is refused during a handover names no owner", checkEqual(hasOwner, true))
 	})
 }

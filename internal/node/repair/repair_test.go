@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -207,6 +208,24 @@ func TestLastCopyOnFormerHolderIsRecovered(t *testing.T) {
 		}
 		if groups := c.nodes[3].store.ListGroups(); len(groups) > 0 {
 			t.Errorf("the former holder still has shards in groups %v", groups)
+		}
+	})
+}
+
+// The shard of a retired node can have lost commits.
+func TestRetiredFormerHolderIsNoSource(t *testing.T) {
+	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+		c.setGroup([]placement.NodeID{1, 2, 4}, 0)
+		next := *c.clusterMap.Load()
+		next.Nodes = slices.Clone(next.Nodes)
+		next.GetNode(3).State = placement.NodeRetired
+		c.clusterMap.Store(&next)
+		c.commitTo(100, 0, 3)
+		time.Sleep(20 * time.Second)
+		for _, id := range []placement.NodeID{1, 2, 4} {
+			if groups := c.nodes[id].store.ListGroups(); len(groups) > 0 {
+				t.Errorf("node %d has shards in groups %v, expected none", id, groups)
+			}
 		}
 	})
 }
