@@ -30,11 +30,20 @@ static bool has_write_transaction(sqlite3 *connection, const abi_function *slots
            ABI_TXN_WRITE;
 }
 
-static bool take_restart(sqlite3 *connection, const abi_function *slots, const char *schema) {
+static abi_file *get_database_file(sqlite3 *connection, const abi_function *slots,
+                                   const char *schema) {
     abi_file *database = NULL;
     ((int (*)(sqlite3 *, const char *, int, void *))slots[SLOT_file_control])(
         connection, schema, ABI_FCNTL_FILE_POINTER, &database);
-    return picket_take_restart(database);
+    return database;
+}
+
+static bool take_restart(sqlite3 *connection, const abi_function *slots, const char *schema) {
+    return picket_take_restart(get_database_file(connection, slots, schema));
+}
+
+static bool has_lost_writes(sqlite3 *connection, const abi_function *slots, const char *schema) {
+    return picket_has_lost_writes(get_database_file(connection, slots, schema));
 }
 
 // matches may be NULL.
@@ -66,6 +75,10 @@ bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots
 
 bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots) {
     return has_database(connection, slots, take_restart);
+}
+
+bool picket_has_database_with_lost_writes(sqlite3 *connection, const abi_function *slots) {
+    return has_database(connection, slots, has_lost_writes);
 }
 
 bool picket_has_unread_row(const abi_function *slots, void *statement) {

@@ -125,6 +125,12 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
     if (needs_lock) {
         result = picket_end_write(connection, result, NULL, outer_call);
     }
+    // After a rollback, the original methods run no statement that could fail.
+    if (result != NULL && picket_has_lost_transaction(connection)) {
+        result = picket_check_commit(
+            result, ABI_IOERR,
+            "a failed read has rolled back the transaction, expected a reopen of the connection");
+    }
     return check_earlier_commits(result, connection);
 }
 

@@ -10,6 +10,7 @@
 
 #include "caller.h"
 #include "connector.h"
+#include "failure.h"
 #include "python_lock.h"
 #include "python_object.h"
 
@@ -405,6 +406,15 @@ bool picket_is_connection_idle(void *connection) {
 
 int picket_roll_back_deferred_commit(void *connection) {
     return inspect_connection(connection, roll_back_handle, INSPECT_WITHOUT_GIL);
+}
+
+static int has_lost_writes(sqlite3 *handle) {
+    return picket_has_database_with_lost_writes(handle, module_slots);
+}
+
+bool picket_has_lost_transaction(void *connection) {
+    return picket_may_have_lost_writes &&
+           inspect_connection(connection, has_lost_writes, INSPECT_WITH_GIL);
 }
 
 // Calls

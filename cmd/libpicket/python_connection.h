@@ -66,6 +66,9 @@ bool picket_is_connection_idle(void *connection);
 // that has failed, and otherwise ABI_OK.
 int picket_roll_back_deferred_commit(void *connection);
 
+// Reports whether picket_has_lost_writes is true for a database of connection.
+bool picket_has_lost_transaction(void *connection);
+
 // These enclose Connection.close, which frees the handle without the GIL.
 sqlite3 *picket_begin_close(void *connection);
 void picket_end_close(void *connection, sqlite3 *handle);

@@ -116,6 +116,18 @@ func TestPythonRaisesNothingForARestartedWrite(t *testing.T) {
 	}
 }
 
+// SQLite ignores the failure of an R*Tree's first query of sqlite_stat1, which rolls the transaction back.
+func TestPythonReportsRollbackOfNestedStatement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/hidden_rollback.py"), extensionPath, mode)
+		command.Env = append(command.Env, "PICKET_LOG=off")
+		runCommand(t, command)
+	})
+}
+
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {
 	t.Parallel()
 	command := harness.NewCommand(t, harness.RequirePython(t), getSourcePath("test/sqlite/testdata/close_at_exit.py"), harness.BuildExtension(t), filepath.Join(t.TempDir(), "local.db"))

@@ -44,6 +44,7 @@ typedef struct picket_file {
     const char *journal_name; // SQLite's own copy.
     LIST_ENTRY(picket_file) link, writer_link;
     bool needs_schema_reset; // See picket_reset_virtual_tables.
+    bool has_lost_writes;    // See picket_has_lost_writes.
     bool is_listed_writer;   // See picket_list_writer.
     bool has_writes;         // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
     bool is_deferred;        // The commit in progress has COMMIT_DEFERRED, and is not stored yet.

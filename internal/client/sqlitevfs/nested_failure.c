@@ -5,6 +5,7 @@
 // See journal/bug-outage-splits-transaction.md.
 #include <string.h>
 
+#include "failure.h"
 #include "glue.h"
 
 static bool has_column(const abi_routines *sqlite, sqlite3_stmt *statement, int index,
@@ -91,9 +92,20 @@ static bool configure_writable_schema(picket_file *file, int value) {
     return is_enabled;
 }
 
+_Atomic bool picket_may_have_lost_writes;
+
+bool picket_has_lost_writes(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    return file != NULL && file->has_lost_writes;
+}
+
 // code is SQLITE_IOERR or SQLITE_FULL.
 static int convert_failure(picket_file *file, picket_operation operation, int code) {
     if (has_statement(file, is_rtree_estimate)) {
+        if (file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
+            file->has_lost_writes = true;
+            picket_may_have_lost_writes = true;
+        }
         for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
             if (schema.file != NULL) {
                 (void)CALL_FILE(schema.file, OP_FAIL_CONNECTION);
