@@ -13,6 +13,7 @@
 #include "python_execute.h"
 #include "python_object.h"
 #include "python_rows.h"
+#include "python_script.h"
 
 // The calling conventions of methods. The last two are those of Python before 3.10.
 #define NOARGS_PARAMETERS (void *self, void *unused)
@@ -265,13 +266,73 @@ static void *execute_original(void *cursor, void *sql) {
 
 static void *fetch_all_original NOARGS_PARAMETERS { return CALL_ORIGINAL(fetch_all, NOARGS); }
 
-DEFINE_WRAPPER(execute_script, TUPLE) {
-    void *connection = picket_get_cursor_connection(self);
+// Returns the text of script, or NULL if the original executescript detects each of its failures,
+// or may refuse it.
+static const char *get_unverified_script(void *connection, void *script) {
+    if (script == NULL || !picket_is_shareable(connection) ||
+        FIND_HOST_SYMBOL("Py_Version") != NULL ||
+        picket_watch_connection(connection) == CONNECTION_UNWATCHED) {
+        return NULL;
+    }
+    ptrdiff_t size;
+    const char *sql =
+        CALL_HOST(const char *, "PyUnicode_AsUTF8AndSize", (void *, ptrdiff_t *))(script, &size);
+    clear_exception();
+    return sql != NULL && strlen(sql) == (size_t)size ? sql : NULL;
+}
+
+// The original executescript checks its cursor before it refuses None with ValueError. Returns
+// false with any other exception.
+static bool check_script_cursor(abi_function original, void *cursor, bool has_tuple) {
+    void *none = FIND_HOST_SYMBOL("_Py_NoneStruct");
+    release_object(has_tuple ? call_with_tuple(original, cursor, &none, 1)
+                             : ((void *(*)TUPLE_PARAMETERS)original)(cursor, none));
+    if (CALL_HOST(int, "PyErr_ExceptionMatches",
+                  (void *))(*(void **)FIND_HOST_SYMBOL("PyExc_ValueError"))) {
+        clear_exception();
+    }
+    return !has_exception();
+}
+
+// values is a tuple with the script if has_tuple is true, as before Python 3.10, and otherwise the
+// script.
+static void *execute_script_and_verify(abi_function original, void *cursor, void *values,
+                                       bool has_tuple) {
+    void *connection = picket_get_cursor_connection(cursor), *items[MAX_ARGUMENT_COUNT];
+    void *script = !has_tuple ? values : unpack_tuple(values, items) == 1 ? items[0] : NULL;
+    const char *sql = get_unverified_script(connection, script);
+    if (sql == NULL) {
+        return check_cleared_error(((void *(*)TUPLE_PARAMETERS)original)(cursor, values),
+                                   connection);
+    }
+    if (!check_script_cursor(original, cursor, has_tuple)) {
+        return NULL;
+    }
+    // A script begins with a commit. Only Python 3.10 calls the method of a subclass for that.
+    void *commit_result =
+        has_tuple ? commit_connection(connection, NULL) : call_method(connection, "commit");
+    release_object(commit_result);
+    return commit_result != NULL && picket_run_script(connection, sql)
+               ? CALL_HOST(void *, "Py_BuildValue", (const char *, ...))("O", cursor)
+               : NULL;
+}
+
+static void *lock_and_execute_script(abi_function original, void *cursor, void *values,
+                                     bool has_tuple) {
+    void *connection = picket_get_cursor_connection(cursor);
     python_call outer_call;
     void *result = picket_begin_write(connection, true, &outer_call)
-                       ? check_cleared_error(CALL_ORIGINAL(execute_script, TUPLE), connection)
+                       ? execute_script_and_verify(original, cursor, values, has_tuple)
                        : NULL;
     return picket_end_write(connection, result, NULL, outer_call);
+}
+
+DEFINE_WRAPPER(execute_script, TUPLE) {
+    return lock_and_execute_script(original_execute_script, self, values, false);
+}
+
+DEFINE_WRAPPER(execute_script_with_tuple, TUPLE) {
+    return lock_and_execute_script(original_execute_script_with_tuple, self, values, true);
 }
 
 // Installation
@@ -311,7 +372,7 @@ static int wrap_methods(void *unused) {
         WRAP_METHOD("Blob", "__exit__", METH_FASTCALL, exit_blob);
         WRAP_METHOD("Cursor", "close", METH_NOARGS, close_cursor);
         if (!WRAP_METHOD("Cursor", "executescript", METH_O, execute_script)) {
-            WRAP_METHOD("Cursor", "executescript", METH_VARARGS, execute_script);
+            WRAP_METHOD("Cursor", "executescript", METH_VARARGS, execute_script_with_tuple);
         }
         bool can_buffer_rows = // Every method that reads or replaces rows is wrapped.
             picket_prepare_row_buffers() &&

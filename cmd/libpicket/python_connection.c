@@ -154,6 +154,8 @@ sqlite3 *picket_get_handle(void *connection) {
     return get_field(connection, handle_offset);
 }
 
+const abi_function *picket_get_module_slots(void) { return module_slots; }
+
 bool picket_is_shareable(void *connection) {
     ptrdiff_t offset = check_same_thread_offset;
     return offset == 0 || *(int *)((char *)connection + offset) == 0;

@@ -34,6 +34,9 @@ void picket_repeat_handle_search(void);
 // Returns the handle of connection, or NULL. Another thread can free it, so only compare it.
 sqlite3 *picket_get_handle(void *connection);
 
+// Returns the slots of the module's SQLite, once picket_get_handle has returned a handle.
+const abi_function *picket_get_module_slots(void);
+
 // Returns false if Python confines connection and its cursors to one thread (check_same_thread).
 bool picket_is_shareable(void *connection);
 

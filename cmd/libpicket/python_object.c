@@ -5,7 +5,6 @@
 #include <string.h>
 
 enum { PY_TP_METHODS = 64, PY_TP_MEMBERS = 72 };
-enum { CODE_CONSTRAINT = 19 };
 
 typedef struct {
     int code;
@@ -16,7 +15,7 @@ typedef struct {
 static const error_description errors[] = {
     {ABI_BUSY, "SQLITE_BUSY", "OperationalError", "database is locked"},
     {ABI_FULL, "SQLITE_FULL", "OperationalError", "database or disk is full"},
-    {CODE_CONSTRAINT, "SQLITE_CONSTRAINT", "IntegrityError", "constraint failed"},
+    {ABI_CONSTRAINT, "SQLITE_CONSTRAINT", "IntegrityError", "constraint failed"},
     {ABI_IOERR, "SQLITE_IOERR", "OperationalError", "disk I/O error"},
 };
 

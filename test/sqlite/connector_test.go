@@ -128,6 +128,15 @@ func TestPythonReportsRollbackOfNestedStatement(t *testing.T) {
 	})
 }
 
+func TestOldPythonReportsFailedScripts(t *testing.T) {
+	t.Parallel()
+	pythonPath := getSourcePath("bin/python3.10/bin/python")
+	if _, err := os.Stat(pythonPath); err != nil {
+		harness.SkipUnlessCI(t, "the test needs the Python 3.10 that .ci/run installs: %v", err)
+	}
+	runCommand(t, startCluster(t).NewCommand(pythonPath, getSourcePath("test/sqlite/testdata/shared_scripts.py"), buildRefusingExtension(t)))
+}
+
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {
 	t.Parallel()
 	command := harness.NewCommand(t, harness.RequirePython(t), getSourcePath("test/sqlite/testdata/close_at_exit.py"), harness.BuildExtension(t), filepath.Join(t.TempDir(), "local.db"))
