@@ -261,6 +261,36 @@ func TestShellExitsIfADumpIsIncomplete(t *testing.T) {
 	}
 }
 
+// These settings can disable the callback that sees the statements around .dump, which leaves the check at the exit.
+func TestShellReportsIncompleteDumpAfterTraceAndAuth(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	creator := openConnection(t, cluster, "dump")
+	creator.executeStatements(createItems, "INSERT INTO item(value) VALUES (zeroblob(3000)), (zeroblob(3000))")
+	creator.close()
+	for _, settings := range []string{".trace off\n.auth off", ".auth on\n.trace stderr"} {
+		runDump := func(requestNumber int) (string, error) {
+			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+			shell.Stdin = strings.NewReader(fmt.Sprintf(".load %s\n.open file:dump?vfs=picket\nPRAGMA picket_fail_%d;\n%s\n.dump\nPRAGMA picket_fail_0;\n", extensionPath, requestNumber, settings))
+			output, err := shell.Output()
+			return string(output), err
+		}
+		expectedOutput, err := runDump(0)
+		require.NoError(t, err, settings)
+		require.Contains(t, expectedOutput, "INSERT INTO item", settings)
+		for requestNumber := 1; ; requestNumber++ {
+			output, err := runDump(requestNumber)
+			if err == nil { // The last line is 0 if no request has failed.
+				require.Equal(t, expectedOutput, output, "%q, request %d", settings, requestNumber)
+				require.Greater(t, requestNumber, 2, settings)
+				break
+			}
+			require.Less(t, requestNumber, 100, settings)
+		}
+	}
+}
+
 func TestLoadInAProgramThatLinksPythonStatically(t *testing.T) {
 	t.Parallel()
 	archivePaths, err := filepath.Glob("/usr/lib/*/libpython3.*[0-9].a")
