@@ -13,8 +13,9 @@ Shells 3.40.1 and 3.50.4 contain both statements. The exit also keeps later comm
 
 ## Cost
 
-An interactive shell exits too. As for `.import`, `.trace` and `.auth` together can disable the check. [Other dot-commands](bug-shell-commands-ignore-failed-reads.md) have a check too.
+An interactive shell exits too. As for `.import`, `.trace` and `.auth` together can disable the check. The [check at the exit](bug-shell-commands-ignore-failed-reads.md), which covers all dot-commands, then still gives status 1.
 
 ## Tests
 
 `TestShellExitsIfADumpIsIncomplete` fails each request of a dump in turn, and fails at the first without the fix. A dump with paused nodes now exits with 1.
+`TestShellReportsIncompleteDumpAfterTraceAndAuth` does the same after those two commands, and fails without the check at the exit.

@@ -17,9 +17,29 @@ The test passed on 22.22, 24.16 and 26.10 from conda-forge. No official build wi
 ## What remains
 
 - An iterator of `node:sqlite` that is neither finished nor ended keeps its write active, so later writes succeed without a commit, and no call of the VFS occurs in them.
-  Failing those writes would break every loop that writes while it iterates, and JavaScript cannot ask whether a statement writes, which buffering would need. `close()` reports the failure; the exit and the garbage collector cannot.
+  `close()` reports the failure; the exit and the garbage collector cannot.
 - No rule in the VFS can cover other connectors: SQLite has returned the row before the commit starts, and the VFS's only answer is the result code that the connector drops.
-  Each needs its own wrappers, and those for Python's module [have had many bugs](bug-connectors-still-hide-failed-commits.md). None was built for APSW.
+  Each needs its own wrappers, and those for Python's module [have had many bugs](bug-connectors-still-hide-failed-commits.md). APSW raises the failure in `fetchall()` and the cursor's `close()`, but not in its destructor.
+
+## Failed attempts
+
+At a later write, an abandoned iterator looks like that of a running loop, and SQLite can commit both writes only together. The write can return without its commit, as now, or fail, which breaks every such loop, or commit the iterator's write, which splits the loop's transaction.
+Python and Go [accept that split](../docs/sqlite.md#errors). I built it for `node:sqlite` as a wrapper of `prepare()` and `iterate()`. Outside a transaction, the first `next()` asked `PRAGMA picket_is_writing`, and buffered the rows of a write.
+
+The test program moved 100 rows with `DELETE ... RETURNING` and one `INSERT` for each, and was killed after the tenth. Another abandoned a generator that delegated to the iterator, inserted a row, and was killed. Node.js was 22.22.
+
+| Variant | Rows lost by `for...of` | By a loop over `next()` | The generator's later write |
+|---|---|---|---|
+| No wrapper | 0 | 0 | Lost |
+| Buffer every such iterator | 90 | 90 | Stored |
+| Buffer unless `Symbol.iterator` was called, since `for...of` ends its iterator | 0 | 90 | Lost |
+
+Both variants lose rows in a program that is correct today and on a local file, so neither was kept.
+
+For APSW 3.40, buffering has the same split. I built a wrapper of `fetchone()` that avoids it: it closed the cursor if that had one reference, and so seemed about to be destroyed. `execute(...).fetchone()` then raised the failed commit.
+It missed a cursor in a variable, `next()`, a loop that ends early, and an `execute()` without a fetch. It also broke two correct queries:
+`iter(execute(...).fetchone, None)` raised `CursorClosedError`, because the bound method holds the one reference, and `execute("SELECT 1; SELECT 2").fetchone()` raised `IncompleteExecutionError`.
+The missed cases commit in the destructor, which cannot raise.
 
 ## Cost
 

@@ -36,6 +36,10 @@ For the others, `nested_failure.c` looks through the connection's statements aft
 | A blob within a write | When the read lock ends, the schema is reset, which connects the virtual tables again. The connection fails if an interrupt or an authorizer prevents that |
 | R*Tree's query of `sqlite_stat1` | The connection's Picket databases fail until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
 
+If that query fails in a statement that is only prepared or explained, the statement succeeds after the rollback, and Python's `commit()` then ran nothing that could fail.
+The VFS now marks the database if a write transaction was open, and `commit()` and the end of a `with` block raise `SQLITE_IOERR` until the connection is closed, even after a `rollback()`. `close()` does not raise.
+They inspect their connection for this only after such a failure in the process.
+
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
 
 ## Failed attempts
@@ -56,7 +60,8 @@ Rejected without a build:
 
 ## What remains
 
-If the statement that first uses an R*Tree with an auxiliary column is only prepared or explained, it succeeds after the rollback. Every later statement fails, but Python's `commit()` runs none.
+If the statement that first uses an R*Tree with an auxiliary column is only prepared or explained, it succeeds after the rollback. Every later statement on the database fails, as do `COMMIT` and Python's `commit()`.
+The commits that Python implies in `executescript` and in a change of `isolation_level` do not check the mark, and a `DETACH` removes it. This follows from the code.
 `SQLITE_LOCKED` would keep the transaction, but the statement that is run would then find no rows without any call of the VFS. SQLite 3.39 and 3.40 ignore `SQLITE_IOERR_NOMEM` there too.
 
 Other rows of the table break the promise of `SQLITE_IOERR` on a connection that recovers: the program sees `SQLITE_NOMEM` or `SQLITE_INTERRUPT`, or must reopen.
@@ -72,3 +77,4 @@ A successful call only gains two comparisons.
 
 `TestFailureInNestedStatementSplitsNoTransaction` fails each request of 27 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
 15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, except for the failed spill. The rule for SQLite 3.45 has no test, because the suite has no such version; its finder's script passes.
+`TestPythonReportsRollbackOfNestedStatement` fails each request of such an `EXPLAIN`. Without the mark, `commit()` succeeds and stores nothing.

@@ -23,6 +23,20 @@ I did not lock the fetches, because a cursor's destructor cannot be wrapped.
 
 My first fix for the blob was in the rollback hook alone. The new test showed that the refusal discards the blob too, with an explicit `ROLLBACK` that the hook ignores.
 
+## Scripts before Python 3.11
+
+`executescript` succeeded if another thread's query cleared the error of a statement that had not begun its transaction: 17 of 50,000 blocked scripts with 3.10, and 31 with 3.8.
+The check that repairs later versions needs their `NULL` result, the hook sees no rollback, and a script sets no `lastrowid`.
+
+With those versions, `check_same_thread=False` and a Picket database, the extension now runs the statements itself, and uses the result of each call (`python_script.c`).
+It calls the original method with `None`, which checks the cursor and runs nothing, and then `commit()`. An error has SQLite's generic message if another thread has replaced its own.
+A script whose callback closes the connection raises `ProgrammingError` instead of `MemoryError`.
+
+Two attempts called the original method with an empty script, for its checks and its commit:
+
+- After an empty statement it raises the connection's latest result code. Beside a querying thread, 7 to 35 of 900 correct scripts failed with `another row available` or a similar error.
+- Ignoring that error unless the hook had seen a rollback hid every failed commit with 3.10, which calls the wrapped `commit()`, so the hook's record belongs to that call.
+
 ## What remains
 
 All cases need `check_same_thread=False` and a Picket database.
@@ -31,8 +45,6 @@ All cases need `check_same_thread=False` and a Picket database.
   A comparison with the old object fails, because Python has one object for each small integer.
 - An SQL function of a `SELECT` runs another kind of statement while a second thread writes. The function holds SQLite's mutex and waits for the lock, whose owner waits for the mutex, so it fails after 30 s.
   I rejected skipping the lock within `sqlite3_step`: the owner can be between the rows of a write, and the function's write would then return without a commit. With 0.2.0 and Python 3.13, the tester's program hung.
-- With Python before 3.11, `executescript` succeeds if another thread's query clears the error of a statement that has not begun its transaction: 2 of 1,500 blocked scripts with 3.10, and 4 with 3.8.
-  The check that repairs later versions needs their `NULL` result, the hook sees no rollback, and a script sets no `lastrowid`. This case has no test, because the tests need Python 3.11.
 
 A write in a converter of a cursor that has outlasted a rollback is refused, because that cursor cannot be buffered during its own fetch.
 
@@ -45,4 +57,7 @@ The lock also slows `executemany` on a shared connection: four threads took 3.6 
 ## Tests
 
 In `commits.py`: `check_shared_cursor_is_not_fetched`, `check_discarded_blob_is_reported`, `check_executemany_leaves_cached_statement`, `check_commit_in_destructor_of_other_thread`, `check_cleared_error`, `check_last_row_id_in_adapter` and `check_buffered_rows`.
-`TestPythonCallbacksUseASharedConnection` expects the first two remaining cases to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
+`TestPythonCallbacksUseASharedConnection` expects the two remaining cases to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
+
+`TestOldPythonReportsFailedScripts` runs on Python 3.10, and its script also passes on 3.8 and 3.9. It compares traces, exceptions and rows with the module's own, and has a case for each failed attempt.
+Its race needs two cores, so a busy machine can miss a regression, but cannot fail correct code.

@@ -55,7 +55,7 @@ def record_script(script: Any, is_shared: bool) -> list[object]:
     events: list[object] = []
     with closing(open_database(is_shared)) as connection:
         connection.executescript(SCHEMA)
-        connection.create_function("divide", 1, lambda divisor: 1 / divisor)
+        connection.create_function("divide", 1, lambda divisor: 1 / int(divisor))
         connection.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY * (action == sqlite3.SQLITE_DELETE))
         connection.set_trace_callback(events.append)
         cursor = connection.execute(INSERT)
