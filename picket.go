@@ -63,7 +63,7 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 	if err != nil {
 		return nil, fmt.Errorf("picket: data source name %q: %w", dataSourceName, err)
 	}
-	return &connector{driver: d, request: request, uri: uri}, cmp.Or(validateRowsType(), linked.RegisterVFS())
+	return &connector{driver: d, request: request, uri: uri}, cmp.Or(validateFields(), linked.RegisterVFS())
 }
 
 type connector struct {
@@ -133,8 +133,10 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
-	// hasFailedTransaction lasts from a statement whose SQLITE_IOERR or SQLITE_FULL has left an empty transaction to the end of that.
+	// hasFailedTransaction lasts from an outermost RELEASE whose commit has failed to the end of the empty transaction that it leaves.
 	hasFailedTransaction bool
+	// streamedWrites has the open rows of writes that have started within a transaction.
+	streamedWrites []*streamedRows
 	// statements has the open results of Prepare and PrepareContext as keys.
 	statements sync.Map
 }

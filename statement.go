@@ -4,8 +4,11 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"fmt"
 
 	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
 // statement is a prepared statement that its connection closes at the latest. SQLite defers the close of a
@@ -13,6 +16,7 @@ import (
 type statement struct {
 	*sqlite3.SQLiteStmt
 	connection *Conn
+	isRelease  bool
 }
 
 func (s *statement) Close() error {
@@ -20,27 +24,66 @@ func (s *statement) Close() error {
 	return s.SQLiteStmt.Close()
 }
 
-func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	result, err := s.SQLiteStmt.ExecContext(ctx, arguments)
-	s.connection.recordResult(err)
+func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (result driver.Result, err error) {
+	err = s.runGuarded(func() error {
+		result, err = s.SQLiteStmt.ExecContext(ctx, arguments)
+		return err
+	})
 	return result, err
 }
 
 // ExecContext implements driver.ExecerContext.
 func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	result, err := c.SQLiteConn.ExecContext(ctx, query, arguments)
-	c.recordResult(err)
-	return result, err
+	if !c.needsGuard(query) {
+		return c.SQLiteConn.ExecContext(ctx, query, arguments)
+	}
+	last, arguments, err := c.runLeadingStatements(ctx, query, arguments)
+	if err != nil {
+		return nil, err
+	}
+	return last.executeAndClose(ctx, arguments)
 }
 
-// recordResult notes a transaction that a failed outermost RELEASE has rolled back and left open. It would take in the
-// writes of the pool's next user. A transaction that is intact after SQLITE_FULL still has its write lock.
-func (c *Conn) recordResult(err error) {
-	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrIoErr || sqliteError.Code == sqlite3.ErrFull {
-		isWriting, _ := c.queryPragma("main", "picket_is_writing") // Without an answer, the connection is kept.
-		c.hasFailedTransaction = c.hasFailedTransaction || isWriting == "0"
+// BeginTx implements driver.ConnBeginTx.
+func (c *Conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
+	if err := c.endFailedTransaction(); err != nil {
+		return nil, err
 	}
-	c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit()
+	return c.SQLiteConn.BeginTx(ctx, options)
+}
+
+// runGuarded calls run, which executes s. It ends the two states in which SQLite would accept a write and not commit it.
+func (s *statement) runGuarded(run func() error) error {
+	c := s.connection
+	if err := c.endFailedTransaction(); err != nil {
+		return err
+	}
+	if len(c.streamedWrites) > 0 && !s.Readonly() && c.AutoCommit() {
+		c.abortStreamedWrites()
+	}
+	mayCommit := s.isRelease && c.isWriting()
+	err := run()
+	if err != nil && mayCommit && !c.isWriting() {
+		// SQLite has rolled back. After a failed commit, it still turns autocommit off and keeps the savepoints.
+		c.hasFailedTransaction = true
+		_ = c.endFailedTransaction() // err must keep its type. The next statement repeats the attempt.
+	}
+	return err
+}
+
+func (c *Conn) isWriting() bool {
+	return linked.IsWriting(getField(c.SQLiteConn, connectionHandleField).UnsafePointer())
+}
+
+// endFailedTransaction fails if an authorizer or an interrupt prevents the ROLLBACK.
+func (c *Conn) endFailedTransaction() error {
+	if c.hasFailedTransaction && !c.AutoCommit() {
+		if _, err := c.Exec("ROLLBACK", nil); err != nil {
+			return fmt.Errorf("picket: roll back after a failed RELEASE: %w", err)
+		}
+	}
+	c.hasFailedTransaction = false
+	return nil
 }
 
 // Prepare implements driver.Conn.
@@ -50,13 +93,21 @@ func (c *Conn) Prepare(query string) (driver.Stmt, error) {
 
 // PrepareContext implements driver.ConnPrepareContext.
 func (c *Conn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
+	tracked, err := c.prepareStatement(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	c.statements.Store(tracked, nil)
+	return tracked, nil
+}
+
+// prepareStatement prepares the first statement of query.
+func (c *Conn) prepareStatement(ctx context.Context, query string) (*statement, error) {
 	prepared, err := c.SQLiteConn.PrepareContext(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	tracked := &statement{prepared.(*sqlite3.SQLiteStmt), c}
-	c.statements.Store(tracked, nil)
-	return tracked, nil
+	return &statement{prepared.(*sqlite3.SQLiteStmt), c, startsWithRelease(query)}, nil
 }
 
 func (c *Conn) closeStatements() (err error) {

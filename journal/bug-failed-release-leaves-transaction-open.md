@@ -1,28 +1,57 @@
 # After a failed `RELEASE`, later writes succeeded without a commit
 
 A model that tested outages ran `SAVEPOINT`, a write and `RELEASE` outside a transaction. The commit failed with `SQLITE_IOERR`. The Go pool then reused that connection, and an unrelated `INSERT` and the `Close` succeeded without storing the row.
-By SQLite's source, release 0.2.0 and a local file have it too.
+A local file has it too, and by SQLite's source so does release 0.2.0.
 
 ## Cause
 
-After an outermost `RELEASE` has failed, `OP_Savepoint` turns autocommit off again, although the rollback has removed every savepoint. The connection is in an empty transaction, as after `BEGIN`.
+After the commit of an outermost `RELEASE` has failed, `OP_Savepoint` turns autocommit off again. The rollback has kept the savepoints, so the connection is in an empty transaction, and a second `RELEASE` succeeds.
+
+These are the states after an error, by SQLite's source. The driver of 0.2.0 left each as it was, and its pool kept the connection.
+
+| Failure | Transaction | Write lock before, after | The Go driver now |
+|---|---|---|---|
+| A step or `COMMIT` gives `SQLITE_IOERR` | Ended | Any, no | As 0.2.0 |
+| The preparation of the first statement after `BEGIN` or `SAVEPOINT` gives it, in the load of the schema | Intact | No, no | As 0.2.0 |
+| `SQLITE_FULL` or a constraint undoes one statement | Intact | Any, yes | As 0.2.0 |
+| `RELEASE` meets a lock, a deferred foreign key or an unknown name | Intact | Unchanged | As 0.2.0 |
+| The commit of `RELEASE` fails, with any other code | Rolled back, but open | Yes, no | Runs `ROLLBACK` |
+| That `ROLLBACK`, or the one of `Tx.Rollback`, fails | Open | | The pool discards the connection. After a `RELEASE`, a kept one refuses statements until a `ROLLBACK` succeeds |
 
 ## Fix
 
-The Go pool discards a connection that is in a transaction without a write lock after a statement with `SQLITE_IOERR` or `SQLITE_FULL`. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
-The first version discarded it after any statement with those codes. A model that tested it lost the first half of such a transaction, because `SQLITE_FULL` can undo one statement alone.
-The second looked for `RELEASE` in the text. Another model showed that it missed comments and quoted names, and matched an intact batch.
-The third kept its flag after `Tx.Rollback`, and missed `Query`. A further model found both.
+The second and the fifth row end in the same state, so only the state before the failed statement separates them. The Go driver compares `sqlite3_txn_state` before and after each `RELEASE`, and rolls back if an error has cost the write lock.
+The connection is then in autocommit mode, as after a failed `COMMIT`.
+
+mattn/go-sqlite3 does not say which statement of a batch has failed. So the driver runs a batch that may contain a `RELEASE` one statement at a time, as SQLite's parser divides it (`batch.go`).
+A rollback hook would need no such loop, but a connection has only one, which belongs to the program.
+
+## Failed attempts
+
+Four versions only made the pool discard the connection, and models that tested them found a fault in each. Discarding every connection in a transaction was rejected: programs with one connection run `BEGIN` through the pool.
+
+| Rule | Fault |
+|---|---|
+| Any `SQLITE_IOERR` or `SQLITE_FULL` that leaves a transaction | It lost the first half of a transaction in the third row |
+| The same, with `RELEASE` in the text | It missed comments and quoted names, and matched an intact batch |
+| The same codes, and no write lock afterwards | It kept its flag after `Tx.Rollback`, and missed `Query` |
+| The same, without those faults | It ended the transaction of the second row, so later statements committed alone |
 
 ## What remains
 
-A program that keeps the connection must run `ROLLBACK`. SQLite changes its mode after its last call of the VFS, and at the next call that state equals the one after `ROLLBACK; BEGIN`.
-A refusal there would therefore also fail each correct repetition of the transaction.
+With the extension, a program must run `ROLLBACK` after the error. SQLite turns autocommit off after its last call of the VFS or of a hook, so the extension cannot end that transaction. It can only refuse a later write.
+
+That was built for the rollback journal: the VFS noted a rollback within a `RELEASE`, and failed the next write lock outside autocommit mode. The stray `INSERT` got `SQLITE_IOERR`.
+So did all three correct repetitions, on a healthy cluster: after `ROLLBACK; BEGIN`, after `ROLLBACK; SAVEPOINT` and after `ROLLBACK TO`. A second `RELEASE` still succeeded. The attempt was dropped.
+A rollback hook could exempt the first two where the host does not use it. `ROLLBACK TO` and `RELEASE` in an empty transaction call neither a hook nor the VFS.
 
 ## Cost
 
-One new connection after such a failure. A `BEGIN` that has run through the pool also ends if its first statement gives `SQLITE_IOERR` before any write, as it does after every later one.
+In Go, a `ROLLBACK` or `ROLLBACK TO` after that error now fails, because no transaction is active, and a repetition must start with its `SAVEPOINT`.
+A query with a `RELEASE` bypasses the statement cache, and each query is searched for semicolons; neither was measured. The driver reads four more fields of mattn/go-sqlite3 by reflection.
 
 ## Tests
 
-`TestFailedReleaseTakesInNoLaterWrite` fails without the fix, and shows what remains. `TestPoolKeepsTransactionAfterFullStatement` fails with the first two versions, and `TestPoolForgetsFailedTransactionAfterRollback` with the third.
+`TestFailedReleaseTakesInNoLaterWrite`, `TestReleaseEndsOnlyRolledBackTransaction` and `TestFailedReleaseWithDeniedRollbackAcceptsNoWrite` fail without the fix.
+`TestPoolKeepsTransactionAfterFullStatement` fails with the first two attempts, and `TestPoolKeepsTransactionAfterFailedFirstStatement` with the fourth.
+`TestDifferentialBatchWithRelease` compares the driver's loop with that of mattn/go-sqlite3. `TestWriteAfterFailedReleaseInExtension` shows what remains.

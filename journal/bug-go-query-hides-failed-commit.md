@@ -18,15 +18,17 @@ Preparing every query was rejected, because it loses the statement cache and que
 The first version returned the context's error if it ended during the commit, although the write was stored: in 5,436 calls of a model that tested it, against 85 before.
 The buffering now detaches the context, whose end then only interrupts a step and rolls back. mattn/go-sqlite3 still commits and returns that error if the context ends just as the first step does.
 
-## What remains
+## Rows that outlast a rollback
 
-Rows of a write within a transaction stream. If they stay unread after a `ROLLBACK` on one `sql.Conn`, a later write succeeds without its commit, as on a local file. `sql.Tx` closes its rows.
-Buffering within transactions too would fix it, but would leave no way to run a large `DELETE ... RETURNING` in bounded memory. That was not built. `TestWriteAfterRollbackBesideUnreadRows` shows it.
+Rows of a write within a transaction stream. If they stayed unread after a rollback on one `sql.Conn`, their statement stayed active, and a later write succeeded without its commit, as on a local file.
+The driver now lists such rows, and resets their statements before a write in autocommit mode, also [within a batch](bug-failed-release-leaves-transaction-open.md#fix). Their `Next` then gives `SQLITE_ABORT`.
+Buffering them was rejected, because a large `DELETE ... RETURNING` would need unbounded memory for rows that were never stored.
 
 ## Cost
 
-The rows of such a write are in memory. On one `sql.Conn`, the writes of a loop over them are separate commits, so the changelog has an upgrade step.
+The rows of such a write are in memory. On one `sql.Conn`, the writes of a loop over them are separate commits, so the changelog has an upgrade step. The rows of a write that was rolled back cannot be read after the next write.
 
 ## Tests
 
-`TestQueryReportsFailedCommitAfterContextEnds`, `TestQuerySucceedsIfContextEndsDuringCommit` and `TestQueryCommitsWriteBeforeItsRowsAreRead` fail without the fix.
+`TestQueryReportsFailedCommitAfterContextEnds`, `TestQuerySucceedsIfContextEndsDuringCommit`, `TestQueryCommitsWriteBeforeItsRowsAreRead` and `TestWriteAfterRollbackBesideUnreadRows` fail without the fix.
+`TestRowsOutlastStatementsThatTheyDoNotDelay` checks that no other rows end.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,22 +105,111 @@ func TestQuerySucceedsIfContextEndsDuringCommit(t *testing.T) {
 	c.expectOutput(countItems, "2")
 }
 
-// The unread rows keep their write active after the rollback, so SQLite defers the next commit.
+// The unread rows keep their write active after the rollback, so SQLite would defer the next commit.
 func TestWriteAfterRollbackBesideUnreadRows(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	c, reader := openConnection(t, cluster, "orders?_journal_mode=WAL"), openConnection(t, cluster, "orders")
-	c.executeStatements(createItems, "BEGIN")
-	defer c.openCursor(t, insertReturningRows)()
-	c.executeStatements("ROLLBACK", insertItem)
-	var violation error
-	if reader.executeStatements(countItems) != "1" {
-		violation = errors.New("a write has succeeded without its commit")
+	cases := map[string][]string{
+		"separate":  {"ROLLBACK", insertItem},
+		"batch":     {"ROLLBACK;" + insertItem + "; BEGIN;" + insertItem + "; ROLLBACK"},
+		"returning": {"ROLLBACK", insertItem + " RETURNING id"},
+		"conflict":  {insertItem},
 	}
-	knownbug.ExpectFailure(t, "unread RETURNING rows that outlast a rollback delay a later commit", violation)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		runForEach(t, statementMethods, func(t *testing.T, method string) {
+			for name, statements := range cases {
+				if name == "batch" && strings.HasPrefix(method, "prepared") {
+					continue
+				}
+				database := mode + method + name
+				c, reader := openConnection(t, cluster, database+"?_journal_mode="+mode), openConnection(t, cluster, database)
+				c.executeStatements(createItems, "BEGIN")
+				prepared, err := c.PrepareContext(t.Context(), insertReturningRows)
+				require.NoError(t, err)
+				direct, err := c.QueryContext(t.Context(), insertReturningRows)
+				require.NoError(t, err)
+				replaced, err := prepared.QueryContext(t.Context())
+				require.NoError(t, err)
+				repeated, err := prepared.QueryContext(t.Context())
+				require.NoError(t, err)
+				unreadRows := []*sql.Rows{direct, replaced, repeated}
+				for _, rows := range unreadRows {
+					t.Cleanup(func() { _ = rows.Close() })
+				}
+				require.True(t, direct.Next())
+				if name == "conflict" {
+					c.expectError("INSERT OR ROLLBACK INTO item VALUES (1, 'duplicate')", sqlite3.ErrConstraint)
+				}
+				for _, statement := range statements {
+					require.NoError(t, runStatement(c, method, statement))
+				}
+				reader.expectOutput(countItems, "1")
+				for _, rows := range unreadRows {
+					_, err := rows.ColumnTypes()
+					require.NoError(t, err)
+					require.False(t, rows.Next())
+					require.Equal(t, sqlite3.ErrAbort, getCode(rows.Err()))
+				}
+				c.expectOutput(countItems, "1")
+				require.NoError(t, prepared.Close())
+			}
+		})
+	})
 }
 
-// After a failed outermost RELEASE, SQLite has rolled back, but stays in a transaction without savepoints.
+// Only a write ends the rows of a rolled back write, and none ends those of a committed one.
+func TestRowsOutlastStatementsThatTheyDoNotDelay(t *testing.T) {
+	t.Parallel()
+	c := openConnection(t, startCluster(t), "orders")
+	c.executeStatements(createItems, "BEGIN")
+	rolledBack, err := c.QueryContext(t.Context(), insertReturningRows)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, rolledBack.Close()) }()
+	c.executeStatements(insertItem+";", "ROLLBACK", countItems)
+	require.Equal(t, []bool{true, true, false}, []bool{rolledBack.Next(), rolledBack.Next(), rolledBack.Next()})
+	require.NoError(t, rolledBack.Err())
+
+	c.executeStatements("BEGIN")
+	committed, err := c.QueryContext(t.Context(), insertItem)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, committed.Close()) }()
+	c.executeStatements("COMMIT", insertItem)
+	require.False(t, committed.Next())
+	require.NoError(t, committed.Err())
+	c.expectOutput(countItems, "2")
+}
+
+var statementMethods = []string{"exec", "query", "prepared-exec", "prepared-query"}
+
+// runStatement executes statement with one of statementMethods.
+func runStatement(c *connection, method, statement string) error {
+	ctx := c.t.Context()
+	var row *sql.Row
+	switch method {
+	case "exec":
+		_, err := c.ExecContext(ctx, statement)
+		return err
+	case "query":
+		row = c.QueryRowContext(ctx, statement)
+	default:
+		prepared, err := c.PrepareContext(ctx, statement)
+		if err != nil {
+			return err
+		}
+		defer func() { require.NoError(c.t, prepared.Close()) }()
+		if method == "prepared-exec" {
+			_, err := prepared.ExecContext(ctx)
+			return err
+		}
+		row = prepared.QueryRowContext(ctx)
+	}
+	if err := row.Scan(new(any)); !errors.Is(err, sql.ErrNoRows) {
+		return err
+	}
+	return nil
+}
+
+// After a failed outermost RELEASE, SQLite has rolled back, but stays in a transaction.
 func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
@@ -154,7 +245,23 @@ func TestFailedReleaseTakesInNoLaterWrite(t *testing.T) {
 	}
 	require.NoError(t, findLostWrite("pooled"))
 	require.NoError(t, findLostWrite("queried"))
-	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", findLostWrite("kept"))
+	require.NoError(t, findLostWrite("kept"))
+}
+
+// The refusal of a second database fails the commit.
+func TestWriteAfterFailedReleaseInExtension(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	client := cluster.StartClient(harness.Extension, "orders")
+	client.MustExecute(createItems, formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other"), createOtherItems,
+		"SAVEPOINT batch", insertItem, insertItems("entry", 1, 1))
+	_, err := client.Execute("RELEASE batch")
+	require.ErrorContains(t, err, "disk I/O error")
+	var violation error
+	if _, err := client.Execute(insertItem); err == nil && openConnection(t, cluster, "orders?mode=ro").executeStatements(countItems) != "1" {
+		violation = errors.New("a write has succeeded without its commit")
+	}
+	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", violation)
 }
 
 // SQLite undoes only the statement that exceeds max_page_count, if that has a statement journal. In SQLite 3.39 it needs a constraint for that.
@@ -174,7 +281,7 @@ func TestPoolKeepsTransactionAfterFullStatement(t *testing.T) {
 	expectStored(cluster, "orders", countItems, "2")
 }
 
-// The refusal of a second database leaves a transaction open as an outage does. BeginTx and Rollback pass no Exec of the driver.
+// The refusal of a second database fails a commit as an outage does. Rollback passes no Exec of the driver.
 func TestPoolForgetsFailedTransactionAfterRollback(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -189,7 +296,155 @@ func TestPoolForgetsFailedTransactionAfterRollback(t *testing.T) {
 	require.NoError(t, err)
 	_, err = transaction.ExecContext(t.Context(), "COMMIT; SAVEPOINT batch;"+insertItem+";"+insertItems("entry", 1, 1)+"; RELEASE batch")
 	require.Equal(t, sqlite3.ErrIoErr, getCode(err))
-	require.NoError(t, transaction.Rollback())
+	require.ErrorContains(t, transaction.Rollback(), "no transaction is active")
 	require.NoError(t, errors.Join(execute("BEGIN"), execute(insertItem), execute("ROLLBACK"), pool.Close()))
 	expectStored(cluster, "orders", countItems, "0")
+}
+
+// SQLite keeps a transaction whose first statement fails in the load of the schema.
+func TestPoolKeepsTransactionAfterFailedFirstStatement(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
+	proxies, configPath := cluster.StartMessageProxies()
+	cases := [][2]string{
+		{"BEGIN", insertItem},
+		{"BEGIN", "SAVEPOINT batch;" + insertItem + "; RELEASE batch"},
+		{"SAVEPOINT batch", insertItem + "; RELEASE batch"},
+	}
+	var indexes []int
+	var pools, writers []*sql.DB
+	for index := range cases {
+		name := fmt.Sprint("orders", index)
+		pool, writer := openPoolWithConfig(t, configPath, name), openPoolWithConfig(t, configPath, name)
+		pool.SetMaxOpenConns(1)
+		_, err := writer.ExecContext(t.Context(), createItems)
+		require.NoError(t, err)
+		_, err = pool.ExecContext(t.Context(), "PRAGMA writable_schema=RESET;"+cases[index][0])
+		require.NoError(t, err)
+		indexes, pools, writers = append(indexes, index), append(pools, pool), append(writers, writer)
+	}
+	refuseRequests(proxies, true, true)
+	runConcurrently(t, indexes, func(t *testing.T, index int) {
+		_, err := writers[index].ExecContext(t.Context(), "CREATE TABLE entry(value)") // The next lock must settle this commit.
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+		_, err = pools[index].ExecContext(t.Context(), cases[index][1])
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+	})
+	refuseRequests(proxies, false, false)
+	for _, pool := range pools {
+		require.Eventually(t, func() bool { return pool.QueryRowContext(t.Context(), countItems).Scan(new(int)) == nil }, time.Minute, 10*time.Millisecond)
+		for _, statement := range []string{insertItem, "ROLLBACK"} {
+			_, err := pool.ExecContext(t.Context(), statement)
+			require.NoError(t, err)
+		}
+		var rowCount int
+		require.NoError(t, pool.QueryRowContext(t.Context(), countItems).Scan(&rowCount))
+		require.Zero(t, rowCount)
+	}
+}
+
+func configureConnection(c *connection, configure func(*picket.Conn)) {
+	require.NoError(c.t, c.Raw(func(raw any) error {
+		configure(raw.(*picket.Conn))
+		return nil
+	}))
+}
+
+// A commit hook fails the commit with another code than an outage.
+func TestReleaseEndsOnlyRolledBackTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, statementMethods, func(t *testing.T, method string) {
+		c, reader := openConnection(t, cluster, method+"?_busy_timeout=0&_foreign_keys=1"), openConnection(t, cluster, method)
+		c.executeStatements(createItems, "CREATE TABLE child(parent REFERENCES item DEFERRABLE INITIALLY DEFERRED)")
+		c.executeStatements(`SAVEPOINT "a;b"`, insertItem, "INSERT INTO child VALUES (7)")
+		require.Equal(t, sqlite3.ErrError, getCode(runStatement(c, method, "RELEASE missing")))
+		require.Equal(t, sqlite3.ErrConstraint, getCode(runStatement(c, method, `RELEASE "a;b"`)))
+		c.executeStatements("DELETE FROM child")
+		reader.executeStatements("BEGIN", countItems)
+		require.Equal(t, sqlite3.ErrBusy, getCode(runStatement(c, method, `RELEASE "a;b"`)))
+		reader.executeStatements("COMMIT")
+		require.NoError(t, runStatement(c, method, `RELEASE "a;b"`))
+		reader.expectOutput(countItems, "1")
+
+		for index, release := range []string{"release batch", "\uFEFF; -- A; b\n/*/ ; */ReLeAsE/**/SAVEPOINT[batch]; -- c"} {
+			configureConnection(c, func(raw *picket.Conn) { raw.RegisterCommitHook(func() int { return 1 }) })
+			c.executeStatements("SAVEPOINT batch", insertItem)
+			require.Equal(t, sqlite3.ErrConstraint, getCode(runStatement(c, method, release)))
+			configureConnection(c, func(raw *picket.Conn) { raw.RegisterCommitHook(nil) })
+			c.expectError("RELEASE batch", sqlite3.ErrError) // A success would confirm the lost row.
+			c.executeStatements(insertItem)
+			reader.expectOutput(countItems, fmt.Sprint(index+2))
+		}
+	})
+}
+
+func TestFailedReleaseWithDeniedRollbackAcceptsNoWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"kept", "pooled"}, func(t *testing.T, name string) {
+		c := openConnection(t, cluster, name)
+		c.executeStatements(createItems)
+		configureConnection(c, func(raw *picket.Conn) {
+			raw.RegisterCommitHook(func() int { return 1 })
+			raw.RegisterAuthorizer(func(action int, _, _, _ string) int {
+				if action == sqlite3.SQLITE_TRANSACTION {
+					return sqlite3.SQLITE_DENY
+				}
+				return sqlite3.SQLITE_OK
+			})
+		})
+		c.expectError("SAVEPOINT batch;"+insertItem+"; RELEASE batch", sqlite3.ErrConstraint)
+		configureConnection(c, func(raw *picket.Conn) { raw.RegisterCommitHook(nil) })
+		c.expectError(insertItem, sqlite3.ErrAuth)
+		if name == "pooled" {
+			require.NoError(t, c.Close())
+			c = takeConnection(t, c.pool)
+		} else {
+			configureConnection(c, func(raw *picket.Conn) { raw.RegisterAuthorizer(nil) })
+			transaction, err := c.BeginTx(t.Context(), nil)
+			require.NoError(t, err)
+			require.NoError(t, transaction.Commit())
+		}
+		c.executeStatements(insertItem)
+		openConnection(t, cluster, name).expectOutput(countItems, "1")
+	})
+}
+
+// The driver runs the statements of a batch with RELEASE itself.
+func TestDifferentialBatchWithRelease(t *testing.T) {
+	t.Parallel()
+	local := takeConnection(t, openLocalPool(t, filepath.Join(t.TempDir(), "local.db")))
+	c := openConnection(t, startCluster(t), "orders")
+	const insertValue = "INSERT INTO item(value) VALUES "
+	describeResults := func(c *connection, query string, arguments []any) string {
+		var id, rowCount int64
+		result, execErr := c.ExecContext(t.Context(), query, arguments...)
+		if execErr == nil {
+			id, _ = result.LastInsertId()
+			rowCount, _ = result.RowsAffected()
+		}
+		var value any
+		queryErr := c.QueryRowContext(t.Context(), query, arguments...).Scan(&value)
+		sqliteError, _ := errors.AsType[sqlite3.Error](execErr)
+		return fmt.Sprintln(id, rowCount, execErr, sqliteError.SQLOffset(), value, queryErr, c.executeStatements("SELECT * FROM item"))
+	}
+	local.executeStatements(createItems)
+	c.executeStatements(createItems)
+	for _, batch := range []struct {
+		query     string
+		arguments []any
+	}{
+		{"SAVEPOINT a;" + insertValue + "(?), (?); RELEASE a;" + insertValue + "(?) RETURNING value", []any{1, "b", 3.5}},
+		{"SAVEPOINT a;" + insertValue + "(:x), (?2);" + insertValue + "(@y), (:x); RELEASE a", []any{sql.Named("x", 1), 2, sql.Named("y", 3), sql.Named("z", 4)}},
+		{"SAVEPOINT a;" + insertValue + "(?);;\u00a0RELEASE a; SELECT ?, ?", []any{1, 2}},
+		{"SAVEPOINT a; /* é */ RELEASE a;\n SELECT 1; SELECT missing FROM item", nil},
+		{"SAVEPOINT a; CREATE TRIGGER IF NOT EXISTS log AFTER DELETE ON item BEGIN SELECT 1; SELECT 2; END; RELEASE a;  ", nil},
+		{insertValue + "('; release a') RETURNING value;", nil},
+		{"SAVEPOINT a;" + insertValue + "(1); RELEASE a; -- The end.", nil},
+		{"SAVEPOINT a; RELEASE a;\x00" + insertValue + "(1)", nil},
+		{"-- ; release", nil},
+	} {
+		require.Equal(t, describeResults(local, batch.query, batch.arguments), describeResults(c, batch.query, batch.arguments), batch.query)
+	}
 }

@@ -242,11 +242,6 @@ static int handle_pragma(picket_file *file, char **arguments) {
         }
         return code;
     }
-    if (strcasecmp(name, "picket_is_writing") == 0) { // For the Go driver's pool.
-        bool is_writing = file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE;
-        arguments[0] = file->vfs->sqlite.mprintf("%d", is_writing);
-        return ABI_OK;
-    }
     if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
         return ABI_NOTFOUND;
     }

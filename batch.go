@@ -1,0 +1,96 @@
+package picket
+
+import (
+	"context"
+	"database/sql/driver"
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+const releaseKeyword = "RELEASE"
+
+// skipSeparators returns query from its first token that is neither a space, a comment nor a semicolon.
+func skipSeparators(query string) string {
+	for {
+		query = strings.TrimLeftFunc(query, func(r rune) bool { return unicode.IsSpace(r) || r == ';' || r == '\uFEFF' })
+		switch {
+		case strings.HasPrefix(query, "--"):
+			_, query, _ = strings.Cut(query, "\n")
+		case strings.HasPrefix(query, "/*"):
+			_, query, _ = strings.Cut(query[len("/*"):], "*/")
+		case strings.HasPrefix(query, "\x00"): // SQLite reads no further.
+			return ""
+		default:
+			return query
+		}
+	}
+}
+
+// startsWithRelease is exact for a valid statement, because no other one starts with those letters.
+func startsWithRelease(query string) bool {
+	query = skipSeparators(query)
+	return len(query) >= len(releaseKeyword) && strings.EqualFold(query[:len(releaseKeyword)], releaseKeyword)
+}
+
+// needsGuard is false only if runGuarded would have no effect on any statement of query.
+// A semicolon within a literal or a comment can make it true, which costs only time.
+func (c *Conn) needsGuard(query string) bool {
+	if c.hasFailedTransaction || len(c.streamedWrites) > 0 && (strings.Contains(query, ";") || c.AutoCommit()) {
+		return true
+	}
+	for part := range strings.SplitSeq(query, ";") {
+		if startsWithRelease(part) {
+			return true
+		}
+		if skipSeparators(part) == "" && strings.ContainsAny(part, "-/") { // A comment may continue after the semicolon.
+			return strings.Contains(strings.ToUpper(query), releaseKeyword)
+		}
+	}
+	return false
+}
+
+// runLeadingStatements executes all statements of query but the last, which it returns with its arguments.
+// SQLite's parser finds their ends. The caller closes the result.
+func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments []driver.NamedValue) (*statement, []driver.NamedValue, error) {
+	for start := 0; ; {
+		current, err := c.prepareStatement(ctx, query)
+		if err != nil {
+			return nil, nil, err
+		}
+		end := start + current.NumInput()
+		if end > len(arguments) {
+			_ = current.Close() // It has not run.
+			return nil, nil, fmt.Errorf("not enough args to execute query: want %d got %d", end-start, len(arguments)-start)
+		}
+		selected := selectArguments(arguments, start, end)
+		tailOffset := int(getField(current.SQLiteStmt, tailOffsetField).Int()) // It is 0 without a tail.
+		if tailOffset == 0 || skipSeparators(query[tailOffset:]) == "" {
+			return current, selected, nil
+		}
+		if _, err := current.executeAndClose(ctx, selected); err != nil {
+			return nil, nil, err
+		}
+		// The spaces keep sqlite3.Error.SQLOffset relative to the whole query.
+		start, query = end, strings.Repeat(" ", tailOffset)+query[tailOffset:]
+	}
+}
+
+func (s *statement) executeAndClose(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
+	defer func() { _ = s.Close() }() // ExecContext has reset it, and returned that result.
+	return s.ExecContext(ctx, arguments)
+}
+
+// selectArguments returns what mattn/go-sqlite3 binds to one statement of a batch: arguments[start:end], and all other named ones.
+func selectArguments(arguments []driver.NamedValue, start, end int) (selected []driver.NamedValue) {
+	selected = append(selected, arguments[start:end]...)
+	for index, argument := range arguments {
+		if start < end && argument.Name != "" && (index < start || index >= end) {
+			selected = append(selected, argument)
+		}
+	}
+	for index := range selected {
+		selected[index].Ordinal = index + 1
+	}
+	return selected
+}
