@@ -91,3 +91,46 @@ func TestFailureInNestedStatementSplitsNoTransaction(t *testing.T) {
 		})
 	})
 }
+
+// The cache is full of changed pages, so each page of the statistics spills one. Those writes count as requests here.
+func TestSpillInNestedStatementSplitsNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	const checkLease = "if err := f.database.CheckLease(); err != nil { return err }"
+	extensionPath := harness.BuildPatchedExtension(t, append(slices.Clone(transientFailurePatches),
+		harness.Patch{Path: "internal/client/sqlitevfs/queue.go", Function: "drainQueue", Statement: checkLease})...)
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/nested_failure.c"))
+	prefix := "BEGIN;" + insertItems("item", 100, 600) + "; PRAGMA cache_size=1; SAVEPOINT batch; CREATE TABLE entry(value); ROLLBACK TO batch"
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		command := cluster.NewCommand(programPath, extensionPath, fmt.Sprintf("file:%s?vfs=picket", mode), mode, prefix, insertItem)
+		command.Env = append(command.Env, "PICKET_LOG=off")
+		results := strings.Fields(runCommand(t, command))
+		require.Subset(t, []string{"0", "7", "10", "checks-fts4"}, results)
+		var violation error
+		if slices.Contains(results, "7") {
+			violation = fmt.Errorf("the results are %v, expected SQLITE_IOERR", results)
+		}
+		knownbug.ExpectFailure(t, "a failed spill in a schema load gives SQLITE_NOMEM", violation)
+	})
+}
+
+// The outage ends with the failed request.
+func TestStatementAfterFailedReadBesideCursor(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := harness.BuildPatchedExtension(t, transientFailurePatches...)
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/failed_read.c"))
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		runForEach(t, []string{"DEFERRED", "IMMEDIATE"}, func(t *testing.T, kind string) {
+			command := cluster.NewCommand(programPath, extensionPath, fmt.Sprintf("file:%s-%s?vfs=picket", kind, mode), mode, "BEGIN "+kind)
+			command.Env = append(command.Env, "PICKET_LOG=off")
+			result := strings.TrimSpace(runCommand(t, command))
+			require.Contains(t, []string{"0", "10"}, result)
+			var violation error
+			if result != "0" {
+				violation = fmt.Errorf("a query after the outage has the result %s, expected SQLITE_OK", result)
+			}
+			knownbug.ExpectFailure(t, "after a failed read, statements fail until the connection's cursors have ended", violation)
+		})
+	})
+}
