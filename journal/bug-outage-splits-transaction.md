@@ -76,5 +76,5 @@ A successful call only gains two comparisons.
 ## Tests
 
 `TestFailureInNestedStatementSplitsNoTransaction` fails each request of 27 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
-15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, except for the failed spill. The rule for SQLite 3.45 has no test, because the suite has no such version; its finder's script passes.
+15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, with `TestSpillInNestedStatementSplitsNoTransaction` for the failed spill and `TestStatementAfterFailedReadBesideCursor` for an open cursor. The rule for SQLite 3.45 has no test, because the suite has no such version; its finder's script passes.
 `TestPythonReportsRollbackOfNestedStatement` fails each request of such an `EXPLAIN`. Without the mark, `commit()` succeeds and stores nothing.
