@@ -23,8 +23,8 @@ type command struct {
 	err       error
 	// processes are those of the sender of a heartbeat.
 	processes observedProcesses
-	// startPosition is diskRegistry.getStartPosition for a heartbeat.
-	startPosition wire.LogPosition
+	// start is set for a heartbeat.
+	start startContext
 }
 
 func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
@@ -140,7 +140,7 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 			row.Predecessor = row.GetRegistration()
 		}
 		row.BootVersion = c.base.Version + 1
-		row.Starts = addStart(&row, command.startPosition, heartbeat.MinIncarnation)
+		row.Starts = addStart(&row, command.start, heartbeat.MinIncarnation)
 	}
 	editor.SetNode(registerNode(row, heartbeat))
 	return isNewProcess

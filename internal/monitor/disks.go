@@ -94,7 +94,9 @@ func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbe
 	if !hasUnrecordedOldDisk(&row, heartbeat) {
 		return false
 	}
-	row.Starts = placement.StartHistory{} // The node catches up from current disks.
+	if row.BootID == heartbeat.Report.BootID {
+		row.Starts[0].Incarnation, row.Starts[0].End = 0, 0 // The node catches up from current disks.
+	}
 	c.setOldDisk(editor, row, heartbeat.Report.BootID)
 	return true
 }

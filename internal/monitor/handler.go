@@ -98,7 +98,7 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 		if !needsStore {
 			return leader.answerHeartbeat(&request.Report)
 		}
-		command.startPosition = leader.disks.getStartPosition(request)
+		command.start = leader.disks.getStartContext(leader.current, request)
 	}
 	return nil, leader.queueCommand(command)
 }

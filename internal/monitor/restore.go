@@ -12,23 +12,55 @@ import (
 // Monitors that are restored together with nodes register those without noticing their old disks. A witness that was absent
 // meanwhile still has the positions that they have lost, and placement.Node.Starts shows that they have skipped those.
 
-// getStartPosition returns the position of the sender's commit log. It is zero if the node is about to learn that its disk is old or damaged.
-func (r *diskRegistry) getStartPosition(heartbeat *wire.Heartbeat) wire.LogPosition {
-	position := heartbeat.Disks.GetCommitLogPosition(heartbeat.Report.Node)
-	if (wire.DiskPosition{position}).IsBehind(wire.DiskPosition{r.positions[heartbeat.Report.Node][0]}) {
-		return wire.LogPosition{}
-	}
-	return position
+// startContext is what the leader knows when a heartbeat asks for a registration.
+type startContext struct {
+	// position is that of the sender's commit log. It is zero if the node is about to learn that its disk is old or damaged.
+	position wire.LogPosition
+	// knownPosition is the latest one that the node is known to have reached.
+	knownPosition wire.LogPosition
+	// hasAbsentNode says that a node has not reported in this term, and so may have missed a restore.
+	hasAbsentNode bool
 }
 
-// addStart returns the starts of row, whose process has just been registered at position.
-// A disk that is known to be old or empty catches up from current ones, which makes up for all earlier starts.
-func addStart(row *placement.Node, position wire.LogPosition, minIncarnation uint64) placement.StartHistory {
-	if position.Incarnation == 0 {
-		return placement.StartHistory{}
+func (r *diskRegistry) getStartContext(m *placement.Map, heartbeat *wire.Heartbeat) startContext {
+	start := startContext{position: heartbeat.Disks.GetCommitLogPosition(heartbeat.Report.Node), knownPosition: r.positions[heartbeat.Report.Node][0]}
+	if start.position.Incarnation == 0 || (wire.DiskPosition{start.position}).IsBehind(wire.DiskPosition{start.knownPosition}) {
+		start.position = wire.LogPosition{}
 	}
-	return row.Starts.AddStart(placement.Start{
-		BootVersion: row.BootVersion, Incarnation: position.Incarnation, End: position.End, MinIncarnation: max(minIncarnation, row.BootVersion),
+	start.hasAbsentNode = slices.ContainsFunc(m.Nodes, func(row placement.Node) bool {
+		return row.IsInitialized && !row.IsRetired() && !r.hasReported[row.ID]
+	})
+	return start
+}
+
+// addStart returns the starts of row, whose process has just been registered. An old or empty disk
+// keeps the earlier ones: it catches up from nodes that may have been restored too.
+func addStart(row *placement.Node, start startContext, minIncarnation uint64) placement.StartHistory {
+	starts, minIncarnation := row.Starts, max(minIncarnation, row.BootVersion)
+	for index, earlier := range starts {
+		starts[index].IsRetained = earlier.IsRetained && start.hasAbsentNode
+		// No start may skip a position that the witnesses get from the monitors, or that the new disk can reach.
+		if start.position.Incarnation == 0 && (earlier.SkipsPosition(start.knownPosition.Incarnation, start.knownPosition.End) ||
+			max(earlier.Incarnation+1, earlier.MinIncarnation) > minIncarnation) {
+			starts[index] = placement.Start{}
+		}
+	}
+	return starts.AddStart(placement.Start{
+		BootVersion: row.BootVersion, Incarnation: start.position.Incarnation, End: start.position.End, MinIncarnation: minIncarnation,
+		IsRetained: start.hasAbsentNode && row.Predecessor == placement.Registration{},
+	})
+}
+
+// mayHaveAppendedEarlier reports whether a process of row before the registered one may have appended records since restoreVersion.
+// Nothing records that, so a vote counts as it, and so does the loss of a disk.
+func mayHaveAppendedEarlier(row *placement.Node, restoreVersion uint64) bool {
+	latest := row.Starts[0]
+	if latest.Incarnation == 0 {
+		// A disk that is called old at its first start is one of the restored ones.
+		return latest.BootVersion >= restoreVersion && (row.Starts[1].BootVersion >= restoreVersion || row.OldDisk.Version < restoreVersion)
+	}
+	return slices.ContainsFunc(row.Starts[1:], func(start placement.Start) bool {
+		return start.BootVersion >= restoreVersion && start.Incarnation < latest.Incarnation
 	})
 }
 
@@ -57,11 +89,9 @@ func (l *leader) countWriters(heartbeat *wire.Heartbeat, restored []placement.No
 		row := &l.current.Nodes[index]
 		report, hasReport := l.reports[row.ID]
 		hasReport = hasReport && report.BootID == row.BootID
-		// Nothing records whether an earlier process has appended, so its vote counts as that.
-		hasEarlierVote := row.Starts[max(heartbeat.Disks.FindSkippingStart(row), 0)].Incarnation < row.Starts[0].Incarnation
 		switch {
 		case row.ID == heartbeat.Report.Node || !row.IsInitialized:
-		case hasReport && hasAppendedRecords(report.NodeReport) || hasEarlierVote:
+		case hasReport && hasAppendedRecords(report.NodeReport) || mayHaveAppendedEarlier(row, restoreVersion):
 			writerCount++
 			hasNewWriter = hasNewWriter || row.BootVersion >= restoreVersion
 		case !hasReport && row.BootVersion >= restoreVersion:

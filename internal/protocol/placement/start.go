@@ -8,10 +8,13 @@ import (
 
 // Start is the position of a node's commit log when map version BootVersion registered a process. That process votes in
 // an incarnation from MinIncarnation on, so the disk has lost every position between the two.
+// Incarnation is 0 for a disk that is known to be old or empty. That one skips nothing, because it catches up from current disks.
 type Start struct {
 	BootVersion      uint64
 	Incarnation, End uint64
 	MinIncarnation   uint64
+	// IsRetained says that the start may be the first after a restore of the monitors, and that some node has not reported since.
+	IsRetained bool
 }
 
 // CodeFields implements codec.Value.
@@ -20,15 +23,19 @@ func (s *Start) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &s.Incarnation)
 	codec.CodeInteger(c, &s.End)
 	codec.CodeInteger(c, &s.MinIncarnation)
+	codec.CodeBool(c, &s.IsRetained)
 }
 
 // SkipsPosition reports whether the position is after s, and before every incarnation that the process of s can begin.
 func (s Start) SkipsPosition(incarnation, end uint64) bool {
-	return s.BootVersion != 0 && (incarnation == s.Incarnation && end > s.End || incarnation > s.Incarnation && incarnation < s.MinIncarnation)
+	return s.Incarnation != 0 && (incarnation == s.Incarnation && end > s.End || incarnation > s.Incarnation && incarnation < s.MinIncarnation)
 }
 
-// StartHistory has a node's latest starts, newest first. Unused elements are zero.
-type StartHistory [8]Start
+// RecentStartCount is the number of a node's latest starts that a StartHistory has even without IsRetained.
+const RecentStartCount = 8
+
+// StartHistory has a node's latest starts and its retained ones, newest first. Unused elements are zero.
+type StartHistory [2 * RecentStartCount]Start
 
 // CodeFields implements codec.Value.
 func (h *StartHistory) CodeFields(c *codec.Codec) {
@@ -40,11 +47,23 @@ func (h *StartHistory) CodeFields(c *codec.Codec) {
 }
 
 // AddStart returns h with start, and without the starts that have its position or that its position disproves.
+// If too many are retained, it keeps the oldest and the newest of those.
 func (h StartHistory) AddStart(start Start) StartHistory {
-	next := StartHistory{start}
-	copy(next[1:], slices.DeleteFunc(h[:], func(earlier Start) bool {
-		return earlier.Incarnation == start.Incarnation && earlier.End == start.End || earlier.SkipsPosition(start.Incarnation, start.End)
-	}))
+	starts := []Start{start}
+	for _, earlier := range h {
+		switch {
+		case earlier.BootVersion == 0 || earlier.SkipsPosition(start.Incarnation, start.End):
+		case earlier.Incarnation == start.Incarnation && earlier.End == start.End:
+			starts[0].IsRetained = starts[0].IsRetained || earlier.IsRetained
+		case len(starts) < RecentStartCount || earlier.IsRetained:
+			starts = append(starts, earlier)
+		}
+	}
+	if middleIndex := (RecentStartCount + len(h)) / 2; len(starts) > len(h) {
+		starts = slices.Delete(starts, middleIndex, middleIndex+1)
+	}
+	var next StartHistory
+	copy(next[:], starts)
 	return next
 }
 
