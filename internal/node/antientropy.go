@@ -63,7 +63,7 @@ func (n *Node) runAntiEntropyPass(clusterMap *placement.Map, index placement.Gro
 // That restores the copies of a lost member's records, replaces corrupt ones,
 // and trims a log whose last checkpoint this node has missed. It returns the lists of the members that have answered.
 func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.GroupIndex) ([]*wire.LockList, error) {
-	request, isIncomplete := wire.ListLocks{Group: index, AwaitsFlush: true}, n.takeIncompleteLogs(index)
+	request, isIncomplete := wire.ListLocks{Group: index, AwaitsFlush: true, BootID: n.bootID}, n.takeIncompleteLogs(index)
 	collector := n.listRemoteLocks(clusterMap, &request, catchup.ListOtherMembers(clusterMap.Groups[index], n.options.ID))
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()

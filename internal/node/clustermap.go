@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
@@ -151,9 +152,51 @@ func (n *Node) fetchMap(source transport.Endpoint, timeout time.Duration) error 
 	if err != nil {
 		return err
 	}
+	if body.Update.Version <= n.clusterMap.Load().Version {
+		return nil
+	}
 	// The monitors decide whether the node may continue. With that map it would be a source first.
 	if n.witness.getRecords().ProvesRestore(body.Update.Nodes) {
 		return fmt.Errorf("map version %d: %w", body.Update.Version, wire.StatusLostHistory)
 	}
+	if isFromNode := source.ServerName != transport.AnyMonitorName; isFromNode && n.mayBeOfOtherHistory(&body.Update) {
+		return fmt.Errorf("map version %d has other registrations than version %d, so one of them may be of a history that a restore has discarded",
+			body.Update.Version, n.clusterMap.Load().Version)
+	}
 	return n.installMap(&body.Update)
+}
+
+// mayBeOfOtherHistory reports whether only the monitors can tell if update follows the node's map. An update that replaces
+// this process needs proof of a common history. The process installs it in neither case, so only its exit waits for a monitor.
+func (n *Node) mayBeOfOtherHistory(update *placement.Update) bool {
+	clusterMap := n.getRegisteredMap()
+	if clusterMap == nil {
+		return n.clusterMap.Load().ContradictsRows(update.Nodes)
+	}
+	self := clusterMap.GetNode(n.options.ID)
+	isReplaced := slices.ContainsFunc(update.Nodes, func(row placement.Node) bool {
+		return row.ID == self.ID && row.GetRegistration() != self.GetRegistration()
+	})
+	return clusterMap.ContradictsRows(update.Nodes) || isReplaced && !clusterMap.SharesHistory(update.Nodes, self.BootVersion)
+}
+
+// createMapUpdate answers a wire.GetMap. A node also gets the unchanged node rows, with which it recognizes a map of another history.
+func (n *Node) createMapUpdate(peer *transport.Peer, since uint64) *wire.MapUpdate {
+	clusterMap := n.getNewestMap()
+	update := clusterMap.CreateUpdate(since)
+	if peer.Role == transport.RoleNode && since < clusterMap.Version {
+		update.Nodes = clusterMap.Nodes
+	}
+	return &wire.MapUpdate{Update: update}
+}
+
+// checkRequester returns status unless the node's map has registered the process bootID of peer. A node that has missed
+// a restore would otherwise be a source for the restored ones, whatever its map version. Other requesters send a bootID of 0.
+func (n *Node) checkRequester(peer *transport.Peer, bootID uint64, status wire.Status) error {
+	clusterMap := n.clusterMap.Load()
+	if row := clusterMap.GetNode(peer.Node); bootID == 0 || row != nil && row.BootID == bootID {
+		return nil
+	}
+	n.fetchMapFromNode(peer.Node)
+	return fmt.Errorf("%w: map version %d has not registered process %016x as %s", status, clusterMap.Version, bootID, peer.Node.GetName())
 }

@@ -100,9 +100,12 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.GetMap:
-		c.queueReply(&wire.MapUpdate{Update: n.getNewestMap().CreateUpdate(request.Since)}, nil)
+		c.queueReply(n.createMapUpdate(peer, request.Since), nil)
 	case *wire.ListShards:
 		c.replyInBackground(func() (list wire.Message, err error) {
+			if err := n.checkRequester(peer, request.BootID, wire.StatusStaleGeneration); err != nil {
+				return nil, err
+			}
 			list, c.mapVersion = n.listShards(peer, request)
 			return list, nil
 		})

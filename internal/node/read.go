@@ -84,6 +84,9 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		n.fetchMapFromNode(peer.Node)
 		return nil, fmt.Errorf("%w: it has generation %d of group %d, not %d", wire.StatusNotReady, generation, request.Group, request.Generation)
 	}
+	if err := n.checkRequester(peer, request.BootID, wire.StatusNotReady); err != nil {
+		return nil, err
+	}
 	g := &n.groups[request.Group]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

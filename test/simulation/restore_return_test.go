@@ -196,7 +196,7 @@ func (s *scenario) returnAfterRestarts(lostRestartCount, laterRestartCount int) 
 // Both histories use the same map versions for different processes.
 func TestNodeThatMissedARestoreIsRefusedAfterRestarts(t *testing.T) {
 	for lostRestartCount := range 7 {
-		for _, laterRestartCount := range []int{0, len(placement.StartHistory{}) - 1} {
+		for _, laterRestartCount := range []int{0, placement.RecentStartCount - 1} {
 			t.Run(fmt.Sprint(lostRestartCount, " lost, ", laterRestartCount, " later"), func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
 					s.requireSuccess("refusal of E", s.returnAfterRestarts(lostRestartCount, laterRestartCount))
@@ -206,9 +206,50 @@ func TestNodeThatMissedARestoreIsRefusedAfterRestarts(t *testing.T) {
 	}
 }
 
-func TestKnownBugManyRestartsHideARestore(t *testing.T) {
+func TestManyRestartsHideNoRestore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, "the map forgets a restore after eight further starts", s.returnAfterRestarts(0, len(placement.StartHistory{})))
+		s.requireSuccess("refusal of E", s.returnAfterRestarts(0, 2*len(placement.StartHistory{})))
+	})
+}
+
+// returnAfterPowerLosses returns an error unless E is refused. The monitors and the other members lose power before their snapshot and after their restore.
+// E is down at the snapshot, and runs in the lost history.
+func (s *scenario) returnAfterPowerLosses(earlierCount, laterCount int) error {
+	cutPower := func(count int) {
+		for range count {
+			startMonitors := s.cutPower(nil)
+			s.applyToMembers("ABCD", (*nodeHost).cutPower)
+			startMonitors()
+			s.restartMembers("ABCD")
+		}
+	}
+	s.createStripes()
+	absent := s.getMember('E')
+	absent.cutPower()
+	cutPower(earlierCount)
+	restoreServers := s.copyServersWithoutE()
+	s.restartMembers("E")
+	s.databases = nil
+	s.commitInNewProcess(lostValues)
+	time.Sleep(witnessDelay)
+	absent.cutPower()
+	restoreServers()
+	s.commitInNewProcess("N")
+	cutPower(laterCount)
+	return checkEqual(s.countRefusedStarts(absent) > 0, true)
+}
+
+func TestManyPowerLossesHideNoRestore(t *testing.T) {
+	for _, counts := range [][2]int{{0, 30}, {3, 30}, {20, 11}} {
+		t.Run(fmt.Sprint(counts[0], " earlier, ", counts[1], " later"), func(t *testing.T) {
+			runScenario(t, func(s *scenario) { s.requireSuccess("refusal of E", s.returnAfterPowerLosses(counts[0], counts[1])) })
+		})
+	}
+}
+
+func TestKnownBugPowerLossesOnBothSidesHideARestore(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		knownbug.ExpectFailure(t, "the map forgets a restore between many power losses", s.returnAfterPowerLosses(4, 12))
 	})
 }
 
@@ -307,5 +348,11 @@ func listReturningNodeMutations() []mutation {
 		{"map check of a reply", harness.Patch{
 			Path: "internal/transport/registration.go", Function: "CheckMapVersion", Statement: "return nil",
 		}, "TestReadTransactionIgnoresAProcessThatMissedARestore", "second block"},
+		{"history check of a node's map", harness.Patch{
+			Path: "internal/node/clustermap.go", Function: "mayBeOfOtherHistory", Statement: "return false",
+		}, "TestRestoredNodesInstallNoLostMap", "have replaced this process"},
+		{"registration check of a listing's requester", harness.Patch{
+			Path: "internal/node/clustermap.go", Function: "checkRequester", Statement: "return nil",
+		}, "TestPausedNodeIsNoSourceAfterARestore", "stored value"},
 	}
 }

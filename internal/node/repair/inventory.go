@@ -108,7 +108,7 @@ func (r *Repairer) fetchInventories(
 		requests.Go(func() error {
 			peerContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			r.listPeer(peerContext, clusterMap.Layout, node, inventoriesByPeer[peer], answers[index])
+			r.listPeer(peerContext, clusterMap, node, inventoriesByPeer[peer], answers[index])
 			return nil
 		})
 	}
@@ -128,17 +128,23 @@ func (r *Repairer) fetchInventories(
 
 // listPeer adds to listings the groups for which node answers.
 func (r *Repairer) listPeer(
-	ctx context.Context, layout placement.Layout, node *placement.Node, inventories []*groupInventory, listings map[placement.GroupIndex]*listing,
+	ctx context.Context, clusterMap *placement.Map, node *placement.Node, inventories []*groupInventory, listings map[placement.GroupIndex]*listing,
 ) {
-	request := &wire.ListShards{}
+	layout, self := clusterMap.Layout, clusterMap.GetNode(r.options.NodeID)
+	request := &wire.ListShards{BootID: self.BootID}
 	for _, inventory := range inventories {
 		request.Groups = append(request.Groups, inventory.group.Index)
 	}
 	list, mapVersion, err := r.fetchList(ctx, node, request)
+	// A peer that lacks this process's registration may have missed a restore, so it counts as reachable, but is no source.
+	// One of release 0.2.0 does not check request.BootID.
+	if errors.Is(err, wire.StatusStaleGeneration) || err == nil && mapVersion < self.BootVersion {
+		list, mapVersion, err = &wire.ShardList{}, 0, nil
+	}
 	if errors.Is(err, wire.StatusInternal) && len(inventories) > 1 {
 		// This is how a server reports an answer above the size limit of a message.
-		r.listPeer(ctx, layout, node, inventories[:len(inventories)/2], listings)
-		r.listPeer(ctx, layout, node, inventories[len(inventories)/2:], listings)
+		r.listPeer(ctx, clusterMap, node, inventories[:len(inventories)/2], listings)
+		r.listPeer(ctx, clusterMap, node, inventories[len(inventories)/2:], listings)
 		return
 	} else if err != nil {
 		r.options.Logger.Debug("listing shards failed", "peer", node.ID.GetName(), "error", err)

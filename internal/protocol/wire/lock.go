@@ -231,6 +231,8 @@ type ListLocks struct {
 	AfterName string
 	// AwaitsFlush delays the reply until all that it lists is durable.
 	AwaitsFlush bool
+	// BootID, unless it is 0, is the sending node's process. A receiver whose map has not registered it answers StatusNotReady.
+	BootID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -239,6 +241,9 @@ func (l *ListLocks) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.Generation)
 	codec.CodeString(c, &l.AfterName)
 	codec.CodeBool(c, &l.AwaitsFlush)
+	if c.HasVersion(version3) {
+		codec.CodeFixed64(c, &l.BootID)
+	}
 }
 
 // GetType implements Message.

@@ -159,11 +159,16 @@ func (*ReportCorruption) GetType() Type { return 34 }
 // ListShards reads the state of the receiver's shards in some groups. The reply is a ShardList.
 type ListShards struct {
 	Groups []placement.GroupIndex
+	// BootID, unless it is 0, is the sending node's process. A receiver whose map has not registered it answers StatusStaleGeneration.
+	BootID uint64
 }
 
 // CodeFields implements codec.Value.
 func (l *ListShards) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &l.Groups, codec.CodeInteger)
+	if c.HasVersion(version3) {
+		codec.CodeFixed64(c, &l.BootID)
+	}
 }
 
 // GetType implements Message.
