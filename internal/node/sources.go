@@ -30,7 +30,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(clusterMap, collector)
-		answers = classifyResponses(collector)
+		answers = classifyResponses(collector, quorum.IsFirstCatchUp())
 	}
 	selected := quorum.SelectSources(answers)
 	var awaited []placement.NodeID
@@ -50,7 +50,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	return sources, isResuming, err
 }
 
-func classifyResponses(collector *fanout.Collector) catchup.Answers {
+func classifyResponses(collector *fanout.Collector, isFirstCatchUp bool) catchup.Answers {
 	answers := catchup.Answers{}
 	for _, response := range slices.Concat(collector.Successes, collector.Failures) {
 		switch {
@@ -62,7 +62,7 @@ func classifyResponses(collector *fanout.Collector) catchup.Answers {
 			answers[response.Node] = catchup.Failed
 		case response.Reply.Body.(*wire.LockList).IsVoter:
 			answers[response.Node] = catchup.Voter
-		case response.Reply.Body.(*wire.LockList).WasVoter:
+		case isFirstCatchUp && response.Reply.Body.(*wire.LockList).WasVoter:
 			answers[response.Node] = catchup.FormerVoter
 		default:
 			answers[response.Node] = catchup.Restarted

@@ -16,6 +16,7 @@ const (
 	// Voter means that the node has listed its locks, and votes.
 	Voter
 	// FormerVoter means that the node has listed its locks, and has voted until it was swapped out. Its disk cannot be old.
+	// Unless Quorum.IsFirstCatchUp, such a node counts as Restarted.
 	FormerVoter
 	// Restarted means that the node has listed the locks on its disk, and does not vote yet.
 	Restarted
@@ -52,10 +53,14 @@ type Quorum struct {
 // failure, so it must also survive a source that restarted with an old disk. A single swap leaves one copy to spare.
 func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int) {
 	others := ListOtherMembers(q.Row, q.Self)
-	if self, _ := q.Row.FindMember(q.Self); self.Joined != q.Row.ChangeGeneration {
+	replaced := placement.ListNodes(q.Row.Replaced)
+	if !q.isNewMember() {
+		// Three of the former five members include two of the present four, so they intersect the quorums of both.
+		if q.Row.HasRemovedSource {
+			return slices.Concat(others, replaced), 0
+		}
 		return others, 0
 	}
-	replaced := placement.ListNodes(q.Row.Replaced)
 	if CountUpNodes(q.Map, replaced) < len(replaced) {
 		return others, len(others)
 	}
@@ -64,6 +69,18 @@ func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int
 		return nodes, max(len(others), placement.ReplicaCount)
 	}
 	return nodes, len(nodes)
+}
+
+func (q *Quorum) isNewMember() bool {
+	self, _ := q.Row.FindMember(q.Self)
+	return self.Joined == q.Row.ChangeGeneration
+}
+
+// IsFirstCatchUp reports whether Self is a new member that cannot have voted, and no operator has lowered the number of its sources.
+// An earlier process may have acknowledged records that only two other members have, and a swapped-out node has not.
+func (q *Quorum) IsFirstCatchUp() bool {
+	return q.isNewMember() && q.Map.GetNode(q.Self).BootVersion <= q.Row.ChangeGeneration &&
+		q.Row.SourceCount >= placement.CountCatchUpSources(len(q.Row.Members))
 }
 
 // selectCandidates returns the candidates that have given one of the expected answers.
@@ -94,6 +111,18 @@ func (q *Quorum) SelectSources(answers Answers) []placement.NodeID {
 	return slices.DeleteFunc(copies, func(node placement.NodeID) bool { return answers[node] == Restarted && hosts[node] == hosts[q.Self] })
 }
 
+// countNeededSources returns Row.SourceCount, and one more for a removed node that can answer after an operator has
+// lowered that count. It is then the number of members that remain, and the removed node replaces none of them.
+func (q *Quorum) countNeededSources(answers Answers) int {
+	canAnswer := func(removed placement.Member) bool {
+		return answers[removed.Node].HasCopy() || answers[removed.Node] != Blank && q.Map.GetNode(removed.Node).IsUp
+	}
+	if q.Row.HasRemovedSource && q.Row.SourceCount <= placement.CountCatchUpSources(len(q.Row.Members)) && slices.ContainsFunc(q.Row.Replaced, canAnswer) {
+		return int(q.Row.SourceCount) + 1
+	}
+	return int(q.Row.SourceCount)
+}
+
 // lacksMember reports whether a catch-up after an acceptance still needs a node
 // that is up. An accepted disk lacks commits that any other member may have.
 func (q *Quorum) lacksMember(answers Answers) bool {
@@ -112,7 +141,7 @@ func (q *Quorum) AwaitsAnswer(answers Answers, awaitsAll bool) bool {
 	if !awaitsAll && q.CanResume(answers) && CountUpNodes(q.Map, q.selectCandidates(answers, Pending)) == 0 {
 		return false
 	}
-	return awaitsAll || len(q.SelectSources(answers)) < int(q.Row.SourceCount) || q.lacksMember(answers)
+	return awaitsAll || len(q.SelectSources(answers)) < q.countNeededSources(answers) || q.lacksMember(answers)
 }
 
 // CanResume reports whether Self may vote without the required sources. With a proven copy it equals a process
@@ -127,16 +156,24 @@ func (q *Quorum) CanResume(answers Answers) bool {
 
 // CountRequiredSources returns how many nodes SelectSources must return for the catch-up to proceed.
 func (q *Quorum) CountRequiredSources(answers Answers) int {
-	requiredCount := int(q.Row.SourceCount)
+	requiredCount := q.countNeededSources(answers)
 	sources, replaced := q.SelectSources(answers), placement.ListNodes(q.Row.Replaced)
 	members := slices.DeleteFunc(slices.Clone(sources), func(node placement.NodeID) bool { return slices.Contains(replaced, node) })
 	// All replaced members together stand for one member, however many blank members have answered.
 	if len(members) < requiredCount-1 || q.lacksMember(answers) {
 		return max(requiredCount, len(sources)+1)
 	}
-	if candidates, _ := q.ListCandidates(); q.HasOwnCopy() && len(candidates) >= len(q.Row.Members) && len(q.listUnknown(answers)) == 0 {
+	if !q.isNewMember() || len(q.listUnknown(answers)) > 0 {
+		return requiredCount
+	}
+	if candidates, _ := q.ListCandidates(); q.HasOwnCopy() && len(candidates) >= len(q.Row.Members) {
 		// The new member was swapped out and back in. It has read all other copies, so its own counts.
 		return requiredCount - 1
+	}
+	// Until an added member votes, every quorum is one of the smaller group.
+	smallerCount := int(placement.CountCatchUpSources(len(q.Row.Members) - 1))
+	if len(replaced) == 0 && q.IsFirstCatchUp() && len(q.selectCandidates(answers, Voter)) >= smallerCount {
+		return min(requiredCount, smallerCount)
 	}
 	return requiredCount
 }

@@ -43,7 +43,7 @@ type Group struct {
 	// members, or 0. Every member catches up at that generation or a later one.
 	ChangeGeneration uint64
 	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
-	// a new member was swapped again. They keep their data and answer the new member's catch-up.
+	// a new member was swapped again. They keep their data and answer the new member's catch-up. See also HasRemovedSource.
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
@@ -58,6 +58,9 @@ type Group struct {
 	// IsLossSearched says that the monitors have found no trace of commits that the last loss has removed; see NeedsFullSearch.
 	// Release 0.2.0 drops the field, so false must be the safe value.
 	IsLossSearched bool
+	// HasRemovedSource says that the unfinished change is the removal of the only node in Replaced, which answers every member's catch-up.
+	// Release 0.2.0 drops the field, and can keep a swapped-out node in Replaced when it removes the successor.
+	HasRemovedSource bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -68,6 +71,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &g.Demotions)
 		codec.CodeBool(c, &g.IsLossRanked)
 		codec.CodeBool(c, &g.IsLossSearched)
+		codec.CodeBool(c, &g.HasRemovedSource)
 	})
 }
 

@@ -135,6 +135,7 @@ func (p *planner) finishSteps(group Group) bool {
 	lagging := p.listLaggingMembers(&group)
 	if len(lagging) == 0 {
 		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, nil, min(group.SourceCount, normalCount)
+		next.HasRemovedSource = false
 	}
 	if group.SourceCount < normalCount && !slices.ContainsFunc(lagging, p.isUp) {
 		if voterCount := p.countVoters(&group, -1); voterCount >= group.CountMajority() && voterCount == countOthers(group.Members, -1, p.isUp) {
@@ -270,7 +271,7 @@ func (p *planner) evictMember(group Group) bool {
 }
 
 // tryRemoval removes the member at index if it is a standby and all others vote:
-// afterwards every remaining member must catch up, from all the others.
+// afterwards every remaining member must catch up. In a group of five, the removed node stays a source until then.
 func (p *planner) tryRemoval(group Group, index int) bool {
 	if index < ReplicaCount || p.countVoters(&group, index) < len(group.Members)-1 {
 		return false
@@ -278,7 +279,11 @@ func (p *planner) tryRemoval(group Group, index int) bool {
 	removed := group.Members[index].Node
 	p.memberLoad.addLoad(removed, -1)
 	group.Demotions = slices.DeleteFunc(slices.Clone(group.Demotions), func(demotion Demotion) bool { return demotion.Node == removed })
-	p.editor.SetGroup(p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1)))
+	next := p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1))
+	if group.ChangeGeneration == 0 && len(group.Members) == MaxMemberCount {
+		next.Replaced, next.HasRemovedSource = []Member{group.Members[index]}, true
+	}
+	p.editor.SetGroup(next)
 	return true
 }
 
@@ -341,6 +346,7 @@ func (p *planner) startMove(group Group, m move) {
 	}
 	group.Demotions = p.updateDemotions(&group, m, members)
 	if findMemberIndex(group.Members, m.target) < 0 {
+		group.dropRemovedSource()
 		group.Replaced = slices.DeleteFunc(slices.Concat(group.Replaced, group.Members), func(member Member) bool {
 			return findMemberIndex(members, member.Node) >= 0
 		})
@@ -352,7 +358,15 @@ func (p *planner) startMove(group Group, m move) {
 
 // startChange returns group with a different set of members.
 func (p *planner) startChange(group Group, members []Member) Group {
+	group.dropRemovedSource()
 	group.SourceCount = CountCatchUpSources(max(len(group.Members), len(members)))
 	group.Members, group.ChangeGeneration = members, p.editor.startChange()
 	return group
+}
+
+// dropRemovedSource precedes a further change, which starts only once the members that remain have caught up since the removal.
+func (g *Group) dropRemovedSource() {
+	if g.HasRemovedSource {
+		g.Replaced, g.HasRemovedSource = nil, false
+	}
 }
