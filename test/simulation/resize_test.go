@@ -84,7 +84,9 @@ func TestPromiseAbandonKeepsTheCommitsOfARemovedNode(t *testing.T) {
 }
 
 func TestPromiseMemberThatDiesDuringARemovalIsReplaced(t *testing.T) {
-	runScenarioWith(t, func(changed *settings) { changed.Timeouts.Promote, changed.Timeouts.Lost = 5*time.Second, 10*time.Second }, func(s *scenario) {
+	runScenarioWith(t, func(changed *settings) {
+		changed.Timeouts.Promote, changed.Timeouts.Lost = 5*time.Second, 10*time.Second
+	}, func(s *scenario) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		lost := s.getMember('D')
 		lost.setRetired(true)

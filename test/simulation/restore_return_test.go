@@ -308,6 +308,7 @@ func TestNodeThatMissedPowerLossesReturns(t *testing.T) {
 // E reaches no monitor after its pause, so it keeps running.
 func TestReadTransactionIgnoresAProcessThatMissedARestore(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.testsTransportCheck = true
 		survivor, other := s.startOperator(), s.startOperator()
 		defer survivor.Close()
 		defer other.Close()

@@ -32,6 +32,8 @@ type scenario struct {
 	random      generator
 	model       *database
 	clientCount int
+	// testsTransportCheck omits the second run of runScenarioWith, for a test of the check that this run lacks.
+	testsTransportCheck bool
 }
 
 func runScenario(t *testing.T, run func(*scenario)) { runScenarioWith(t, func(*settings) {}, run) }
@@ -53,8 +55,9 @@ func runScenarioWith(t *testing.T, changeSettings func(*settings), run func(*sce
 	}
 	needsSecondRun := false
 	runCluster(t, *firstSeedFlag, createSettings, func(c *cluster, random generator) {
-		run(&scenario{cluster: c, random: random, model: c.addDatabase("db")})
-		needsSecondRun = c.network.HasRefusedReply() && !c.hasDetachedProcess.Load()
+		s := &scenario{cluster: c, random: random, model: c.addDatabase("db")}
+		run(s)
+		needsSecondRun = c.network.HasRefusedReply() && !c.hasDetachedProcess.Load() && !s.testsTransportCheck
 	})
 	if !needsSecondRun || t.Failed() {
 		return

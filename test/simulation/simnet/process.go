@@ -152,9 +152,8 @@ func (c *call) completeCall(reply *wire.Reply, err error) {
 	}
 	if reply != nil && !c.client.network.ignoresRegistrations.Load() {
 		c.enforceRegistration(reply)
-	}
-	if reply != nil {
 		if err = transport.CheckMapVersion(c.minMapVersion, reply); err != nil {
+			c.client.network.hasRefusedReply.Store(true)
 			reply = nil
 		}
 	}
