@@ -7,6 +7,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/monitor/audit"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // lossSearch is the result of audit.SearchLostCommits after the losses up to lossCount.
@@ -28,6 +29,14 @@ func (l *leader) canSearchLostCommits() bool {
 	return !slices.ContainsFunc(l.current.ListSearchedNodes(), func(node placement.NodeID) bool {
 		report, hasReport := l.reports[node]
 		return !l.current.GetNode(node).IsUp || !hasReport || report.MapVersion < minVersion
+	}) && !l.awaitsEarlierDisk()
+}
+
+// awaitsEarlierDisk reports whether a node runs on a directory that does not stand for its disk in a search.
+func (l *leader) awaitsEarlierDisk() bool {
+	return slices.ContainsFunc(l.current.ListSearchedNodes(), func(node placement.NodeID) bool {
+		report, hasReport := l.reports[node]
+		return hasReport && report.AwaitsEarlierDisk
 	})
 }
 
@@ -42,7 +51,9 @@ func (m *Monitor) searchLostCommits(ctx context.Context, l *leader) {
 	if cleanGroups := audit.SearchLostCommits(ctx, m.options.Network, current); len(cleanGroups) > 0 {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		l.lossSearch, l.needsPlan = lossSearch{current.CountLosses(), cleanGroups}, true
+		if !l.awaitsEarlierDisk() {
+			l.lossSearch, l.needsPlan = lossSearch{current.CountLosses(), cleanGroups}, true
+		}
 	}
 }
 
@@ -60,10 +71,81 @@ func (c *change) updateLossState(editor *placement.Editor) {
 			}
 		}
 	}
+	c.abandonNamedDisks(editor)
+	c.abandonUnneededDisks(editor)
 	if c.retireDrainedNodes(editor) {
 		// A replica must know that the node is no source before an owner reuses the LSNs on its disk.
 		raiseAllGenerations(editor)
 	}
+}
+
+// isEarlierDiskAwaited reports whether the node waits for placement.Node.AbandonedLossCount to reach the last loss in m.
+func (c *change) isEarlierDiskAwaited(m *placement.Map, node placement.NodeID) bool {
+	report, hasReport := c.reports[node]
+	row := m.GetNode(node)
+	return hasReport && report.AwaitsEarlierDisk && row != nil && row.IsUp && row.BootID == report.BootID && row.AbandonedLossCount < m.CountLosses()
+}
+
+func abandonEarlierDisk(editor *placement.Editor, node placement.NodeID) {
+	if existing := editor.GetMap().GetNode(node); existing != nil {
+		row := *existing
+		row.AbandonedLossCount = editor.GetMap().CountLosses()
+		editor.SetNode(row)
+	}
+}
+
+// abandonNamedDisks completes each wire.AbandonDisks. The unsearched groups also wait for a disk that its node awaits.
+func (c *change) abandonNamedDisks(editor *placement.Editor) {
+	for _, command := range c.commands {
+		request, isAbandon := command.request.(*wire.AbandonDisks)
+		if !isAbandon {
+			continue
+		}
+		result := command.result.(*wire.GroupList)
+		if slices.ContainsFunc(request.Nodes, func(node placement.NodeID) bool { return c.isEarlierDiskAwaited(c.base, node) }) {
+			for _, group := range c.base.Groups {
+				if group.NeedsFullSearch() {
+					result.Groups = append(result.Groups, group.Index)
+				}
+			}
+			result.Groups = slices.Compact(slices.Sorted(slices.Values(result.Groups)))
+		}
+		if request.IsForced && len(result.Groups) > 0 {
+			for _, node := range request.Nodes {
+				abandonEarlierDisk(editor, node)
+			}
+		}
+	}
+}
+
+// abandonUnneededDisks gives up the disks that nodes await, once no data can depend on them.
+func (c *change) abandonUnneededDisks(editor *placement.Editor) {
+	current := editor.GetMap()
+	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node placement.Node) bool { return !c.isEarlierDiskAwaited(current, node.ID) })
+	if len(nodes) == 0 {
+		return
+	}
+	if cluster := c.evaluateAfterAudit(current, nodes); cluster != nil && !cluster.MayNeedAbsentDisk() {
+		for _, node := range nodes {
+			abandonEarlierDisk(editor, node.ID)
+		}
+	}
+}
+
+// evaluateAfterAudit returns the status, or nil until an audit has begun after the last change of nodes and of every group.
+func (c *change) evaluateAfterAudit(current *placement.Map, nodes []placement.Node) *status.Cluster {
+	if c.audit == nil || slices.ContainsFunc(nodes, func(node placement.Node) bool { return node.Version > c.audit.MapVersion }) ||
+		slices.ContainsFunc(current.Groups, func(group *placement.Group) bool { return group.Generation > c.audit.MapVersion }) {
+		c.isMoveAwaitingAudit = true
+		return nil
+	}
+	reports := status.Reports{}
+	for _, node := range current.Nodes {
+		if report, hasReport := c.reports[node.ID]; hasReport && node.IsUp {
+			reports[node.ID] = report
+		}
+	}
+	return status.Evaluate(current, reports, c.audit)
 }
 
 // retireDrainedNodes retires the candidates that the status calls drained, and reports whether there is one.
@@ -75,18 +157,10 @@ func (c *change) retireDrainedNodes(editor *placement.Editor) (isChanged bool) {
 		return false
 	}
 	// Only an audit that began after the candidates had stopped and left their groups shows that no copy depends on them.
-	if c.audit == nil || slices.ContainsFunc(candidates, func(node placement.Node) bool { return node.Version > c.audit.MapVersion }) ||
-		slices.ContainsFunc(current.Groups, func(group *placement.Group) bool { return group.Generation > c.audit.MapVersion }) {
-		c.isMoveAwaitingAudit = true
+	cluster := c.evaluateAfterAudit(current, candidates)
+	if cluster == nil {
 		return false
 	}
-	reports := status.Reports{}
-	for _, node := range current.Nodes {
-		if report, hasReport := c.reports[node.ID]; hasReport && node.IsUp {
-			reports[node.ID] = report
-		}
-	}
-	cluster := status.Evaluate(current, reports, c.audit)
 	for _, node := range candidates {
 		if cluster.GetNode(node.ID).State == status.NodeDrained {
 			node.State, isChanged = placement.NodeRetired, true

@@ -16,6 +16,9 @@ const inventoryPageSize = 1 << 20
 
 // getInventory returns once all that it lists is durable.
 func (n *Node) getInventory(request *wire.GetInventory) (*wire.Inventory, error) {
+	if n.lossCheck.awaitsEarlierDisk.Load() && !n.isRegistered.Load() {
+		return nil, fmt.Errorf("%w: the monitors do not know yet that it has started on an empty directory", wire.StatusNotReady)
+	}
 	clusterMap, page, pageSize := n.clusterMap.Load(), &wire.Inventory{IsLastPage: true}, 0
 	var lastSequence wal.Sequence
 	var encoding []byte

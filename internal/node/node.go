@@ -79,6 +79,7 @@ type Node struct {
 	counters   counters
 	recordRate rateMeter
 	diskCheck  diskCheck
+	lossCheck  lossCheck
 	witness    witness
 	pointReads pointReadBatch
 	// stalls is options.FileSystem.

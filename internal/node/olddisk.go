@@ -132,7 +132,7 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 // getMinIncarnation returns wire.Heartbeat.MinIncarnation. Restored monitors reuse map versions, so the start time in seconds
 // puts it above the incarnations of a lost history. A wrong clock only makes that evidence incomplete.
 func (n *Node) getMinIncarnation(clusterMap *placement.Map) uint64 {
-	return placement.GetLossRank(clusterMap.CountLosses()) + max(clusterMap.Version, uint64(min(max(n.startTime.Unix(), 0), maxStartSeconds)))
+	return placement.GetLossRank(n.getRecordableLossCount(clusterMap)) + max(clusterMap.Version, uint64(min(max(n.startTime.Unix(), 0), maxStartSeconds)))
 }
 
 func (n *Node) logOldShardLog(actual, reported wire.DiskPosition) {

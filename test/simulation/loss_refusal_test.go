@@ -79,7 +79,7 @@ func TestKnownBugRestoredMonitorsAdmitDiskFromBeforeALoss(t *testing.T) {
 }
 
 // A is down at the loss, and the database stays damaged, so no owner reuses an LSN of its disk.
-func TestKnownBugEmptyStartAfterALossMakesTheCurrentDiskUnusable(t *testing.T) {
+func TestEmptyStartAfterALossLeavesTheCurrentDiskUsable(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		holder := s.getMember('A')
 		s.createStripes()
@@ -103,7 +103,7 @@ func TestKnownBugEmptyStartAfterALossMakesTheCurrentDiskUnusable(t *testing.T) {
 
 		holder.cutPower()
 		holder.replaceDisk(currentDisk)
-		knownbug.ExpectFailure(t, "one start on an empty directory makes a node refuse its current disk", checkEqual(s.countRefusedStarts(holder), 0))
+		s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
 	})
 }
 

@@ -80,7 +80,10 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func(chec
 		}
 		return database.Delete(ctx)
 	})
-	if isOpen || !errors.Is(err, commitlog.ErrBrokenChain) {
+	// A node awaits its disk for as long as a database is damaged, so a delete must assume that this disk has lost commits.
+	isDiskAwaited := errors.Is(err, quorum.ErrDiskAwaited)
+	options.HasLostCommits = hasLostCommits || isDiskAwaited
+	if isOpen || !isDiskAwaited && !errors.Is(err, commitlog.ErrBrokenChain) {
 		return err
 	}
 	// The next open commits the deletion itself. No owner can open a broken log, so prepare needs no lease.

@@ -77,6 +77,11 @@ func (c *Cluster) mayNeedFormerHolders() bool {
 	return c.DamagedDatabaseCount > 0 || c.Groups.Unverified > 0 || c.lacksIntactReplica
 }
 
+// MayNeedAbsentDisk reports whether a disk on which no node runs may have the last copy of some data.
+func (c *Cluster) MayNeedAbsentDisk() bool {
+	return c.mayNeedFormerHolders() || c.Groups.Unavailable+c.Groups.Waiting > 0
+}
+
 func (c *Cluster) isVerifying() bool {
 	return slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.UnverifiedSize > 0 })
 }

@@ -18,6 +18,9 @@ import (
 // After a loss, a log can form a chain and yet end before commits that shards, hints or other groups still hold.
 // Nothing may be appended to it, because that would reuse their LSNs. journal/bug-use-after-accepted-loss.md has the design.
 
+// ErrDiskAwaited reports a search that has failed because a node has started on an empty directory, and awaits its earlier disk.
+var ErrDiskAwaited = errors.New("a disk from before the loss has not been searched")
+
 // listVersions combines the answers of the nodes. With needsAllNodes, it fails unless all that may return answer,
 // and a majority of each group is up. Otherwise it skips a node that is down, fails or is late.
 func listVersions(ctx context.Context, client *cluster.Client, name string, needsAllNodes bool) (versions wire.VersionList, err error) {
@@ -40,6 +43,9 @@ func listVersions(ctx context.Context, client *cluster.Client, name string, need
 		}
 		return errors.Join(collector.AwaitSuccesses(ctx, len(nodes)), checkMajoritiesUp(view))
 	})
+	if errors.Is(err, wire.StatusBlank) {
+		return versions, fmt.Errorf("%w: %w", ErrDiskAwaited, err)
+	}
 	if err != nil {
 		return versions, fmt.Errorf("search all nodes for commits that the log has lost (start each stopped node, on an empty directory if its disk is gone, and upgrade those of release 0.2.0): %w", err)
 	}

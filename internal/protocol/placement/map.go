@@ -83,6 +83,8 @@ type Node struct {
 	MachineID uint64
 	// Starts has the registrations since the disk was last known to be old or empty.
 	Starts StartHistory
+	// AbandonedLossCount is the last loss after which an operator has abandoned the node's earlier disk, or no database has needed it.
+	AbandonedLossCount uint32
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -101,6 +103,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &n.BootVersion)
 		n.Predecessor.CodeFields(c)
 		n.Starts.CodeFields(c)
+		codec.CodeInteger(c, &n.AbandonedLossCount)
 	})
 }
 

@@ -121,6 +121,8 @@ type NodeReport struct {
 	Activity NodeActivity
 	// SupportsLossSearch is false for a node of release 0.2.0, which cannot be searched for lost commits.
 	SupportsLossSearch bool
+	// AwaitsEarlierDisk says that the node has started on an empty directory after a loss, and takes no part in the search for lost commits yet.
+	AwaitsEarlierDisk bool
 }
 
 // CodeFields implements codec.Value.
@@ -140,6 +142,7 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	n.Activity.CodeFields(c)
 	if c.HasVersion(version3) {
 		codec.CodeBool(c, &n.SupportsLossSearch)
+		codec.CodeBool(c, &n.AwaitsEarlierDisk)
 	}
 }
 
