@@ -130,7 +130,11 @@ func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 		reply, isFirstMap := <-updates, n.clusterMap.Load() == nil
 		// The check of the disk precedes the map that registers this process.
 		n.handleDiskRecords(reply.Disks)
-		if err := n.handleMonitorUpdate(&reply.Update); err != nil {
+		err := n.recheckDiskAgainstLosses(&reply.Update)
+		if err == nil {
+			err = n.handleMonitorUpdate(&reply.Update)
+		}
+		if err != nil {
 			n.options.OnFatalError(err)
 			return false
 		}

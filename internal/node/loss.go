@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +28,8 @@ func checkRetirement(self *placement.Node) error {
 		ErrLostHistory, self.ID.GetName())
 }
 
+const shardDirectory = "shards"
+
 // An empty file at replacementPath says that the directory was empty after a loss, and that the node's earlier disk is not given up yet.
 const replacementPath = "replacement"
 
@@ -35,6 +38,12 @@ type lossCheck struct {
 	// awaitsEarlierDisk is set while replacementPath exists. The node then votes, but it neither records the loss nor answers a search.
 	// So no owner reuses an LSN, and the earlier disk can return, as it does after a start without the volume.
 	awaitsEarlierDisk atomic.Bool
+	// isDiskUsed says that an earlier process has used the directory.
+	isDiskUsed atomic.Bool
+	// registeredLossCount is the number of losses in the map that has registered this process.
+	registeredLossCount atomic.Uint32
+	// isBackupDelayed says that mayBeRefused may have prevented the last backup of the map.
+	isBackupDelayed atomic.Bool
 }
 
 // checkDiskAgainstLosses wraps ErrLostHistory if the disk is from before a loss, and the node has voted with another state since.
@@ -45,20 +54,64 @@ func (n *Node) checkDiskAgainstLosses(clusterMap *placement.Map) error {
 		return err
 	}
 	n.lossCheck.awaitsEarlierDisk.Store(slices.Contains(names, replacementPath))
-	// Damage resets the catch-up generations, but leaves the shards and the manifest's incarnation.
-	if commitLog, _ := n.locks.GetLogs(); !n.hasStoredCatchUp() && commitLog.GetPosition().Incarnation == 0 {
-		if n.mapBackup != nil {
-			return nil
-		}
-		return n.markReplacement(clusterMap)
+	// Damage can remove every catch-up generation and incarnation, and leave the shards and hints.
+	if n.hasStoredCatchUp() || n.getIncarnation() > 0 || slices.Contains(names, shardDirectory) || slices.Contains(names, hintDirectory) {
+		n.lossCheck.isDiskUsed.Store(true)
+		return n.checkLossCount(clusterMap.CountLosses())
 	}
-	// Monitors that were restored with all disks have undone the loss.
-	reportedCount, diskCount := min(n.getReportedLossCount(), clusterMap.CountLosses()), n.getIncarnationLossCount()
+	if n.mapBackup != nil || clusterMap.CountLosses() == 0 {
+		return nil
+	}
+	if err := n.markReplacement(clusterMap); err != nil {
+		return err
+	}
+	// Until the first catch-up, only the backup shows that the shards of this directory are from after the loss.
+	return replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0))
+}
+
+// recheckDiskAgainstLosses must precede the installation of each update from the monitors. Restored monitors may have
+// omitted a loss from the first map, and learn the node's reported position from its witnesses only before they register it.
+func (n *Node) recheckDiskAgainstLosses(update *placement.Update) error {
+	clusterMap := n.clusterMap.Load()
+	if clusterMap == nil {
+		return nil
+	}
+	lossCount := n.getCheckedLossCount(clusterMap)
+	if !n.isRegistered.Load() {
+		for _, group := range update.Groups {
+			lossCount = max(lossCount, group.LossCount)
+		}
+	}
+	return n.checkLossCount(lossCount)
+}
+
+// getCheckedLossCount returns the losses that precede this process's registration. The search after a later one sees this disk.
+func (n *Node) getCheckedLossCount(clusterMap *placement.Map) uint32 {
+	if !n.isRegistered.Load() {
+		return clusterMap.CountLosses()
+	}
+	return n.lossCheck.registeredLossCount.Load()
+}
+
+// getDiskLossCount returns the last loss after which the disk is known to have been in use.
+func (n *Node) getDiskLossCount() uint32 {
+	count := placement.GetRankLossCount(n.getIncarnation())
 	if n.mapBackup != nil {
 		// Release 0.2.0 numbers its incarnations without regard to losses.
-		diskCount = max(diskCount, n.mapBackup.CountLosses())
+		count = max(count, n.mapBackup.CountLosses())
 	}
-	if diskCount >= reportedCount {
+	return count
+}
+
+// mayBeRefused reports whether a later report can still fail checkLossCount. A backup of clusterMap would let the disk pass at its next start.
+func (n *Node) mayBeRefused(clusterMap *placement.Map) bool {
+	return n.lossCheck.isDiskUsed.Load() && !n.diskCheck.hasIncarnation.Load() && n.getDiskLossCount() < n.getCheckedLossCount(clusterMap)
+}
+
+// checkLossCount wraps ErrLostHistory if the node has voted after one of the first lossCount losses, and this disk has not.
+func (n *Node) checkLossCount(lossCount uint32) error {
+	// Monitors that were restored with all disks have undone the loss. This process may begin an incarnation, so the disk is read second.
+	if reportedCount := min(n.getReportedLossCount(), lossCount); !n.lossCheck.isDiskUsed.Load() || n.getDiskLossCount() >= reportedCount {
 		return nil
 	}
 	return fmt.Errorf("%w: it is from before a `picket node abandon` or `accept-old-disk`, and %s has run on a different or later disk since; start the node on that disk, or on an empty directory",
@@ -88,9 +141,10 @@ func (n *Node) getReportedLossCount() uint32 {
 	return placement.GetRankLossCount(reported[0].Incarnation)
 }
 
-func (n *Node) getIncarnationLossCount() uint32 {
-	commitLog, _ := n.locks.GetLogs()
-	return placement.GetRankLossCount(commitLog.GetPosition().Incarnation)
+// getIncarnation returns that of the commit log, or of the chunk log if the commit log has lost its manifest.
+func (n *Node) getIncarnation() uint64 {
+	commitLog, chunkLog := n.locks.GetLogs()
+	return cmp.Or(commitLog.GetPosition().Incarnation, chunkLog.GetPosition().Incarnation)
 }
 
 // keepsEarlierDisk reports whether the node's earlier disk must still pass checkDiskAgainstLosses.
@@ -109,7 +163,7 @@ func (n *Node) getRecordableLossCount(clusterMap *placement.Map) uint32 {
 
 // hasUnrecordedLoss reports whether the disk's incarnation is below the range of getRecordableLossCount.
 func (n *Node) hasUnrecordedLoss(clusterMap *placement.Map) bool {
-	return placement.GetLossRank(n.getIncarnationLossCount()) < placement.GetLossRank(n.getRecordableLossCount(clusterMap))
+	return placement.GetLossRank(placement.GetRankLossCount(n.getIncarnation())) < placement.GetLossRank(n.getRecordableLossCount(clusterMap))
 }
 
 // recordLoss begins an incarnation for the last loss. A process that has not voted yet does that in its first catch-up.

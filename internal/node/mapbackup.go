@@ -44,7 +44,12 @@ func (n *Node) runMapBackups() {
 		if clock.Sleep(n.ctx, time.Duration(n.bootID/2%uint64(len(n.clusterMap.Load().Nodes)))*servertiming.MapBackupSpacing) != nil {
 			return
 		}
-		if err := replaceFile(n.options.FileSystem, mapBackupPath, n.clusterMap.Load().EncodeUpdate(0)); err != nil {
+		clusterMap := n.clusterMap.Load()
+		if n.lossCheck.isBackupDelayed.Store(true); n.mayBeRefused(clusterMap) {
+			continue
+		}
+		n.lossCheck.isBackupDelayed.Store(false)
+		if err := replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}
 		if clock.Sleep(n.ctx, servertiming.MapBackupInterval) != nil {

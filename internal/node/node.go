@@ -193,7 +193,7 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
 	shardOptions.GetCommitLogSize = n.locks.GetLiveSize
-	if n.shards, err = shardstore.New(n.options.FileSystem, "shards", shardOptions); err != nil {
+	if n.shards, err = shardstore.New(n.options.FileSystem, shardDirectory, shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}
 	n.hints = hintstore.New(n.options.FileSystem, layout)

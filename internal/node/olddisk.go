@@ -106,6 +106,10 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 	reported := n.diskCheck.raiseReported(wire.DiskPosition{})
 	n.checkDisk(reported)
 	clusterMap, actual := n.clusterMap.Load(), n.getDiskRecord().Position
+	if err := n.checkLossCount(n.getCheckedLossCount(clusterMap)); err != nil {
+		n.options.OnFatalError(err)
+		return err
+	}
 	if generation < n.getOldDisk(clusterMap).Version {
 		return fmt.Errorf("%w, which generation %d does not record yet", errOldDisk, generation)
 	}
@@ -126,6 +130,9 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 		}
 	}
 	n.diskCheck.hasIncarnation.Store(true)
+	if n.lossCheck.isBackupDelayed.Load() {
+		channels.Notify(n.mapBackupRequest)
+	}
 	return nil
 }
 

@@ -41,19 +41,22 @@ func copyDirectories(t *testing.T, cluster *harness.Cluster, servers []*harness.
 // startUnready starts the stopped servers of a cluster that must not become ready.
 func startUnready(t *testing.T, cluster *harness.Cluster) {
 	for _, server := range append(cluster.ListMonitors(), cluster.ListNodes()...) {
-		if _, err := server.FindProcess(); err == nil {
-			continue
+		if _, err := server.FindProcess(); err != nil {
+			startServer(t, server)
 		}
-		role, _, _ := strings.Cut(server.Name, "-")
-		logFile, err := os.OpenFile(server.GetPath(".log"), os.O_WRONLY|os.O_APPEND, 0)
-		require.NoError(t, err)
-		command := harness.NewCommand(t, harness.BuildPicket(t), role, "--config", server.GetPath(".json"))
-		command.Stderr = logFile
-		require.NoError(t, command.Start())
-		require.NoError(t, logFile.Close())
-		require.NoError(t, os.WriteFile(server.GetPath(".pid"), fmt.Appendln(nil, command.Process.Pid), 0o600))
-		go func() { _ = command.Wait() }() // The end of the test kills the process.
 	}
+}
+
+func startServer(t *testing.T, server *harness.Server) {
+	role, _, _ := strings.Cut(server.Name, "-")
+	logFile, err := os.OpenFile(server.GetPath(".log"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	command := harness.NewCommand(t, harness.BuildPicket(t), role, "--config", server.GetPath(".json"))
+	command.Stderr = logFile
+	require.NoError(t, command.Start())
+	require.NoError(t, logFile.Close())
+	require.NoError(t, os.WriteFile(server.GetPath(".pid"), fmt.Appendln(nil, command.Process.Pid), 0o600))
+	go func() { _ = command.Wait() }() // The end of the test kills the process.
 }
 
 func waitForText(t *testing.T, expected string, readText func() ([]byte, error)) {
@@ -183,4 +186,51 @@ func TestOldShardsAreRepaired(t *testing.T) {
 			data.verifyRows()
 		})
 	}
+}
+
+// The first replica has the only copy of a checkpoint. It is down at the loss, and then starts without its volume.
+func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleGroupCluster(t)
+	data := createDataset(t, cluster, "orders", 10)
+	var members []*harness.Server
+	for _, member := range cluster.GetNode(0).FetchMap().Groups[0].Members {
+		members = append(members, cluster.GetNode(int(member.Node)-1))
+	}
+	holder, restored := members[0], members[1:4]
+	restoreDirectories := copyDirectories(t, cluster, restored, "")
+	writer := data.startClient()
+	require.NoError(t, data.appendRows(writer, 10))
+	writer.MustClose()
+	// The catch-ups of a restart give every member the checkpoint.
+	cluster.Stop()
+	cluster.Start()
+	waitUntilHealthy(t, cluster)
+	time.Sleep(recognitionWindow)
+	applyToServers(members[:4], (*harness.Server).Kill)
+	restoreDirectories()
+	accept := []string{"node", "accept-old-disk", "--force"}
+	for _, node := range restored {
+		startServer(t, node)
+		accept = append(accept, node.Name)
+	}
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := cluster.RunPicket(accept...)
+		return err
+	})
+	require.NoError(t, os.Rename(holder.GetPath(""), holder.GetPath(".volume")))
+	cluster.Start()
+	waitForText(t, "1 databases have data of which no reachable node has a copy", func() ([]byte, error) {
+		output, err := cluster.RunPicket("status")
+		return fmt.Append(output, err), nil
+	})
+	_, exportErr := cluster.RunPicket("db", "export", data.name, filepath.Join(t.TempDir(), "export.db"))
+
+	holder.Kill()
+	holder.Wipe()
+	require.NoError(t, os.Rename(holder.GetPath(".volume"), holder.GetPath("")))
+	cluster.Start()
+	waitUntilHealthy(t, cluster)
+	data.verifyRows()
+	require.ErrorContains(t, exportErr, "it has started on an empty directory")
 }

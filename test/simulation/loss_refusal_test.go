@@ -1,12 +1,13 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // commitAfterLoss abandons all disks, and then writes a commit that every node's witnesses know of.
@@ -36,22 +37,53 @@ func TestDamagedDiskIsRefusedOnlyIfItIsFromBeforeALoss(t *testing.T) {
 	})
 }
 
-func TestKnownBugDiskFromBeforeALossWithoutManifestsIsNotRefused(t *testing.T) {
+func TestDiskWithoutManifestsIsRefusedOnlyIfItIsFromBeforeALoss(t *testing.T) {
+	commitManifests := []string{"locks/commits/manifest-a", "locks/commits/manifest-b"}
+	chunkManifests := []string{"locks/chunks/manifest-a", "locks/chunks/manifest-b"}
+	for name, paths := range map[string][]string{
+		"commit log":         commitManifests,
+		"commit log and map": slices.Concat(commitManifests, []string{"map"}),
+		"both logs":          slices.Concat(commitManifests, chunkManifests),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				holder := s.getMember('A')
+				abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
+				s.commitAfterLoss()
+				holder.cutPower()
+				currentDisk, _ := holder.snapshotDisk()
+				for _, path := range paths {
+					s.requireSuccess("corrupt "+path, errors.Join(abandonedDisk.FlipBit(path, 20), currentDisk.FlipBit(path, 20)))
+				}
+				holder.replaceDisk(abandonedDisk)
+				s.requireRefusedStarts(holder)
+
+				holder.replaceDisk(currentDisk)
+				s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
+				s.requireStoredValue('N')
+			})
+		})
+	}
+}
+
+// The first process on the new disk has opened its shards, and has neither voted nor written a periodic backup of the map.
+func TestNewDiskAfterALossSurvivesAnEarlyPowerLoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		holder := s.getMember('A')
-		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
+		s.commitBeforeLoss(memberLetters)
 		s.commitAfterLoss()
-		holder.cutPower()
-		for _, path := range []string{"locks/commits/manifest-a", "locks/commits/manifest-b"} {
-			s.requireSuccess("corrupt "+path, abandonedDisk.FlipBit(path, 20))
+		for _, delay := range []time.Duration{5, 20, 50, 200} {
+			holder.replaceDisk(nil)
+			holder.startProcess()
+			time.Sleep(delay * time.Millisecond)
+			holder.cutPower()
+			s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
 		}
-		holder.replaceDisk(abandonedDisk)
-		knownbug.ExpectFailure(t, "a disk from before a loss is not refused if its commit log has no valid manifest", checkEqual(s.countRefusedStarts(holder) > 0, true))
 	})
 }
 
 // The later snapshot of the monitors stands for `picket monitor restore-map`.
-func TestKnownBugRestoredMonitorsAdmitDiskFromBeforeALoss(t *testing.T) {
+func TestRestoredMonitorsAdmitNoDiskFromBeforeALoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		holder := s.getMember('A')
 		abandonedDisk, _ := s.commitBeforeLoss(memberLetters)
@@ -72,9 +104,9 @@ func TestKnownBugRestoredMonitorsAdmitDiskFromBeforeALoss(t *testing.T) {
 		s.observer.forgetHistory()
 		startMonitors()
 		s.applyToMembers("BCDE", (*nodeHost).startProcess)
-		refusalCount := s.countRefusedStarts(holder)
+		s.requireRefusedStarts(holder)
 		s.requireEqual("losses in the map", s.monitors.getMap().CountLosses(), uint32(1))
-		knownbug.ExpectFailure(t, "a disk from before a loss passes with the first map of restored monitors", checkEqual(refusalCount > 0, true))
+		s.requireStoredValue('N')
 	})
 }
 
