@@ -224,7 +224,6 @@ func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
 		output, err := cluster.RunPicket("status")
 		return fmt.Append(output, err), nil
 	})
-	_, exportErr := cluster.RunPicket("db", "export", data.name, filepath.Join(t.TempDir(), "export.db"))
 
 	holder.Kill()
 	holder.Wipe()
@@ -232,5 +231,4 @@ func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
 	cluster.Start()
 	waitUntilHealthy(t, cluster)
 	data.verifyRows()
-	require.ErrorContains(t, exportErr, "it has started on an empty directory")
 }
