@@ -104,6 +104,9 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 			report.CatchUpGeneration = g.CatchUpGeneration
 		}
 		g.mutex.Unlock()
+		if len(report.AwaitedNodes) > 0 && (n.locks.GetCatchUpGeneration(index) == 0 || n.hasOldCopy(clusterMap, index)) {
+			report.AwaitedNodes = append(slices.Clone(report.AwaitedNodes), n.options.ID)
+		}
 		isChanging := row.ChangeGeneration != 0 || row.Leaving != 0
 		if report.CatchUpGeneration == 0 || isChanging || report.StaleShardCount > 0 || len(report.AwaitedNodes)+len(report.UnreachablePeers) > 0 {
 			reports = append(reports, report)

@@ -88,7 +88,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 			node.CatchUpCount++
 			isMemberMissing = isMemberMissing || !node.IsReachable || member.Joined != group.ChangeGeneration
 		}
-		awaitedNodes = append(awaitedNodes, progress.AwaitedNodes...)
+		awaitedNodes = append(awaitedNodes, slices.DeleteFunc(slices.Clone(progress.AwaitedNodes), func(id placement.NodeID) bool { return id == member.Node })...)
 		if index < placement.ReplicaCount {
 			node.ReplicaCount++
 			node.StaleShardCount += uint64(progress.StaleShardCount)

@@ -17,7 +17,7 @@ type Progress struct {
 	CatchUpGeneration uint64
 	ShardGeneration   uint64
 	StaleShardCount   uint32
-	// AwaitedNodes lists the members that this member needs and cannot read.
+	// AwaitedNodes lists the members that this member needs and cannot read. It then also has the member itself, if its disk is no source.
 	AwaitedNodes []NodeID
 }
 

@@ -55,7 +55,7 @@ type GroupReport struct {
 	Group placement.GroupIndex
 	// CatchUpGeneration is the generation of this process's latest catch-up, or 0 if it does not vote yet.
 	CatchUpGeneration uint64
-	// AwaitedNodes lists the members that the last attempt to catch up could not read.
+	// AwaitedNodes lists the members that the last attempt to catch up could not read. It then also has the sender, if its own disk is no source.
 	AwaitedNodes []placement.NodeID
 	// ShardGeneration is the latest generation at which this process, as a replica,
 	// found that it had caught up with every shard of its peers, or 0.
