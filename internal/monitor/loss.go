@@ -79,17 +79,18 @@ func (c *change) updateLossState(editor *placement.Editor) {
 	}
 }
 
-// isEarlierDiskAwaited reports whether the node waits for placement.Node.AbandonedLossCount to reach the last loss in m.
+// isEarlierDiskAwaited reports whether the node waits for m to name its process as placement.Node.ReplacementBootID.
 func (c *change) isEarlierDiskAwaited(m *placement.Map, node placement.NodeID) bool {
 	report, hasReport := c.reports[node]
 	row := m.GetNode(node)
-	return hasReport && report.AwaitsEarlierDisk && row != nil && row.IsUp && row.BootID == report.BootID && row.AbandonedLossCount < m.CountLosses()
+	return hasReport && report.AwaitsEarlierDisk && row != nil && row.IsUp && row.BootID == report.BootID && row.ReplacementBootID != report.BootID
 }
 
-func abandonEarlierDisk(editor *placement.Editor, node placement.NodeID) {
-	if existing := editor.GetMap().GetNode(node); existing != nil {
-		row := *existing
-		row.AbandonedLossCount = editor.GetMap().CountLosses()
+// replaceEarlierDisk lets the directory of node stand for its earlier disks in the search, if isEarlierDiskAwaited.
+func (c *change) replaceEarlierDisk(editor *placement.Editor, node placement.NodeID) {
+	if c.isEarlierDiskAwaited(editor.GetMap(), node) {
+		row := *editor.GetMap().GetNode(node)
+		row.ReplacementBootID, row.MinDiskIncarnation = row.BootID, max(row.MinDiskIncarnation, c.reports[node].MinDiskIncarnation)
 		editor.SetNode(row)
 	}
 }
@@ -110,9 +111,12 @@ func (c *change) abandonNamedDisks(editor *placement.Editor) {
 			}
 			result.Groups = slices.Compact(slices.Sorted(slices.Values(result.Groups)))
 		}
-		if request.IsForced && len(result.Groups) > 0 {
-			for _, node := range request.Nodes {
-				abandonEarlierDisk(editor, node)
+		for _, node := range request.Nodes {
+			if existing := editor.GetMap().GetNode(node); existing != nil && request.IsForced && len(result.Groups) > 0 {
+				row := *existing
+				row.AbandonedLossCount = editor.GetMap().CountLosses()
+				editor.SetNode(row)
+				c.replaceEarlierDisk(editor, node)
 			}
 		}
 	}
@@ -127,7 +131,7 @@ func (c *change) abandonUnneededDisks(editor *placement.Editor) {
 	}
 	if cluster := c.evaluateAfterAudit(current, nodes); cluster != nil && !cluster.MayNeedAbsentDisk() {
 		for _, node := range nodes {
-			abandonEarlierDisk(editor, node.ID)
+			c.replaceEarlierDisk(editor, node.ID)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (n *Node) checkDiskAgainstLosses(clusterMap *placement.Map) error {
 	// Damage can remove every catch-up generation and incarnation, and leave the shards and hints.
 	if n.hasStoredCatchUp() || n.getIncarnation() > 0 || slices.Contains(names, shardDirectory) || slices.Contains(names, hintDirectory) {
 		n.lossCheck.isDiskUsed.Store(true)
-		return n.checkLossCount(clusterMap.CountLosses())
+		return cmp.Or(n.checkLossCount(clusterMap.CountLosses()), n.checkReplacement(clusterMap.GetNode(n.options.ID)))
 	}
 	if n.mapBackup != nil || clusterMap.CountLosses() == 0 {
 		return nil
@@ -118,12 +118,23 @@ func (n *Node) checkLossCount(lossCount uint32) error {
 		ErrLostHistory, n.options.ID.GetName())
 }
 
+// checkReplacement wraps ErrLostHistory if the row self, which may be nil, says that a later disk has stood for this one in a search.
+func (n *Node) checkReplacement(self *placement.Node) error {
+	if incarnation := n.getIncarnation(); self == nil || incarnation == 0 || incarnation >= self.MinDiskIncarnation {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has run on a later disk during the search that followed a `picket node abandon` or `accept-old-disk`; start the node on that disk, or on an empty directory",
+		ErrLostHistory, n.options.ID.GetName())
+}
+
 // markReplacement creates replacementPath in an empty directory, if the search after the last loss may still need the node's earlier disk.
 func (n *Node) markReplacement(clusterMap *placement.Map) error {
 	self := clusterMap.GetNode(n.options.ID)
-	if self == nil || !self.IsInitialized || max(self.AbandonedLossCount, n.getReportedLossCount()) >= clusterMap.CountLosses() ||
-		!slices.ContainsFunc(clusterMap.Groups, (*placement.Group).NeedsFullSearch) {
+	if self == nil || !self.IsInitialized || !slices.ContainsFunc(clusterMap.Groups, (*placement.Group).NeedsFullSearch) {
 		return nil
+	}
+	if self.AbandonedLossCount == clusterMap.CountLosses() && n.getReportedLossCount() < self.AbandonedLossCount {
+		return nil // An operator has abandoned that disk.
 	}
 	n.options.Logger.Warn("the data directory is empty after an accepted loss; first opens wait while a damaged database may need this node's earlier disk")
 	n.lossCheck.awaitsEarlierDisk.Store(true)
@@ -150,7 +161,7 @@ func (n *Node) getIncarnation() uint64 {
 // keepsEarlierDisk reports whether the node's earlier disk must still pass checkDiskAgainstLosses.
 func (n *Node) keepsEarlierDisk(clusterMap *placement.Map) bool {
 	self := clusterMap.GetNode(n.options.ID)
-	return n.lossCheck.awaitsEarlierDisk.Load() && self != nil && self.AbandonedLossCount < clusterMap.CountLosses()
+	return n.lossCheck.awaitsEarlierDisk.Load() && self != nil && self.ReplacementBootID != n.bootID
 }
 
 // getRecordableLossCount returns the loss in whose range a new incarnation must at least be.

@@ -117,7 +117,7 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 		return nil
 	}
 	n.logOldShardLog(actual, reported)
-	incarnation := n.getMinIncarnation(clusterMap)
+	incarnation := max(n.getMinIncarnation(clusterMap), clusterMap.GetNode(n.options.ID).MinDiskIncarnation)
 	for _, position := range actual.MergePosition(reported) {
 		incarnation = max(incarnation, position.Incarnation+1)
 	}

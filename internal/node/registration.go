@@ -34,6 +34,8 @@ func (n *Node) prepareRegistration(self *placement.Node) error {
 		if self.GetRegistration() != n.options.WatermarkMemory.getWatermark().Registration {
 			return fmt.Errorf("%w: map version %d has registered process %016x as %s, at %s", ErrReplaced, self.BootVersion, self.BootID, self.ID.GetName(), self.Address)
 		}
+	case n.checkReplacement(self) != nil:
+		return n.checkReplacement(self)
 	case self.BootID != n.bootID:
 		n.extendWatermark(self)
 		channels.Notify(n.heartbeatRequest)

@@ -7,7 +7,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // countRefusedStarts lets the supervisor run host for a minute.
@@ -128,7 +127,7 @@ func TestNodeThatWasDownAtALossStartsOnAnyDisk(t *testing.T) {
 }
 
 // Only the disks of A and B have traces of the lost commits, and both have been in use after the loss.
-func TestKnownBugDiskThatLeavesDuringTheSearchIsNotRefused(t *testing.T) {
+func TestDiskThatLeavesDuringTheSearchIsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		holder := s.getMember('A')
 		s.createStripes()
@@ -142,7 +141,45 @@ func TestKnownBugDiskThatLeavesDuringTheSearchIsNotRefused(t *testing.T) {
 		s.waitForHealth(status.Healthy)
 		s.commitInNewProcess("N")
 
+		holder.cutPower()
+		currentDisk, _ := holder.snapshotDisk()
 		holder.replaceDisk(removedDisk)
-		knownbug.ExpectFailure(t, "a disk that was removed during the search returns with lost commits", checkEqual(s.countRefusedStarts(holder) > 0, true))
+		s.requireRefusedStarts(holder)
+		for _, remedy := range []*memdisk.FileSystem{currentDisk, nil} {
+			holder.replaceDisk(remedy)
+			s.requireEqual("refused starts after the remedy", s.countRefusedStarts(holder), 0)
+			s.waitForHealth(status.Healthy)
+			s.requireStoredValue('N')
+		}
 	})
+}
+
+// The nodes catch up in some groups, and the other groups need their disks. The monitors cannot search E.
+func TestEmptyStartsDuringTheSearchLeaveTheDisksUsable(t *testing.T) {
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		unblock := s.blockLossSearch()
+		s.acceptRestoredDisks("A", s.copyDisksBeforeRestart("A"))
+		time.Sleep(time.Minute)
+		s.applyToMembers("ABC", (*nodeHost).cutPower)
+		restoreDisks := s.copyDisks("ABC")
+		s.wipeDisks([]*nodeHost{s.getMember('A'), s.getMember('B'), s.getMember('C')})
+		unblock()
+		time.Sleep(time.Minute)
+		s.requireEqual("groups are unsearched", s.requireStatus().Groups.Unsearched > 0, true)
+
+		restoreDisks()
+		s.applyToMembers("ABC", func(host *nodeHost) { s.requireEqual("refused starts", s.countRefusedStarts(host), 0) })
+		s.acceptRecognizedDisks()
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('x')
+	})
+}
+
+// copyDisksBeforeRestart returns the function that puts back copies of the disks, which their nodes then recognize as old.
+func (s *scenario) copyDisksBeforeRestart(members string) (restoreDisks func()) {
+	restoreDisks = s.copyDisks(members)
+	s.restartMembers(members)
+	return restoreDisks
 }

@@ -83,8 +83,11 @@ type Node struct {
 	MachineID uint64
 	// Starts has the registrations since the disk was last known to be old or empty.
 	Starts StartHistory
-	// AbandonedLossCount is the last loss after which an operator has abandoned the node's earlier disk, or no database has needed it.
+	// AbandonedLossCount is the number of losses when an operator last abandoned the node's disk.
 	AbandonedLossCount uint32
+	// ReplacementBootID is the last process whose empty directory has replaced the node's disk in a search for lost commits.
+	// No disk with an incarnation below MinDiskIncarnation may serve again.
+	ReplacementBootID, MinDiskIncarnation uint64
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -104,6 +107,8 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		n.Predecessor.CodeFields(c)
 		n.Starts.CodeFields(c)
 		codec.CodeInteger(c, &n.AbandonedLossCount)
+		codec.CodeInteger(c, &n.ReplacementBootID)
+		codec.CodeInteger(c, &n.MinDiskIncarnation)
 	})
 }
 

@@ -123,6 +123,8 @@ type NodeReport struct {
 	SupportsLossSearch bool
 	// AwaitsEarlierDisk says that the node has started on an empty directory after a loss, and takes no part in the search for lost commits yet.
 	AwaitsEarlierDisk bool
+	// MinDiskIncarnation then is above the incarnations of the earlier disks, and not above any of this one.
+	MinDiskIncarnation uint64
 }
 
 // CodeFields implements codec.Value.
@@ -143,6 +145,7 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	if c.HasVersion(version3) {
 		codec.CodeBool(c, &n.SupportsLossSearch)
 		codec.CodeBool(c, &n.AwaitsEarlierDisk)
+		codec.CodeInteger(c, &n.MinDiskIncarnation)
 	}
 }
 
