@@ -126,7 +126,7 @@ func (c *change) abandonNamedDisks(editor *placement.Editor) {
 func (c *change) abandonUnneededDisks(editor *placement.Editor) {
 	current := editor.GetMap()
 	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node placement.Node) bool { return !c.isEarlierDiskAwaited(current, node.ID) })
-	if len(nodes) == 0 {
+	if len(nodes) == 0 || !current.HasUnsearchedGroup() {
 		return
 	}
 	if cluster := c.evaluateAfterAudit(current, nodes); cluster != nil && !cluster.MayNeedAbsentDisk() {

@@ -30,6 +30,7 @@ func (n *Node) runHeartbeats() {
 		if len(n.options.MonitorChanges) > 0 {
 			monitors, monitorIndex, silentIndex, followerTime = <-n.options.MonitorChanges, 0, -1, time.Time{}
 		}
+		n.endReplacementIfDue()
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		n.addDiskReport(request, trigger)
@@ -141,6 +142,7 @@ func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 		if isFirstMap {
 			n.handleDiskRecords(reply.Disks)
 		}
+		n.endReplacementIfDue()
 	}
 	return true
 }

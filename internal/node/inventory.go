@@ -16,7 +16,7 @@ const inventoryPageSize = 1 << 20
 
 // getInventory returns once all that it lists is durable.
 func (n *Node) getInventory(request *wire.GetInventory) (*wire.Inventory, error) {
-	if n.lossCheck.awaitsEarlierDisk.Load() && !n.isRegistered.Load() {
+	if n.lossCheck.awaitsEarlierDisk.Load() && !n.isRegistered.Load() && n.clusterMap.Load().HasUnsearchedGroup() {
 		return nil, fmt.Errorf("%w: the monitors do not know yet that it has started on an empty directory", wire.StatusNotReady)
 	}
 	clusterMap, page, pageSize := n.clusterMap.Load(), &wire.Inventory{IsLastPage: true}, 0

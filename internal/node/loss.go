@@ -30,7 +30,7 @@ func checkRetirement(self *placement.Node) error {
 
 const shardDirectory = "shards"
 
-// An empty file at replacementPath says that the directory was empty after a loss, and that the node's earlier disk is not given up yet.
+// An empty file at replacementPath says that the directory has replaced another, which a loss must not give up yet.
 const replacementPath = "replacement"
 
 // lossCheck is the state of the comparison between the disk and the cluster's losses.
@@ -59,10 +59,10 @@ func (n *Node) checkDiskAgainstLosses(clusterMap *placement.Map) error {
 		n.lossCheck.isDiskUsed.Store(true)
 		return cmp.Or(n.checkLossCount(clusterMap.CountLosses()), n.checkReplacement(clusterMap.GetNode(n.options.ID)))
 	}
-	if n.mapBackup != nil || clusterMap.CountLosses() == 0 {
+	if n.mapBackup != nil {
 		return nil
 	}
-	if err := n.markReplacement(clusterMap); err != nil {
+	if err := n.markReplacement(clusterMap); err != nil || clusterMap.CountLosses() == 0 {
 		return err
 	}
 	// Until the first catch-up, only the backup shows that the shards of this directory are from after the loss.
@@ -127,16 +127,11 @@ func (n *Node) checkReplacement(self *placement.Node) error {
 		ErrLostHistory, n.options.ID.GetName())
 }
 
-// markReplacement creates replacementPath in an empty directory, if the search after the last loss may still need the node's earlier disk.
+// markReplacement creates replacementPath in an empty directory, if the node has had another.
 func (n *Node) markReplacement(clusterMap *placement.Map) error {
-	self := clusterMap.GetNode(n.options.ID)
-	if self == nil || !self.IsInitialized || !slices.ContainsFunc(clusterMap.Groups, (*placement.Group).NeedsFullSearch) {
+	if self := clusterMap.GetNode(n.options.ID); self == nil || !self.IsInitialized {
 		return nil
 	}
-	if self.AbandonedLossCount == clusterMap.CountLosses() && n.getReportedLossCount() < self.AbandonedLossCount {
-		return nil // An operator has abandoned that disk.
-	}
-	n.options.Logger.Warn("the data directory is empty after an accepted loss; first opens wait while a damaged database may need this node's earlier disk")
 	n.lossCheck.awaitsEarlierDisk.Store(true)
 	return replaceFile(n.options.FileSystem, replacementPath, nil)
 }
@@ -161,12 +156,30 @@ func (n *Node) getIncarnation() uint64 {
 // keepsEarlierDisk reports whether the node's earlier disk must still pass checkDiskAgainstLosses.
 func (n *Node) keepsEarlierDisk(clusterMap *placement.Map) bool {
 	self := clusterMap.GetNode(n.options.ID)
-	return n.lossCheck.awaitsEarlierDisk.Load() && self != nil && self.ReplacementBootID != n.bootID
+	if !n.lossCheck.awaitsEarlierDisk.Load() || self == nil || self.ReplacementBootID == n.bootID {
+		return false
+	}
+	if !n.diskCheck.hasIncarnation.Load() {
+		return true // Without an incarnation, only placement.Node.MinDiskIncarnation can refuse that disk.
+	}
+	if clusterMap.HasUnsearchedGroup() {
+		// An operator may have abandoned that disk while the node was down.
+		return self.AbandonedLossCount < clusterMap.CountLosses() || n.getReportedLossCount() >= self.AbandonedLossCount
+	}
+	// A loss may follow while a group waits.
+	return slices.ContainsFunc(n.listMemberships(clusterMap), func(index placement.GroupIndex) bool { return n.locks.GetCatchUpGeneration(index) == 0 })
+}
+
+// endReplacementIfDue starts the removal of replacementPath once the earlier disk is given up.
+func (n *Node) endReplacementIfDue() {
+	if clusterMap := n.getRegisteredMap(); clusterMap != nil && n.lossCheck.awaitsEarlierDisk.Load() && !n.keepsEarlierDisk(clusterMap) {
+		n.startTask(n.recordLoss)
+	}
 }
 
 // getRecordableLossCount returns the loss in whose range a new incarnation must at least be.
 func (n *Node) getRecordableLossCount(clusterMap *placement.Map) uint32 {
-	if n.keepsEarlierDisk(clusterMap) {
+	if n.keepsEarlierDisk(clusterMap) && clusterMap.HasUnsearchedGroup() {
 		return 0
 	}
 	return clusterMap.CountLosses()
@@ -178,18 +191,17 @@ func (n *Node) hasUnrecordedLoss(clusterMap *placement.Map) bool {
 }
 
 // recordLoss begins an incarnation for the last loss. A process that has not voted yet does that in its first catch-up.
+// It then removes replacementPath, unless keepsEarlierDisk.
 func (n *Node) recordLoss() {
 	n.diskCheck.incarnationLock <- struct{}{}
 	defer func() { <-n.diskCheck.incarnationLock }()
 	clusterMap := n.clusterMap.Load()
-	if n.keepsEarlierDisk(clusterMap) {
-		return
-	}
+	keepsEarlierDisk := n.keepsEarlierDisk(clusterMap)
 	var err error
-	if n.diskCheck.hasIncarnation.Load() {
+	if n.diskCheck.hasIncarnation.Load() && n.hasUnrecordedLoss(clusterMap) {
 		err = n.beginIncarnationLocked(clusterMap.Version)
 	}
-	if err == nil && n.lossCheck.awaitsEarlierDisk.Swap(false) {
+	if err == nil && !keepsEarlierDisk && n.lossCheck.awaitsEarlierDisk.Swap(false) {
 		channels.Notify(n.heartbeatRequest)
 		err = errors.Join(n.options.FileSystem.RemoveFile(replacementPath), n.options.FileSystem.SyncDirectory("."))
 	}

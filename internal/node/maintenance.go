@@ -30,7 +30,7 @@ func (n *Node) runMaintenance() {
 			continue
 		}
 		clusterMap := n.clusterMap.Load()
-		if n.hasUnrecordedLoss(clusterMap) || n.lossCheck.awaitsEarlierDisk.Load() {
+		if n.hasUnrecordedLoss(clusterMap) {
 			n.startTask(n.recordLoss)
 		}
 		for _, row := range clusterMap.Groups {

@@ -35,6 +35,11 @@ func (g *Group) RecordLoss(lossCount uint32) {
 // NeedsFullSearch reports whether the first open after the last loss of g needs all of Map.ListSearchedNodes.
 func (g *Group) NeedsFullSearch() bool { return g.LossCount > 0 && !g.IsLossSearched }
 
+// HasUnsearchedGroup reports whether a group has Group.NeedsFullSearch.
+func (m *Map) HasUnsearchedGroup() bool {
+	return slices.ContainsFunc(m.Groups, (*Group).NeedsFullSearch)
+}
+
 // GetLossRank returns a rank above every epoch and LSN from before the loss with the number lossCount.
 func GetLossRank(lossCount uint32) uint64 {
 	return uint64(min(lossCount, maxLossCount)) * rankCountPerLoss

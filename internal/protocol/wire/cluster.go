@@ -121,7 +121,7 @@ type NodeReport struct {
 	Activity NodeActivity
 	// SupportsLossSearch is false for a node of release 0.2.0, which cannot be searched for lost commits.
 	SupportsLossSearch bool
-	// AwaitsEarlierDisk says that the node has started on an empty directory after a loss, and takes no part in the search for lost commits yet.
+	// AwaitsEarlierDisk says that the node has started on an empty directory, and takes no part in a search for lost commits yet.
 	AwaitsEarlierDisk bool
 	// MinDiskIncarnation then is above the incarnations of the earlier disks, and not above any of this one.
 	MinDiskIncarnation uint64
