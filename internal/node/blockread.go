@@ -29,6 +29,10 @@ type pointRead struct {
 
 // startBlockRead answers a request from the page cache, or leaves it to finishPointReads or a goroutine.
 func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
+	if err := n.checkShardReads(); err != nil {
+		c.queueReply(nil, err)
+		return
+	}
 	if len(request.Blocks) > 0 {
 		c.replyInBackground(func() (wire.Message, error) { return n.readBlockList(request) })
 		return

@@ -85,6 +85,14 @@ func (n *Node) recheckDiskAgainstLosses(update *placement.Update) error {
 	return n.checkLossCount(lossCount)
 }
 
+// checkShardReads fails until the registration, because recheckDiskAgainstLosses may still refuse the disk.
+func (n *Node) checkShardReads() error {
+	if n.isRegistered.Load() || !n.lossCheck.isDiskUsed.Load() {
+		return nil
+	}
+	return fmt.Errorf("%w: the monitors have not registered its process yet", wire.StatusNotReady)
+}
+
 // getCheckedLossCount returns the losses that precede this process's registration. The search after a later one sees this disk.
 func (n *Node) getCheckedLossCount(clusterMap *placement.Map) uint32 {
 	if !n.isRegistered.Load() {

@@ -9,6 +9,9 @@ import (
 
 // pinShard needs no generation, like a read: the versions decide whether a replica may answer.
 func (n *Node) pinShard(request *wire.PinShard) (wire.Message, error) {
+	if err := n.checkShardReads(); err != nil {
+		return nil, err
+	}
 	key, timeout := shardstore.Key{Name: request.Name, Shard: request.Shard}, n.clusterMap.Load().LeaseDuration
 	switch request.Action {
 	case wire.PinCreate:

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // commitAfterLoss abandons all disks, and then writes a commit that every node's witnesses know of.
@@ -98,6 +100,11 @@ func TestRestoredMonitorsAdmitNoDiskFromBeforeALoss(t *testing.T) {
 		startMonitors()
 		holder.startProcess()
 		time.Sleep(700 * time.Millisecond)
+		route := wire.Route{Name: s.model.name}
+		for _, request := range []wire.Message{&wire.ReadBlocks{Route: route, BlockCount: 1, MaxVersion: placement.MaxRank}, &wire.PinShard{Route: route, Action: wire.PinCreate, PinID: 1}} {
+			_, err := transport.Call(s.ctx, s.admin, holder.getEndpoint(), transport.ClassRead, request)
+			s.requireError("read before the registration", err, wire.StatusNotReady)
+		}
 
 		startMonitors = s.cutPower(nil)
 		restoreLaterMonitors()
