@@ -11,7 +11,7 @@ The node recognized its disk as old, but that keeps only its commit logs from ot
 ## Fix
 
 The incarnations of a node's logs now have a range for each loss, like epochs. A node that votes begins an incarnation in the range of the map's last loss, and the monitors and witnesses store it with its position.
-A process exits, before it installs its first map, if its disk is in an earlier range than the reported one. It has then served no data and changed no shard or map backup, so it refuses again at each start. The exceptions are [below](#what-remains).
+A process exits, before it installs its first map, if its disk is in an earlier range than the reported one. It has then served no data and changed no shard or map backup, so it refuses again at each start.
 
 - A restart or a power loss never causes that, because the incarnation is durable before it is reported.
 - A node that was down from the loss on has reported no such incarnation, and its first start works on any disk. The search waits for it. An accepted disk begins the incarnation itself.
@@ -22,52 +22,57 @@ A loss count in the map backup alone would not do. That file is written late and
 
 ## Cost
 
-No format or message changes. Each loss costs each node one manifest write for each of its three logs.
+Each loss costs each node one manifest write for each of its three logs.
 Every copy from before a loss is refused, also one without lost commits, and `accept-old-disk` cannot take it. A node of release 0.2.0 makes no check; the changelog says to finish the upgrade first.
 
-## What remains
+## What tests of the fix found
 
-A disk that is replaced while the search runs passes when it returns, if it has been in use after the loss, or if its replacement has caught up in no group.
-That takes an operator who removes every disk with a trace of the lost commits instead of deleting the database, and later puts one back.
+A model that tested it on real clusters found four more cases, and one was known.
 
-A further range for each such replacement would refuse it. That was designed and not built: the search lasts as long as a damaged database exists, and three nodes that boot in that time without their volumes
-would catch up in some groups and then refuse the only disks that their other groups can use.
+### An empty start gave up the current disk
 
-A model that tested this fix on real clusters found four more cases. Two are fixed in part, and the suggested fixes are not built.
+A node with the only copy of a checkpoint was down at the loss, and then booted for 3 s without its volume. The empty directory began an incarnation in the range of the loss, so the real disk was refused for good.
+The first fix introduced that: release 0.2.0 reads all commits.
 
-### A damaged disk passes
+The earlier disk is safe only until an owner reuses an LSN, and the answer of the empty directory allows that. Recording the loss later would thus admit lost commits, and so would a command that accepts the disk.
 
-With one flipped bit or a truncated segment in its commit log, the disk started. 4 of 6 databases were then wrong, under `healthy`.
-`logstore.Open` resets the catch-up generations of a damaged log, and `checkDiskAgainstLosses` exempted a disk without any, but the shards and hints stay and are served.
+An empty directory of a known node now gets the file `replacement`. While that exists, the node votes and repairs, but it answers no search and its incarnation stays in the earlier range. The file goes in three cases:
 
-The check now exempts such a disk only if its commit log has no incarnation either. Both copies of the manifest have the incarnation before it is reported, so a damaged current disk still passes.
-An earlier disk passes too if neither copy is valid. Suggested fix: also read the manifests of the other two logs and the map backup. If none is readable, refuse a disk with shards or hints.
+- No group is unsearched, and the node has caught up in all its groups. That is an ordinary replacement, and the monitors take no part.
+- An audit that follows the node's start finds no damaged database, and no group that waits or is unavailable.
+- An operator runs `node abandon` with the node's name.
+
+A delete meanwhile treats the log as broken, which skips the LSNs that the disk may have. Refusing the empty start was rejected, because the manual tells operators to make it.
+
+The cost: while a database is damaged, the first opens in the unsearched groups fail as if the node were still down, and a delete takes 10 s longer. Lost commits that leave no damage do not keep the disk.
+
+### A disk that was replaced during the search passed
+
+It was in the range of the loss, like its replacement. When the monitors let a replacement take part in a search, they now store its incarnation in the node's row, and the node refuses each disk below it.
+They do so only in the last two cases above. So three nodes that boot without their volumes can still return to the disks that their groups wait for.
+
+### A damaged disk passed
+
+With one flipped bit in its commit log, the disk started, and 4 of 6 databases were wrong under `healthy`. `logstore.Open` resets the catch-up generations of a damaged log, and the check took such a disk for empty.
+A second version looked at the commit log's incarnation, which is lost with both manifests.
+
+Only a directory without `shards/` and `hints/` now counts as empty. The chunk log's incarnation or the map backup lets a damaged current disk pass, and one that has lost all three is refused.
+After a loss, an empty directory gets its map backup before its shards, so that an early power loss does not make it look old.
 
 ### Restored monitors let the disk pass
 
-The monitors and one node are restored to a time before the loss, and that node boots 0.7 s before the others. After `restore-map` the same commits are lost.
-The check runs only at the first map, which has no loss. The monitors delay the registration for the witnesses, but not that map.
+The monitors and one node were restored to a time before the loss, and that node booted first. The check ran only at the first map, which had no loss.
 
-Suggested fix: repeat the check in `installMap` and `handleDiskRecords` until the process has begun an incarnation, with the disk's loss count as of its start. Write no map backup before that.
+It now runs again before each update from the monitors and before each incarnation, for the losses up to the map that registers the process. A process serves no block before that map.
+It writes no map backup while the check can still fail, because the backup would let the disk pass at its next start.
 
-### An empty start gives up the current disk
+### Positions of an undone loss
 
-A node with the only copy of a checkpoint is down at the loss, and then boots for 3 s without its volume. The empty directory begins an incarnation in the range of the loss, so the real disk is refused from then on.
-Its data is intact, but no command accepts it. This fix introduced that: release 0.2.0 reads all commits.
+All servers were restored to a time before a loss, and the next loss reused its number. Positions from the undone loss then made nodes refuse their accepted disks, or let a disk from before the new loss pass.
+They reached the monitors from processes that were about to be refused, which now store no witness record, and from a witness that had missed the restore.
 
-Suggested fix: an empty disk records the loss only once no database is damaged, or a command accepts a refused disk as a new loss that is searched again.
-
-### A refused start stores witness records
-
-All nodes are restored to a time before the loss, start, and are refused. Then the monitors are restored too. All five nodes refused their disks when they were killed right after `accept-old-disk`.
-Without the kill, and with two undone losses, a disk from before the next loss passed. This fix introduced the refusal.
-
-`handleDiskRecords` stored the other nodes' positions in the file `witness` before the check ended the process, so those of the undone loss reached the restored monitors.
-The check limits them to the map's loss count, which hides them only until the next loss reuses the number. `beginIncarnationLocked` also lifts each node into the undone range.
-
-A process now stores no witness record from the monitors before the check has passed. By reading, a witness that missed the restore can still report such positions.
-One attempt to simulate that failed in its set-up, at `accept-old-disk`, so it has no test. Suggested fix: number a new loss above the highest reported range.
+The monitors now number a new loss above every reported range. The row of each node names the undone loss of its reported position, and the check ignores that position.
 
 ## Tests
 
-`test/simulation/loss_disk_test.go`. `TestKnownBugDiskThatLeavesDuringTheSearchIsNotRefused` and the three expected failures in `loss_refusal_test.go` show what remains. The other two tests there show the later fixes.
+`loss_disk_test.go`, `loss_refusal_test.go`, `loss_empty_start_test.go` and `loss_undone_test.go` in `test/simulation`. `TestOnlyCurrentDiskReturnsAfterAnEmptyStart` uses real processes.
