@@ -14,6 +14,8 @@ import (
 type lossSearch struct {
 	lossCount   uint32
 	cleanGroups []placement.GroupIndex
+	// positions has those of diskRegistry in each change with a command, which may begin the next loss.
+	positions wire.DiskTable
 }
 
 // canSearchLostCommits reports whether a group needs the search, and every searched node refuses the owners from before the last loss.
@@ -52,7 +54,7 @@ func (m *Monitor) searchLostCommits(ctx context.Context, l *leader) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if !l.awaitsEarlierDisk() {
-			l.lossSearch, l.needsPlan = lossSearch{current.CountLosses(), cleanGroups}, true
+			l.lossSearch, l.needsPlan = lossSearch{lossCount: current.CountLosses(), cleanGroups: cleanGroups}, true
 		}
 	}
 }
@@ -61,6 +63,7 @@ func (m *Monitor) searchLostCommits(ctx context.Context, l *leader) {
 func (c *change) updateLossState(editor *placement.Editor) {
 	switch lossCount := editor.GetMap().CountLosses(); {
 	case lossCount > c.base.CountLosses():
+		c.skipUndoneLosses(editor)
 		// An owner whose log has had the loss must fetch the map, and so fail, before it writes to any other group.
 		raiseAllGenerations(editor)
 	case lossCount == c.lossSearch.lossCount:
@@ -76,6 +79,26 @@ func (c *change) updateLossState(editor *placement.Editor) {
 	if c.retireDrainedNodes(editor) {
 		// A replica must know that the node is no source before an owner reuses the LSNs on its disk.
 		raiseAllGenerations(editor)
+	}
+}
+
+// skipUndoneLosses numbers the losses of this change above those that a restore has undone. A witness that has missed the
+// restore reports positions in their ranges, which would pass for incarnations from after the new loss.
+func (c *change) skipUndoneLosses(editor *placement.Editor) {
+	baseCount := c.base.CountLosses()
+	undoneCount := baseCount
+	for _, row := range c.base.Nodes {
+		if reportedCount := placement.GetRankLossCount(c.lossSearch.positions[row.ID][0].Incarnation); reportedCount > baseCount {
+			row = *editor.GetMap().GetNode(row.ID)
+			row.UndoneLossCount, undoneCount = reportedCount, max(undoneCount, reportedCount)
+			editor.SetNode(row)
+		}
+	}
+	for _, row := range editor.GetMap().Groups {
+		if group := *row; group.LossCount > baseCount {
+			group.LossCount += undoneCount - baseCount
+			editor.SetGroup(group)
+		}
 	}
 }
 

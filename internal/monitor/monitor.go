@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -156,6 +157,9 @@ func (m *Monitor) resignLeadership() {
 func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	m.mutex.Lock()
 	change := leader.startChange(time.Now())
+	if change != nil && len(change.commands) > 0 {
+		change.lossSearch.positions = maps.Clone(leader.disks.positions)
+	}
 	m.mutex.Unlock()
 	if change == nil {
 		return nil

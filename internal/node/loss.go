@@ -57,7 +57,7 @@ func (n *Node) checkDiskAgainstLosses(clusterMap *placement.Map) error {
 	// Damage can remove every catch-up generation and incarnation, and leave the shards and hints.
 	if n.hasStoredCatchUp() || n.getIncarnation() > 0 || slices.Contains(names, shardDirectory) || slices.Contains(names, hintDirectory) {
 		n.lossCheck.isDiskUsed.Store(true)
-		return cmp.Or(n.checkLossCount(clusterMap.CountLosses()), n.checkReplacement(clusterMap.GetNode(n.options.ID)))
+		return cmp.Or(n.checkLossCount(clusterMap.GetNode(n.options.ID), clusterMap.CountLosses()), n.checkReplacement(clusterMap.GetNode(n.options.ID)))
 	}
 	if n.mapBackup != nil {
 		return nil
@@ -76,13 +76,16 @@ func (n *Node) recheckDiskAgainstLosses(update *placement.Update) error {
 	if clusterMap == nil {
 		return nil
 	}
-	lossCount := n.getCheckedLossCount(clusterMap)
+	self, lossCount := clusterMap.GetNode(n.options.ID), n.getCheckedLossCount(clusterMap)
+	if index := slices.IndexFunc(update.Nodes, func(row placement.Node) bool { return row.ID == n.options.ID }); index >= 0 && update.Version > clusterMap.Version {
+		self = &update.Nodes[index]
+	}
 	if !n.isRegistered.Load() {
 		for _, group := range update.Groups {
 			lossCount = max(lossCount, group.LossCount)
 		}
 	}
-	return n.checkLossCount(lossCount)
+	return n.checkLossCount(self, lossCount)
 }
 
 // checkShardReads fails until the registration, because recheckDiskAgainstLosses may still refuse the disk.
@@ -116,10 +119,11 @@ func (n *Node) mayBeRefused(clusterMap *placement.Map) bool {
 	return n.lossCheck.isDiskUsed.Load() && !n.diskCheck.hasIncarnation.Load() && n.getDiskLossCount() < n.getCheckedLossCount(clusterMap)
 }
 
-// checkLossCount wraps ErrLostHistory if the node has voted after one of the first lossCount losses, and this disk has not.
-func (n *Node) checkLossCount(lossCount uint32) error {
+// checkLossCount wraps ErrLostHistory if the node has voted after one of the first lossCount losses, and this disk has not. Its row self may be nil.
+func (n *Node) checkLossCount(self *placement.Node, lossCount uint32) error {
 	// Monitors that were restored with all disks have undone the loss. This process may begin an incarnation, so the disk is read second.
-	if reportedCount := min(n.getReportedLossCount(), lossCount); !n.lossCheck.isDiskUsed.Load() || n.getDiskLossCount() >= reportedCount {
+	reportedCount := n.getReportedLossCount()
+	if !n.lossCheck.isDiskUsed.Load() || self != nil && reportedCount == self.UndoneLossCount || n.getDiskLossCount() >= min(reportedCount, lossCount) {
 		return nil
 	}
 	return fmt.Errorf("%w: it is from before a `picket node abandon` or `accept-old-disk`, and %s has run on a different or later disk since; start the node on that disk, or on an empty directory",

@@ -106,7 +106,7 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 	reported := n.diskCheck.raiseReported(wire.DiskPosition{})
 	n.checkDisk(reported)
 	clusterMap, actual := n.clusterMap.Load(), n.getDiskRecord().Position
-	if err := n.checkLossCount(n.getCheckedLossCount(clusterMap)); err != nil {
+	if err := n.checkLossCount(clusterMap.GetNode(n.options.ID), n.getCheckedLossCount(clusterMap)); err != nil {
 		n.options.OnFatalError(err)
 		return err
 	}

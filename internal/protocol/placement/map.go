@@ -88,6 +88,8 @@ type Node struct {
 	// ReplacementBootID is the last process whose empty directory has replaced the node's disk in a search for lost commits.
 	// No disk with an incarnation below MinDiskIncarnation may serve again.
 	ReplacementBootID, MinDiskIncarnation uint64
+	// UndoneLossCount is the number of a loss that a restore has undone, and in whose range the node's reported position was at the next loss.
+	UndoneLossCount uint32
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -109,6 +111,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &n.AbandonedLossCount)
 		codec.CodeInteger(c, &n.ReplacementBootID)
 		codec.CodeInteger(c, &n.MinDiskIncarnation)
+		codec.CodeInteger(c, &n.UndoneLossCount)
 	})
 }
 
