@@ -1,11 +1,15 @@
 package picket
 
 import (
+	"cmp"
 	"context"
 	"database/sql/driver"
+	"errors"
 	"fmt"
 	"strings"
 	"unicode"
+
+	"github.com/mattn/go-sqlite3"
 )
 
 const releaseKeyword = "RELEASE"
@@ -53,10 +57,10 @@ func (c *Conn) needsGuard(query string) bool {
 // runLeadingStatements executes all statements of query but the last, which it returns with its arguments.
 // SQLite's parser finds their ends. The caller closes the result.
 func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments []driver.NamedValue) (*statement, []driver.NamedValue, error) {
-	for start := 0; ; {
+	for start, offset := 0, 0; ; {
 		current, err := c.prepareStatement(ctx, query)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, c.shiftErrorOffset(ctx, query, offset, err)
 		}
 		end := start + current.NumInput()
 		if end > len(arguments) {
@@ -71,8 +75,28 @@ func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments
 		if _, err := current.executeAndClose(ctx, selected); err != nil {
 			return nil, nil, err
 		}
-		// The spaces keep sqlite3.Error.SQLOffset relative to the whole query.
-		start, query = end, strings.Repeat(" ", tailOffset)+query[tailOffset:]
+		start, offset, query = end, offset+tailOffset, query[tailOffset:]
+	}
+}
+
+// shiftErrorOffset adds offset to the SQLOffset of err, the error from preparing tail. That field is private, so it prepares tail again behind spaces.
+func (c *Conn) shiftErrorOffset(ctx context.Context, tail string, offset int, err error) error {
+	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.SQLOffset() < 0 {
+		return err
+	}
+	prepared, shiftedError := c.prepareStatement(ctx, strings.Repeat(" ", offset)+tail)
+	if shiftedError == nil {
+		_ = prepared.Close() // It has not run.
+	}
+	return cmp.Or(shiftedError, err)
+}
+
+// endFailedBatch rolls back the transaction of a query that has started in autocommit mode, if err is SQLITE_IOERR. SQLite does
+// that for a failed step, but not for a failed load of the schema. The pool's next user would write into that transaction.
+func (c *Conn) endFailedBatch(wasAutoCommit bool, err error) {
+	if sqliteError, _ := errors.AsType[sqlite3.Error](err); wasAutoCommit && sqliteError.Code == sqlite3.ErrIoErr {
+		c.hasFailedTransaction = true
+		_ = c.endFailedTransaction() // The caller returns err. The next statement repeats the attempt.
 	}
 }
 

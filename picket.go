@@ -133,7 +133,7 @@ type Conn struct {
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
-	// hasFailedTransaction lasts from an outermost RELEASE whose commit has failed to the end of the empty transaction that it leaves.
+	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
 	hasFailedTransaction bool
 	// streamedWrites has the open rows of writes that have started within a transaction.
 	streamedWrites []*streamedRows

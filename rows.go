@@ -137,7 +137,8 @@ func (c *Conn) finishWrite(result driver.Rows, err error) (driver.Rows, error) {
 }
 
 // QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
-func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Rows, error) {
+func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (_ driver.Rows, err error) {
+	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
 	if !c.needsGuard(query) {
 		return c.finishWrite(c.SQLiteConn.QueryContext(ctx, query, arguments))
 	}

@@ -33,7 +33,8 @@ func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedVal
 }
 
 // ExecContext implements driver.ExecerContext.
-func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
+func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (_ driver.Result, err error) {
+	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
 	if !c.needsGuard(query) {
 		return c.SQLiteConn.ExecContext(ctx, query, arguments)
 	}
@@ -79,7 +80,7 @@ func (c *Conn) isWriting() bool {
 func (c *Conn) endFailedTransaction() error {
 	if c.hasFailedTransaction && !c.AutoCommit() {
 		if _, err := c.Exec("ROLLBACK", nil); err != nil {
-			return fmt.Errorf("picket: roll back after a failed RELEASE: %w", err)
+			return fmt.Errorf("picket: roll back after a failed RELEASE or batch: %w", err)
 		}
 	}
 	c.hasFailedTransaction = false

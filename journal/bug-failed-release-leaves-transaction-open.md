@@ -13,6 +13,7 @@ These are the states after an error, by SQLite's source. The driver of 0.2.0 lef
 |---|---|---|---|
 | A step or `COMMIT` gives `SQLITE_IOERR` | Ended | Any, no | As 0.2.0 |
 | The preparation of the first statement after `BEGIN` or `SAVEPOINT` gives it, in the load of the schema | Intact | No, no | As 0.2.0 |
+| The same, in the batch that has the `BEGIN` or `SAVEPOINT` | Intact | No, no | Runs `ROLLBACK`, as a failed step would |
 | `SQLITE_FULL` or a constraint undoes one statement | Intact | Any, yes | As 0.2.0 |
 | `RELEASE` meets a lock, a deferred foreign key or an unknown name | Intact | Unchanged | As 0.2.0 |
 | The commit of `RELEASE` fails, with any other code | Rolled back, but open | Yes, no | Runs `ROLLBACK` |
@@ -20,7 +21,7 @@ These are the states after an error, by SQLite's source. The driver of 0.2.0 lef
 
 ## Fix
 
-The second and the fifth row end in the same state, so only the state before the failed statement separates them. The Go driver compares `sqlite3_txn_state` before and after each `RELEASE`, and rolls back if an error has cost the write lock.
+The second and the sixth row end in the same state, so only the state before the failed statement separates them. The Go driver compares `sqlite3_txn_state` before and after each `RELEASE`, and rolls back if an error has cost the write lock.
 The connection is then in autocommit mode, as after a failed `COMMIT`.
 
 mattn/go-sqlite3 does not say which statement of a batch has failed. So the driver runs a batch that may contain a `RELEASE` one statement at a time, as SQLite's parser divides it (`batch.go`).
@@ -32,10 +33,13 @@ Four versions only made the pool discard the connection, and models that tested 
 
 | Rule | Fault |
 |---|---|
-| Any `SQLITE_IOERR` or `SQLITE_FULL` that leaves a transaction | It lost the first half of a transaction in the third row |
+| Any `SQLITE_IOERR` or `SQLITE_FULL` that leaves a transaction | It lost the first half of a transaction in the fourth row |
 | The same, with `RELEASE` in the text | It missed comments and quoted names, and matched an intact batch |
 | The same codes, and no write lock afterwards | It kept its flag after `Tx.Rollback`, and missed `Query` |
 | The same, without those faults | It ended the transaction of the second row, so later statements committed alone |
+
+The first version with a `ROLLBACK` lacked the third row. A model that tested it repeated a pooled batch in an outage, and the pool's later writes were never committed.
+Its loop also padded each remaining batch with spaces, to keep the offsets of syntax errors, so 10,000 statements took 28 s instead of 2 s. It now pads only after such an error.
 
 ## What remains
 
@@ -52,6 +56,6 @@ A query with a `RELEASE` bypasses the statement cache, and each query is searche
 
 ## Tests
 
-`TestFailedReleaseTakesInNoLaterWrite`, `TestReleaseEndsOnlyRolledBackTransaction` and `TestFailedReleaseWithDeniedRollbackAcceptsNoWrite` fail without the fix.
+`TestFailedReleaseTakesInNoLaterWrite`, `TestReleaseEndsOnlyRolledBackTransaction`, `TestPoolCommitsWritesAfterFailedBatch` and `TestFailedReleaseWithDeniedRollbackAcceptsNoWrite` fail without the fix.
 `TestPoolKeepsTransactionAfterFullStatement` fails with the first two attempts, and `TestPoolKeepsTransactionAfterFailedFirstStatement` with the fourth.
 `TestDifferentialBatchWithRelease` compares the driver's loop with that of mattn/go-sqlite3. `TestWriteAfterFailedReleaseInExtension` shows what remains.

@@ -343,6 +343,53 @@ func TestPoolKeepsTransactionAfterFailedFirstStatement(t *testing.T) {
 	}
 }
 
+// A batch begins a transaction, and fails in the load of the schema.
+func TestPoolCommitsWritesAfterFailedBatch(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "3")
+	proxies, configPath := cluster.StartMessageProxies()
+	type batchCase struct {
+		batch        string
+		isQuery      bool
+		pool, writer *sql.DB
+	}
+	var indexes []int
+	var cases []batchCase
+	for _, batch := range []string{"BEGIN;" + insertItem + "; COMMIT", "SAVEPOINT batch;" + insertItem + "; RELEASE batch"} {
+		for _, isQuery := range []bool{false, true} {
+			name := fmt.Sprint("orders", len(cases))
+			pool, writer := openPoolWithConfig(t, configPath, name), openPoolWithConfig(t, configPath, name)
+			pool.SetMaxOpenConns(1)
+			_, err := writer.ExecContext(t.Context(), createItems)
+			require.NoError(t, err)
+			_, err = pool.ExecContext(t.Context(), "PRAGMA writable_schema=RESET")
+			require.NoError(t, err)
+			indexes, cases = append(indexes, len(cases)), append(cases, batchCase{batch, isQuery, pool, writer})
+		}
+	}
+	refuseRequests(proxies, true, true)
+	runConcurrently(t, indexes, func(t *testing.T, index int) {
+		c := cases[index]
+		_, err := c.writer.ExecContext(t.Context(), "CREATE TABLE entry(value)") // The next lock must settle this commit.
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+		if c.isQuery {
+			err = c.pool.QueryRowContext(t.Context(), c.batch).Scan()
+		} else {
+			_, err = c.pool.ExecContext(t.Context(), c.batch)
+		}
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err))
+	})
+	refuseRequests(proxies, false, false)
+	for _, c := range cases {
+		require.Eventually(t, func() bool { return c.pool.QueryRowContext(t.Context(), countItems).Scan(new(int)) == nil }, time.Minute, 10*time.Millisecond)
+		_, err := c.pool.ExecContext(t.Context(), insertItem)
+		require.NoError(t, err)
+		var rowCount int
+		require.NoError(t, c.writer.QueryRowContext(t.Context(), countItems).Scan(&rowCount))
+		require.Equal(t, 1, rowCount, c.batch)
+	}
+}
+
 func configureConnection(c *connection, configure func(*picket.Conn)) {
 	require.NoError(c.t, c.Raw(func(raw any) error {
 		configure(raw.(*picket.Conn))
