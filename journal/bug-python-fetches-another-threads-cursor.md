@@ -37,6 +37,8 @@ Two attempts called the original method with an empty script, for its checks and
 - After an empty statement it raises the connection's latest result code. Beside a querying thread, 7 to 35 of 900 correct scripts failed with `another row available` or a similar error.
 - Ignoring that error unless the hook had seen a rollback hid every failed commit with 3.10, which calls the wrapped `commit()`, so the hook's record belongs to that call.
 
+A model that tested it found a crash for a cursor without a connection, and a `UnicodeDecodeError` for a message with invalid UTF-8. Both are fixed, and are cases of `shared_scripts.py`.
+
 ## What remains
 
 All cases need `check_same_thread=False` and a Picket database.

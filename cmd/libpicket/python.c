@@ -113,6 +113,9 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
                                ptrdiff_t count) {
     bool needs_lock = picket_is_shareable(connection) && FIND_HOST_SYMBOL("Py_Version") == NULL &&
                       picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION;
+    // After a rollback, the original methods run no statement that could fail.
+    bool is_lost = picket_has_lost_transaction(connection) &&
+                   picket_watch_connection(connection) != CONNECTION_IN_TRANSACTION;
     python_call outer_call;
     void *result = NULL;
     if (!needs_lock || picket_begin_write(connection, true, &outer_call)) {
@@ -126,8 +129,7 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
     if (needs_lock) {
         result = picket_end_write(connection, result, NULL, outer_call);
     }
-    // After a rollback, the original methods run no statement that could fail.
-    if (result != NULL && picket_has_lost_transaction(connection)) {
+    if (result != NULL && is_lost) {
         result = picket_check_commit(
             result, ABI_IOERR,
             "a failed read has rolled back the transaction, expected a reopen of the connection");
@@ -269,7 +271,7 @@ static void *fetch_all_original NOARGS_PARAMETERS { return CALL_ORIGINAL(fetch_a
 // Returns the text of script, or NULL if the original executescript detects each of its failures,
 // or may refuse it.
 static const char *get_unverified_script(void *connection, void *script) {
-    if (script == NULL || !picket_is_shareable(connection) ||
+    if (script == NULL || connection == NULL || !picket_is_shareable(connection) ||
         FIND_HOST_SYMBOL("Py_Version") != NULL ||
         picket_watch_connection(connection) == CONNECTION_UNWATCHED) {
         return NULL;

@@ -35,9 +35,10 @@ static void raise_error(void *connection, int code) {
     sqlite3 *handle = picket_get_handle(connection);
     bool has_message =
         handle != NULL && (((int (*)(sqlite3 *))slots[SLOT_errcode])(handle)&0xff) == code;
-    void *message = CALL_HOST(void *, "PyUnicode_FromString", (const char *))(
-        has_message ? ((const char *(*)(sqlite3 *))slots[SLOT_errmsg])(handle)
-                    : ((const char *(*)(int))slots[SLOT_errstr])(code));
+    // This format replaces invalid UTF-8, which would otherwise change the class of the exception.
+    void *message = CALL_HOST(void *, "PyUnicode_FromFormat", (const char *, ...))(
+        "%s", has_message ? ((const char *(*)(sqlite3 *))slots[SLOT_errmsg])(handle)
+                          : ((const char *(*)(int))slots[SLOT_errstr])(code));
     void *class = message == NULL ? NULL : picket_get_sqlite_class(get_class_name(code));
     if (class != NULL) {
         CALL_HOST(void, "PyErr_SetObject", (void *, void *))(class, message);

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -292,11 +293,25 @@ func TestPoolForgetsFailedTransactionAfterRollback(t *testing.T) {
 		return err
 	}
 	require.NoError(t, errors.Join(execute(createItems), execute(formatLocalAttach(filepath.Join(t.TempDir(), "other.db"), "other")), execute(createOtherItems)))
+	var deniesRollback atomic.Bool // It keeps the driver from ending the transaction itself.
+	c := takeConnection(t, pool)
+	configureConnection(c, func(raw *picket.Conn) {
+		raw.RegisterAuthorizer(func(action int, operation, _, _ string) int {
+			if action == sqlite3.SQLITE_TRANSACTION && operation == "ROLLBACK" && deniesRollback.Load() {
+				return sqlite3.SQLITE_DENY
+			}
+			return sqlite3.SQLITE_OK
+		})
+	})
+	require.NoError(t, c.Close())
 	transaction, err := pool.BeginTx(t.Context(), nil)
 	require.NoError(t, err)
+	deniesRollback.Store(true)
 	_, err = transaction.ExecContext(t.Context(), "COMMIT; SAVEPOINT batch;"+insertItem+";"+insertItems("entry", 1, 1)+"; RELEASE batch")
 	require.Equal(t, sqlite3.ErrIoErr, getCode(err))
-	require.ErrorContains(t, transaction.Rollback(), "no transaction is active")
+	deniesRollback.Store(false)
+	require.NoError(t, transaction.Rollback())
+	require.NoError(t, execute("SELECT * FROM other.entry"), "the pool has replaced the connection")
 	require.NoError(t, errors.Join(execute("BEGIN"), execute(insertItem), execute("ROLLBACK"), pool.Close()))
 	expectStored(cluster, "orders", countItems, "0")
 }

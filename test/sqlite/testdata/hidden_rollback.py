@@ -47,6 +47,23 @@ def check_commits(commit: Callable[[sqlite3.Connection], object]) -> None:
     assert hidden_rollback_count > 0, "no failure has rolled the transaction back without an error"
 
 
+def check_later_local_commits() -> None:
+    """A connection whose attached database has failed can still commit to another."""
+    for request_number in itertools.count(1):
+        with closing(sqlite3.connect(":memory:", uri=True)) as connection:
+            connection.executescript(f"CREATE TABLE entry(id); ATTACH 'file:{journal_mode}?vfs=picket' AS remote")
+            connection.execute("INSERT INTO item VALUES (1)")
+            connection.execute("PRAGMA shrink_memory")
+            connection.execute(f"PRAGMA remote.picket_fail_{request_number}")
+            is_successful(lambda: connection.execute("EXPLAIN QUERY PLAN SELECT * FROM box").close())
+            has_failed = checker.execute("PRAGMA picket_fail_0").fetchone() == ("1",)
+            connection.rollback()
+            connection.execute("INSERT INTO main.entry VALUES (1)")
+            assert is_successful(connection.commit), f"request {request_number}: a local commit has raised"
+        if not has_failed:
+            return
+
+
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(extension_path)
@@ -57,4 +74,5 @@ checker.executescript(
 )
 check_commits(lambda connection: connection.commit())
 check_commits(lambda connection: connection.__exit__(None, None, None))
+check_later_local_commits()
 checker.close()

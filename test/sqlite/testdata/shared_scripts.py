@@ -118,6 +118,18 @@ def check_closed_cursor() -> None:
         assert connection.total_changes == 0, "a closed cursor has run a script"
 
 
+def check_uninitialized_cursor() -> None:
+    with suppress(sqlite3.ProgrammingError):
+        sqlite3.Cursor.__new__(sqlite3.Cursor).executescript(INSERT)
+        raise AssertionError("a cursor without a connection has run a script")
+
+
+def check_invalid_message() -> None:
+    with closing(open_database(True)) as connection, suppress(sqlite3.OperationalError):
+        connection.executescript("SELECT json_extract('{}', CAST(x'ff' AS TEXT))")
+        raise AssertionError("an invalid JSON path has raised nothing")
+
+
 def check_refused_commit() -> None:
     with closing(sqlite3.connect("file:refused?vfs=picket", uri=True, check_same_thread=False)) as connection:
         for prefix, script in [(f"BEGIN; {SCHEMA}", "SELECT 1"), ("", SCHEMA)]:
@@ -134,4 +146,6 @@ loader.load_extension(sys.argv[1])
 check_results()
 check_concurrent_queries()
 check_closed_cursor()
+check_uninitialized_cursor()
+check_invalid_message()
 check_refused_commit()
