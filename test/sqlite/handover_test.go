@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -200,6 +201,46 @@ func TestHandoverToFailedRequester(t *testing.T) {
 	}
 	require.Error(t, openPoolWithConfig(t, configPath, "orders?takeover=1&lock_timeout=1m").Ping())
 	owner.MustExecute(insertItem)
+}
+
+// A failed handover neither counts as a loss nor cancels an earlier one.
+func TestTakeoverAfterHandoverToFailedRequester(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	proxies, configPath := cluster.StartMessageProxies()
+	var cancelRequester atomic.Pointer[context.CancelFunc]
+	for _, proxy := range proxies {
+		// The requester sends an Acquire once the owner has released the lease.
+		proxy.RefuseRequests(func(message wire.Message) error {
+			if _, isAcquire := message.(*wire.Acquire); isAcquire {
+				(*cancelRequester.Load())()
+				return wire.StatusNotReady
+			}
+			return nil
+		})
+	}
+	surviveFailedRequester := func() {
+		owner := openConnection(t, cluster, "orders?takeover=1")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		cancelRequester.Store(&cancel)
+		require.ErrorIs(t, openPoolWithConfig(t, configPath, "orders?takeover=1&lock_timeout=1m").PingContext(ctx), context.Canceled)
+		owner.executeStatements("PRAGMA user_version = 1")
+		owner.close()
+	}
+	surviveFailedRequester()
+	other := cluster.StartClient(harness.Driver, "orders?takeover=1")
+	other.MustExecute(createItems)
+	owner := openConnection(t, cluster, "orders?takeover=1")
+	expectHandedOver(t, other.Execute)
+
+	successor := cluster.StartClient(harness.Driver, "orders?takeover=1")
+	successor.MustExecute(insertItem)
+	owner.close()
+	successor.MustClose()
+	surviveFailedRequester()
+	cluster.StartClient(harness.Driver, "orders").MustExecute(insertItem)
+	require.Equal(t, sqlite3.ErrBusy, getCode(openPool(t, cluster, "orders?takeover=1").Ping()))
 }
 
 // The pool always has a running transaction, and reconnects with takeover=1.

@@ -79,3 +79,55 @@ func TestOpenObeysItsContextWithinSQLite(t *testing.T) {
 	endWait()
 	expectStored(cluster, "orders?lock_timeout=1m", "SELECT count(*) FROM sqlite_schema", "0") // The abandoned connection releases the lease.
 }
+
+func TestOpenObeysItsContextDuringTheLastClose(t *testing.T) {
+	t.Parallel()
+	proxies, configPath := startCluster(t).StartMessageProxies()
+	pool := openPoolWithConfig(t, configPath, "orders")
+	_, err := pool.Exec(createItems)
+	require.NoError(t, err)
+	isRelease := func(request wire.Message) bool {
+		checkpoint, isCheckpoint := request.(*wire.SetCheckpoint)
+		_, isRelease := request.(*wire.Release)
+		return isRelease || isCheckpoint && checkpoint.ReleasesLease
+	}
+	for _, proxy := range proxies {
+		proxy.Hold(isRelease)
+	}
+	var closer errgroup.Group
+	closer.Go(pool.Close)
+	proxies[0].WaitUntilHeld(t, isRelease)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, openPoolWithConfig(t, configPath, "orders").PingContext(ctx), context.DeadlineExceeded)
+	for _, proxy := range proxies {
+		proxy.Release(t.Context())
+	}
+	require.NoError(t, closer.Wait(), "the open has waited for the timeout of the close")
+	require.NoError(t, openPoolWithConfig(t, configPath, "orders").Ping())
+}
+
+func TestOpenBehindAnotherOpenReportsItsContext(t *testing.T) {
+	t.Parallel()
+	proxies, configPath := startCluster(t).StartMessageProxies()
+	isLockRequest := func(request wire.Message) bool {
+		_, isProbe := request.(*wire.Probe)
+		_, isAcquire := request.(*wire.Acquire)
+		return isProbe || isAcquire
+	}
+	for _, proxy := range proxies {
+		proxy.Hold(isLockRequest)
+	}
+	var first errgroup.Group
+	first.Go(openPoolWithConfig(t, configPath, "orders").Ping)
+	proxies[0].WaitUntilHeld(t, isLockRequest)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, openPoolWithConfig(t, configPath, "orders?lock_timeout=0").PingContext(ctx), context.DeadlineExceeded)
+	for _, proxy := range proxies {
+		proxy.Release(t.Context())
+	}
+	require.NoError(t, first.Wait())
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -42,8 +43,15 @@ const (
 	frameHeaderSize = C.WAL_FRAME_HEADER_SIZE
 )
 
+// requestError marks an invalid name, parameter or configuration.
+type requestError struct{ error }
+
+func (e requestError) Unwrap() error { return e.error }
+
 // GetOpenResultCode returns the SQLite result code for an error of Acquire.
+// SQLITE_CANTOPEN is not the default, because an application takes it for a missing database.
 func GetOpenResultCode(err error) int {
+	_, isRequestError := errors.AsType[requestError](err)
 	switch {
 	case errors.Is(err, quorum.ErrLocked):
 		return C.ABI_BUSY
@@ -51,8 +59,12 @@ func GetOpenResultCode(err error) int {
 		return C.ABI_CANTOPEN
 	case errors.Is(err, quorum.ErrUnavailable), errors.Is(err, quorum.ErrFailed):
 		return int(getResultCode(err, C.ABI_IOERR))
-	default:
+	case isRequestError, errors.Is(err, errInheritedVFS), errors.Is(err, quorum.ErrNotFound),
+		errors.Is(err, wire.StatusDenied), errors.Is(err, wire.StatusInvalid),
+		errors.Is(err, transport.ErrIncompatible), errors.Is(err, placement.ErrUnknownClusterVersion):
 		return C.ABI_CANTOPEN
+	default:
+		return int(getResultCode(err, C.ABI_IOERR))
 	}
 }
 

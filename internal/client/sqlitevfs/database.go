@@ -76,9 +76,7 @@ func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, 
 			unsettledCommits.Delete(d.key)
 		}
 	}
-	if d.isOpenCanceled = d.openError != nil && ctx.Err() != nil; d.isOpenCanceled && !errors.Is(d.openError, ctx.Err()) {
-		d.openError = fmt.Errorf("%w: %w", ctx.Err(), d.openError)
-	}
+	d.isOpenCanceled = d.openError != nil && ctx.Err() != nil
 }
 
 // waitForOpen waits for another connection's open. If d is unusable and the error is
@@ -96,23 +94,32 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 		return false, nil
 	}
 	if err = d.SettleCommit(ctx); err == nil {
-		err = d.checkLeaseWithContext(ctx)
+		err = runWithContext(ctx, "the lease", d.CheckLease)
 	}
 	// A handover closes the volume before it records the failure.
 	if d.GetFailure() != nil || errors.Is(err, volume.ErrClosed) && d.checkHandover() != nil {
-		_ = d.closeVolume() // The next open waits for a lease that was not released.
-		return false, nil
+		return false, runWithContext(ctx, "the close of the database", func() error {
+			_ = d.closeVolume() // The next open waits for a lease that was not released.
+			return nil
+		})
 	}
 	return err == nil, err
 }
 
 // Release drops a reference from Acquire. The last one drains the volume and releases the lease.
 func (d *Database) Release() error {
+	return d.releaseWithContext(context.Background())
+}
+
+// releaseWithContext is Release that returns when ctx ends. The close then continues.
+func (d *Database) releaseWithContext(ctx context.Context) error {
 	if !processRegistry.removeReference(d) {
 		return nil
 	}
-	<-d.opened
-	return d.closeVolume()
+	return runWithContext(ctx, "the close of the database", func() error {
+		<-d.opened
+		return d.closeVolume()
+	})
 }
 
 // closeVolume returns an error only to its first caller, and only if d was usable before.
@@ -141,6 +148,8 @@ func (d *Database) setFailure(err error) {
 	// A close during a request gives the lease to the requester too.
 	if errors.Is(err, quorum.ErrTakenOver) || d.getStatus().Load()&statusHandover != 0 {
 		d.recordLoss()
+	} else {
+		d.resolvePendingLoss()
 	}
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)

@@ -115,7 +115,7 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 		return false, false // Another goroutine has made the attempt.
 	}
 	defer d.endHandoverRequest()
-	if isHandedOver = d.volume.HandOver(context.Background(), d.recordLoss); isHandedOver {
+	if isHandedOver = d.volume.HandOver(context.Background(), d.recordPendingLoss); isHandedOver {
 		d.setFailure(errHandedOver)
 	}
 	return isHandedOver, false
@@ -125,6 +125,25 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 func (d *Database) recordLoss() {
 	if d.handover.usesTakeover.Load() {
 		processRegistry.lostDatabases.Store(d.key, nil)
+	}
+}
+
+// recordPendingLoss is recordLoss for a handover whose requester may still fail. It keeps the record of an earlier loss.
+func (d *Database) recordPendingLoss() {
+	if d.handover.usesTakeover.Load() {
+		processRegistry.lostDatabases.LoadOrStore(d.key, d)
+	}
+}
+
+// resolvePendingLoss runs at the end of the ownership, and cancels the record of recordPendingLoss if d has regained the lease.
+func (d *Database) resolvePendingLoss() {
+	if pending, _ := processRegistry.lostDatabases.Load(d.key); pending != d {
+		return
+	}
+	if hasRegainedLease := d.volume.GetSharedState().LeaseDeadline.Load() != 0; hasRegainedLease {
+		processRegistry.lostDatabases.CompareAndDelete(d.key, d)
+	} else {
+		d.recordLoss()
 	}
 }
 

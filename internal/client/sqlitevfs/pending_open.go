@@ -2,6 +2,7 @@ package sqlitevfs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -54,20 +55,28 @@ func (d *Database) awaitPendingOpen(ctx context.Context, lockTimeout *time.Durat
 	}
 }
 
-// checkLeaseWithContext is CheckLease that returns when ctx ends. The check itself takes a bounded time.
-func (d *Database) checkLeaseWithContext(ctx context.Context) error {
+// addContextError makes err match the error of ctx, if that has ended.
+func addContextError(ctx context.Context, err error) error {
+	if contextErr := ctx.Err(); contextErr != nil && !errors.Is(err, contextErr) {
+		return fmt.Errorf("%w: %w", contextErr, err)
+	}
+	return err
+}
+
+// runWithContext returns the result of operation, or an error that names subject when ctx ends. operation must take a bounded time.
+func runWithContext(ctx context.Context, subject string, operation func() error) error {
 	if ctx.Done() == nil {
-		return d.CheckLease()
+		return operation()
 	}
 	result := make(chan error, 1)
 	go func() {
 		defer panics.Recover(func(err error) { result <- err })
-		result <- d.CheckLease()
+		result <- operation()
 	}()
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		return fmt.Errorf("wait for the lease: %w", ctx.Err())
+		return fmt.Errorf("wait for %s: %w", subject, ctx.Err())
 	}
 }

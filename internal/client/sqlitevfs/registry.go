@@ -44,6 +44,7 @@ type registry struct {
 
 	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
 	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
+	// The value is nil, or a Database that has released its lease for a handover and may regain it.
 	lostDatabases sync.Map
 
 	isExiting    atomic.Bool
@@ -64,7 +65,7 @@ var processRegistry = registry{
 func Acquire(ctx context.Context, request OpenRequest) (*Database, error) {
 	database, err := processRegistry.acquireDatabase(ctx, request)
 	if err != nil {
-		return nil, request.recordError(err)
+		return nil, request.recordError(addContextError(ctx, err))
 	}
 	return database, nil
 }
@@ -106,7 +107,7 @@ func (r *registry) resolveRequest(request OpenRequest) (*volume.Manager, quorum.
 func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
 	manager, options, err := r.resolveRequest(request)
 	if err != nil {
-		return nil, err
+		return nil, requestError{err}
 	}
 	key := databaseKey{manager, request.Name}
 	if request.isReader() {
@@ -136,7 +137,7 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			return database, nil
 		}
 		if err := database.awaitPendingOpen(ctx, lockTimeout, startTime); err != nil {
-			return nil, errors.Join(err, database.Release())
+			return nil, errors.Join(err, database.releaseWithContext(ctx))
 		}
 		isUsable, err := database.waitForOpen(ctx)
 		if isUsable {
@@ -153,7 +154,7 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		if waitsLonger {
 			err = nil
 		}
-		if err = errors.Join(err, database.Release()); err != nil {
+		if err = errors.Join(err, database.releaseWithContext(ctx)); err != nil {
 			return nil, err
 		}
 	}
