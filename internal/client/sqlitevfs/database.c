@@ -228,6 +228,13 @@ static int handle_pragma(picket_file *file, char **arguments) {
         int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
         return code == ABI_OK ? ABI_NOTFOUND : code;
     }
+    // Without locks, SQLite would not fail with SQLITE_READONLY at a change to or from WAL mode.
+    // The PRAGMA may also be meant for an attached database.
+    if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
+        file->has_enabled_locks && picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        value[0] = '?';
+        return ABI_NOTFOUND;
+    }
     if (strcasecmp(name, "locking_mode") == 0) {
         return picket_handle_locking_mode(file, arguments);
     }
@@ -296,6 +303,10 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
         file->connection = argument;
+        if (file->may_omit_locks) {
+            file->may_omit_locks = false;
+            picket_enable_locking(file);
+        }
         if (picket_notify_connection != NULL) {
             picket_notify_connection(*(sqlite3 **)argument, &file->vfs->sqlite);
         }
@@ -355,6 +366,9 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
     int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->state);
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
+        file->may_omit_locks = file->state->is_reader &&
+                               (vfs->sqlite.uri_parameter(request->name, "immutable") != NULL ||
+                                vfs->sqlite.uri_parameter(request->name, "nolock") != NULL);
         file->wal_close_count = LOAD(file->state->database->wal_close_count);
         pthread_mutex_lock(&open_files_mutex);
         LIST_INSERT_HEAD(&open_files, file, link);

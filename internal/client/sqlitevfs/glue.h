@@ -46,6 +46,8 @@ typedef struct picket_file {
     bool needs_schema_reset; // See picket_reset_virtual_tables.
     bool has_lost_writes;    // See picket_has_lost_writes.
     bool is_listed_writer;   // See picket_list_writer.
+    bool may_omit_locks;     // Until SQLITE_FCNTL_PDB. See picket_enable_locking.
+    bool has_enabled_locks;  // picket_enable_locking has changed the pager.
     bool has_writes;         // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
     bool is_deferred;        // The commit in progress has COMMIT_DEFERRED, and is not stored yet.
     bool is_rollback;        // is_deferred is from the sync that ends a rollback.
@@ -195,6 +197,7 @@ void picket_resume_exclusive_mode(picket_file *file);
 sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema);
 sqlite_pager *picket_get_pager(picket_file *file);
 sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database);
+void picket_enable_locking(picket_file *file);
 bool picket_has_changes(const sqlite_pager *pager);
 bool picket_has_irreversible_changes(const sqlite_pager *pager);
 

@@ -1,4 +1,5 @@
 // Finds the Pager of a database, and verifies its layout before anything else uses it.
+#include <stddef.h>
 #include <string.h>
 
 #include "glue.h"
@@ -51,6 +52,30 @@ sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database)
     }
     sqlite_pager *pager = (sqlite_pager *)((char *)database - ((char *)own->fd - (char *)own));
     return pager->fd == database ? pager : NULL;
+}
+
+// Makes a read-only connection ignore immutable=1 and nolock=1, because only xUnlock ends its read
+// and releases its pins. Is for the SQLITE_FCNTL_PDB of the open, when the pager has no pages yet,
+// and file->connection points into the BtShared. Has no effect for an unknown layout.
+void picket_enable_locking(picket_file *file) {
+    sqlite_btree *btree = (sqlite_btree *)((char *)file->connection - offsetof(sqlite_btree, db));
+    sqlite_pager *pager = btree->pPager;
+    uintptr_t distance = (uintptr_t)file - (uintptr_t)pager;
+    if (distance <= sizeof *pager || distance >= MAX_ALLOCATION_SIZE ||
+        pager->pBusyHandlerArg != btree || !has_known_flags(pager) || pager->noLock != 1) {
+        return;
+    }
+    if (pager->tempFile == 0 && pager->eState == PAGER_OPEN && pager->eLock == ABI_LOCK_NONE) {
+        pager->noLock = 0;
+    } else if (pager->tempFile == 1 && pager->exclusiveMode == 1 && pager->changeCountDone == 1 &&
+               pager->eState == PAGER_READER && pager->eLock == ABI_LOCK_EXCLUSIVE) {
+        // These are the fields that sqlite3PagerOpen sets for immutable=1, apart from readOnly.
+        pager->noLock = pager->tempFile = pager->exclusiveMode = pager->changeCountDone = 0;
+        pager->eState = PAGER_OPEN;
+        pager->eLock = ABI_LOCK_NONE;
+        CALL_FILE(file, OP_END_TRANSACTION); // The xFileSize of the open has begun a read.
+    }
+    file->has_enabled_locks = pager->noLock == 0;
 }
 
 // pager has a write transaction. NULL counts as changed.

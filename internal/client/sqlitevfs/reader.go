@@ -25,7 +25,7 @@ const (
 // readState is the state of a read-only connection.
 type readState struct {
 	isReading bool
-	// hasLocked is set by the first lock, and so never with nolock=1 or immutable=1.
+	// hasLocked is set by the first lock, and so never if picket_enable_locking has left nolock=1 or immutable=1 in force.
 	hasLocked bool
 	// isRelocking lasts while SQLite, having seen a new WAL index header, releases its read lock and takes it again.
 	isRelocking bool
