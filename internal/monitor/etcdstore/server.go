@@ -107,6 +107,9 @@ func Start(options Options) (*Store, error) {
 	settings.MaxRequestBytes = wire.MaxMessageSize
 	settings.SnapshotCount, settings.SnapshotCatchUpEntries = raftSnapshotCount, raftSnapshotCount
 	settings.MaxWalFiles, settings.MaxSnapFiles = 2, 2
+	if err := finishSnapshotInstallation(options.Directory); err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
+	}
 	etcd, err := embed.StartEtcd(settings)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
