@@ -73,6 +73,30 @@ They reached the monitors from processes that were about to be refused, which no
 
 The monitors now number a new loss above every reported range. The row of each node names the undone loss of its reported position, and the check ignores that position.
 
+## What remains
+
+The author of the fix saw two more cases in the code, and the simulation shows both. In each, an owner that reads from the returned node gets a block of the lost history.
+
+### A replaced disk without manifests
+
+A disk that was replaced during the search passes if both copies of the manifests of both its commit log and its chunk log are damaged. It then has no incarnation to compare with the node's row.
+
+An attempt used the minimum incarnation in the disk's map backup instead, and refused that disk. It also refused the replacement itself, with the same damage, if that had stopped before the backup had the monitors' decision.
+The shard log has an incarnation too, but it is known only after the replay, which follows the check.
+
+### A disk from before an earlier loss, after an undone one
+
+A first loss stays, a restore undoes a second, and the node is down at a third. Its reported position is in the undone range, so the check ignores it until the node votes again, and a disk from before the first loss passes.
+
+An attempt counted that position as a vote after the preceding loss, and refused that disk. It also refused the current disk of a node that had been down from the first loss to the snapshot.
+The position of the undone history has replaced the only record that tells the two apart.
+
+### Not reproduced: a process that restored monitors have registered
+
+Monitors from before the loss register a node on a disk from before it, if no other node reports. That process still answers reads after `restore-map`, until it reaches a monitor or a node.
+Clients discard its replies, because the restored map names another process. Without that check the scenario returns the lost value. Once the process gets the map, it exits, and the next one refuses the disk.
+
 ## Tests
 
-`loss_disk_test.go`, `loss_refusal_test.go`, `loss_empty_start_test.go` and `loss_undone_test.go` in `test/simulation`. `TestOnlyCurrentDiskReturnsAfterAnEmptyStart` uses real processes.
+`loss_disk_test.go`, `loss_refusal_test.go`, `loss_empty_start_test.go`, `loss_undone_test.go` and `loss_limits_test.go` in `test/simulation`. `TestOnlyCurrentDiskReturnsAfterAnEmptyStart` uses real processes.
+`loss_limits_test.go` has the expected failures, and the good disks that the attempts refused.

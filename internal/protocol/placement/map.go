@@ -81,7 +81,7 @@ type Node struct {
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
 	MachineID uint64
-	// Starts has the registrations since the disk was last known to be old or empty.
+	// Starts has the latest registrations, and those that may prove a restore to an absent node.
 	Starts StartHistory
 	// AbandonedLossCount is the number of losses when an operator last abandoned the node's disk.
 	AbandonedLossCount uint32
