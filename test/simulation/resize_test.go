@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -46,7 +47,8 @@ func TestRuleRemovedNodeReplacesNoMemberAfterAnAbandon(t *testing.T) {
 		s.getMember('E').killProcess()
 		s.applyToMembers("CD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("CD", func() {
+		s.abandonDisksBeside("CD", func(request *wire.AbandonDisks) {
+			request.Nodes = append(request.Nodes, s.getMember('E').id)
 			unblock = s.blockMessages(selectTypes("B", &wire.ListLocks{}))
 			s.getMember('E').startProcess()
 		})
@@ -58,7 +60,7 @@ func TestRuleRemovedNodeReplacesNoMemberAfterAnAbandon(t *testing.T) {
 }
 
 // abandonDisksBeside empties the disks of members, and calls change after their nodes have reported and before the command.
-func (s *scenario) abandonDisksBeside(members string, change func()) {
+func (s *scenario) abandonDisksBeside(members string, change func(*wire.AbandonDisks)) {
 	request := &wire.AbandonDisks{IsForced: true}
 	s.applyToMembers(members, func(host *nodeHost) {
 		request.Nodes = append(request.Nodes, host.id)
@@ -68,7 +70,7 @@ func (s *scenario) abandonDisksBeside(members string, change func()) {
 	time.Sleep(recoveryTimeout)
 	unblock := s.blockCatchUps()
 	defer unblock()
-	change()
+	change(request)
 	s.requireMonitorCommand("abandon the disks", request)
 }
 
@@ -78,8 +80,58 @@ func TestPromiseAbandonKeepsTheCommitsOfARemovedNode(t *testing.T) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		s.applyToMembers("BCD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("BCD", func() {})
+		s.abandonDisksBeside("BCD", func(*wire.AbandonDisks) {})
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+func TestPromiseAbandonWaitsForAStoppedRemovedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner, unblock := s.interruptRemovalOfE("CDE")
+		s.applyToMembers("CDE", (*nodeHost).killProcess)
+		unblock()
+		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {})
+		time.Sleep(recoveryTimeout)
+		s.getMember('E').startProcess()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// E's successor is removed before it has caught up, so E is no source until the operator has abandoned the disks.
+func TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		unblock, successor := s.blockCatchUps(), s.nodes[s.NodeCount]
+		successor.startProcess()
+		time.Sleep(registrationDelay)
+		owner := s.commitAndCrash("CDE")
+		s.drainMember('E')
+		s.requireEqual("F is a member", s.isMember(successor.id), true)
+		s.sendDrain(successor.id, false)
+		s.requireSuccess("remove F", s.waitUntil(func() error { return checkEqual(s.isMember(successor.id), false) }))
+		s.applyToMembers("CD", (*nodeHost).killProcess)
+		unblock()
+		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {})
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// Each of the two other members needs the dead one as a source, and the planner changes no member while they lag.
+func TestKnownBugMemberThatDiesWhileAGroupShrinksToThreeStays(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) {
+		changed.NodeCount, changed.Timeouts.Promote, changed.Timeouts.Lost = placement.ReplicaCount+1, 5*time.Second, 10*time.Second
+	}, func(s *scenario) {
+		s.createStripes()
+		unblock, lost := s.blockCatchUps(), s.getMember('C')
+		s.drainMember('D')
+		lost.replaceDisk(nil)
+		unblock()
+		s.nodes[s.NodeCount].startProcess()
+		time.Sleep(recoveryTimeout)
+		knownbug.ExpectFailure(t, "a member that dies while its group shrinks to three is not replaced", checkEqual(s.isMember(lost.id), false))
+		lost.startProcess()
+		s.requireHealth()
 	})
 }
 

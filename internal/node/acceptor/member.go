@@ -6,7 +6,6 @@ package acceptor
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -56,8 +55,7 @@ func (m *Member) WasVoter(row *placement.Group, node placement.NodeID) bool {
 // NeedsCatchUp reports whether node, which is a member of row, must catch up. After a
 // removal even a voter must, so that each record is on a quorum of the smaller group.
 func (m *Member) NeedsCatchUp(row *placement.Group, node placement.NodeID) bool {
-	isRemoval := !slices.ContainsFunc(row.Members, func(member placement.Member) bool { return member.Joined == row.ChangeGeneration })
-	return !m.IsVoter(row, node) || isRemoval && m.CatchUpGeneration < row.ChangeGeneration
+	return !m.IsVoter(row, node) || row.IsRemoval() && m.CatchUpGeneration < row.ChangeGeneration
 }
 
 // CheckVoter returns nil if node votes under the membership that began at generation joined.

@@ -71,6 +71,7 @@ func TestQuorum(t *testing.T) {
 		"swap, three voters":            {createQuorum(replaceMember), "VVV..", decision{"[2 3 4]", 3, false}},
 		"swap, three copies":            {createQuorum(replaceMember), "VVR..", decision{"[2 3]", 3, true}},
 		"swap, four copies":             {createQuorum(replaceMember), "VVR.R", decision{"[2 3 4 6]", 3, false}},
+		"swap, four copies, same host":  {createQuorum(replaceMember, shareHostWithNode2), "RVV.R", decision{"[3 4]", 3, true}},
 		"swap, predecessor down":        {createQuorum(replaceMember, stopNode6), "VVRF", decision{"[2 3]", 3, false}},
 		"swap, all answered":            {createQuorum(replaceMember), "VRBBR", decision{"[2 3 6]", 3, false}},
 		"swap back":                     {createQuorum(replaceMember, keepOwnCopy), "VVBBB", decision{"[2 3]", 2, false}},

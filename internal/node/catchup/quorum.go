@@ -56,7 +56,7 @@ func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int
 	replaced := placement.ListNodes(q.Row.Replaced)
 	if !q.isNewMember() {
 		// Three of the former five members include two of the present four, so they intersect the quorums of both.
-		if q.Row.HasRemovedSource {
+		if q.Row.HasRemovedSource || q.isRemovalOverridden() {
 			return slices.Concat(others, replaced), 0
 		}
 		return others, 0
@@ -74,6 +74,11 @@ func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int
 func (q *Quorum) isNewMember() bool {
 	self, _ := q.Row.FindMember(q.Self)
 	return self.Joined == q.Row.ChangeGeneration
+}
+
+// isRemovalOverridden reports whether the group shrinks from five members to four, and an operator has lowered its count of sources.
+func (q *Quorum) isRemovalOverridden() bool {
+	return q.Row.IsRemoval() && len(q.Row.Members) == placement.MaxMemberCount-1 && q.Row.SourceCount < placement.CountCatchUpSources(placement.MaxMemberCount)
 }
 
 // IsFirstCatchUp reports whether Self is a new member that cannot have voted, and no operator has lowered the number of its sources.
@@ -108,16 +113,20 @@ func (q *Quorum) SelectSources(answers Answers) []placement.NodeID {
 	}
 	// If the host of Self has returned from a snapshot, the disks of its other nodes lack the same commits.
 	hosts := placement.NewHostTable(q.Map.Nodes)
-	return slices.DeleteFunc(copies, func(node placement.NodeID) bool { return answers[node] == Restarted && hosts[node] == hosts[q.Self] })
+	copies = slices.DeleteFunc(copies, func(node placement.NodeID) bool { return answers[node] == Restarted && hosts[node] == hosts[q.Self] })
+	if len(copies) < sufficientCount {
+		return q.selectCandidates(answers, Voter, FormerVoter)
+	}
+	return copies
 }
 
-// countNeededSources returns Row.SourceCount, and one more for a removed node that can answer after an operator has
-// lowered that count. It is then the number of members that remain, and the removed node replaces none of them.
+// countNeededSources returns Row.SourceCount, and one more for a former member that can answer after an operator has
+// lowered that count. It is then the number of members that remain, and a former member replaces none of them.
 func (q *Quorum) countNeededSources(answers Answers) int {
 	canAnswer := func(removed placement.Member) bool {
 		return answers[removed.Node].HasCopy() || answers[removed.Node] != Blank && q.Map.GetNode(removed.Node).IsUp
 	}
-	if q.Row.HasRemovedSource && q.Row.SourceCount <= placement.CountCatchUpSources(len(q.Row.Members)) && slices.ContainsFunc(q.Row.Replaced, canAnswer) {
+	if q.isRemovalOverridden() && slices.ContainsFunc(q.Row.Replaced, canAnswer) {
 		return int(q.Row.SourceCount) + 1
 	}
 	return int(q.Row.SourceCount)

@@ -75,6 +75,11 @@ func (g *Group) CodeFields(c *codec.Codec) {
 	})
 }
 
+// IsRemoval reports whether the group has an unfinished change without a new member.
+func (g *Group) IsRemoval() bool {
+	return g.ChangeGeneration != 0 && !slices.ContainsFunc(g.Members, func(member Member) bool { return member.Joined == g.ChangeGeneration })
+}
+
 // CountMajority returns the size of a majority of the members.
 func (g *Group) CountMajority() int { return len(g.Members)/2 + 1 }
 

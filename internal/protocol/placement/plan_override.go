@@ -14,6 +14,13 @@ func AbandonDisks(editor *Editor, observer Observer, nodes []NodeID) []GroupInde
 		for _, member := range group.Members {
 			awaitedNodes = append(awaitedNodes, observer.GetProgress(&group, member).AwaitedNodes...)
 		}
+		// The members would continue without the commits of a removed node that is only stopped.
+		isAwaited := func(removed Member) bool {
+			return slices.Contains(awaitedNodes, removed.Node) && !slices.Contains(nodes, removed.Node)
+		}
+		if group.HasRemovedSource && slices.ContainsFunc(group.Replaced, isAwaited) {
+			continue
+		}
 		remainingCount, isReplacementUp := len(group.Members), false
 		for _, member := range group.Members {
 			if slices.Contains(nodes, member.Node) && slices.Contains(awaitedNodes, member.Node) {
