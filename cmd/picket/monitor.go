@@ -49,6 +49,9 @@ data directory and run this command. Commits continue throughout.`,
 						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
 					}
 				}
+				if err := cluster.CheckMapHistory(command.Context(), client.network); err != nil {
+					return err
+				}
 				if _, err = client.callLeader(command.Context(), &wire.RestoreMap{Update: cluster.Map.CreateUpdate(0)}); err == nil {
 					command.Printf("Restored map version %d.\n", cluster.MapVersion)
 				}

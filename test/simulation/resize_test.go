@@ -112,7 +112,9 @@ func TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode(t *testing.T) {
 		s.requireSuccess("remove F", s.waitUntil(func() error { return checkEqual(s.isMember(successor.id), false) }))
 		s.applyToMembers("CD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {})
+		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {
+			knownbug.ExpectFailure(t, "the loss of a host stops a group that removes an unfinished successor", s.checkVote(s.getMember('C')))
+		})
 		s.verifyOn(memberLetters, owner)
 	})
 }

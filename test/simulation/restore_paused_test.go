@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -238,4 +239,24 @@ func TestKnownBugPausedNodeAnswersClientsAfterARestore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		knownbug.ExpectFailure(t, "clients read from a paused node that has missed a restore", s.readBesideResumedNode(false))
 	})
+}
+
+// A has the highest map version, from the lost history, and runs beside no monitor.
+func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
+	for _, restartedMembers := range []string{"B", "BCDE"} {
+		runScenario(t, func(s *scenario) {
+			checkNewestMap := func() error {
+				client := &config.Client{Nodes: []string{s.getMember('B').name}}
+				collected, err := status.Collect(s.ctx, s.auditor, client)
+				s.requireSuccess("collect the status", err)
+				return collected.CheckMapHistory(s.ctx, s.auditor)
+			}
+			resume := s.restoreServersWhilePaused('A', restartedMembers, 12)
+			s.cutPower(nil)
+			resume()
+			s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(checkNewestMap()), "another history"), true)
+			s.getMember('A').killProcess()
+			s.requireSuccess("check the map without A", checkNewestMap())
+		})
+	}
 }

@@ -98,17 +98,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	results := make(chan result, len(endpoints))
 	for _, endpoint := range endpoints {
 		go func() {
-			var m *placement.Map
-			reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
-			if err == nil {
-				m, err = m.ApplyUpdate(&reply.Update)
-			}
-			if err == nil && m == nil {
-				err = wire.StatusNotReady
-			}
-			if err != nil {
-				err = fmt.Errorf("%s: %w", endpoint.Address, err)
-			}
+			m, _, err := fetchServerMap(ctx, network, endpoint)
 			results <- result{m, err}
 		}()
 	}

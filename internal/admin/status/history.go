@@ -1,0 +1,62 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// fetchServerMap returns the map of the server at endpoint, and the boot ID of a node's process.
+func fetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, bootID uint64, err error) {
+	var body *wire.MapUpdate
+	reply, err := transport.Call(ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
+	if err == nil {
+		body, err = wire.GetBody[*wire.MapUpdate](&reply)
+	}
+	if err == nil {
+		m, err = m.ApplyUpdate(&body.Update)
+	}
+	if err == nil && m == nil {
+		err = wire.StatusNotReady
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w", endpoint.Address, err)
+	}
+	return m, reply.Clock.BootID, nil
+}
+
+// CheckMapHistory fails if c.Map, the newest map, does not descend from the maps of several nodes. It can then be that of a node
+// that has missed a restore, and would bring back the discarded history. A single such node may have registered with empty monitors.
+func (c *Cluster) CheckMapHistory(ctx context.Context, network transport.Network) error {
+	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names := make([]string, len(c.Map.Nodes))
+	var requests sync.WaitGroup
+	for index, node := range c.Map.Nodes {
+		requests.Go(func() {
+			endpoint := transport.GetNodeEndpoint(&node)
+			endpoint.Registration = placement.Registration{}
+			m, bootID, err := fetchServerMap(requestCtx, network, endpoint)
+			if err != nil || m.Version > c.Map.Version {
+				return
+			}
+			// In one history, a process that its own map registers is the node's last, or has a successor that would answer instead.
+			self := m.GetNode(node.ID)
+			if m.ContradictsRows(c.Map.Nodes) || self != nil && self.BootID == bootID && node.BootID != bootID {
+				names[index] = node.ID.GetName()
+			}
+		})
+	}
+	requests.Wait()
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) > 1 {
+		return fmt.Errorf("map version %d is of another history than the maps of %s; stop the nodes that have missed a restore or started on an empty directory, and add --force",
+			c.Map.Version, strings.Join(names, ", "))
+	}
+	return ctx.Err()
+}
