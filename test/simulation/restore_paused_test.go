@@ -241,22 +241,38 @@ func TestKnownBugPausedNodeAnswersClientsAfterARestore(t *testing.T) {
 	})
 }
 
-// A has the highest map version, from the lost history, and runs beside no monitor.
+// checkLostMapRefusal returns an error if restore-map would take the map of A, which has the highest version, from the lost history.
+// lostRestarts names the members that restart in that history, and lateRestarts those that restart after the monitors have stopped.
+func (s *scenario) checkLostMapRefusal(lostRestarts, lateRestarts string) error {
+	checkNewestMap := func() error {
+		collected, err := status.Collect(s.ctx, s.auditor, &config.Client{Nodes: []string{s.getMember('B').name}})
+		s.requireSuccess("collect the status", err)
+		return collected.CheckMapHistory(s.ctx, s.auditor)
+	}
+	resume := s.restoreServersWhilePaused('A', lostRestarts, 12)
+	s.cutPower(nil)
+	s.applyToMembers(lateRestarts, (*nodeHost).killProcess)
+	s.applyToMembers(lateRestarts, (*nodeHost).startProcess)
+	time.Sleep(registrationDelay)
+	resume()
+	isRefused := strings.Contains(fmt.Sprint(checkNewestMap()), "another history")
+	s.getMember('A').killProcess()
+	s.requireSuccess("check the map without A", checkNewestMap())
+	return checkEqual(isRefused, true)
+}
+
 func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
-	for _, restartedMembers := range []string{"B", "BCDE"} {
-		runScenario(t, func(s *scenario) {
-			checkNewestMap := func() error {
-				client := &config.Client{Nodes: []string{s.getMember('B').name}}
-				collected, err := status.Collect(s.ctx, s.auditor, client)
-				s.requireSuccess("collect the status", err)
-				return collected.CheckMapHistory(s.ctx, s.auditor)
-			}
-			resume := s.restoreServersWhilePaused('A', restartedMembers, 12)
-			s.cutPower(nil)
-			resume()
-			s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(checkNewestMap()), "another history"), true)
-			s.getMember('A').killProcess()
-			s.requireSuccess("check the map without A", checkNewestMap())
+	for _, restarts := range []struct{ lost, late string }{{"B", ""}, {"BCDE", ""}, {"B", "BCDE"}} {
+		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.requireSuccess("refuse the lost map", s.checkLostMapRefusal(restarts.lost, restarts.late))
+			})
 		})
 	}
+}
+
+func TestKnownBugRestartsHideALostMapFromRestoreMap(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		knownbug.ExpectFailure(t, "restore-map takes the map of a lost history", s.checkLostMapRefusal("BCDE", "BCDE"))
+	})
 }
