@@ -16,13 +16,23 @@ An added member needed three sources too, although two intersect every quorum of
 ## Fix
 
 The removed node stays in `Group.Replaced` until the change ends, and every member asks it. Any three of the former five intersect the old quorums, and they include two of the present four, which intersect the new ones.
-After `node abandon`, a member reads it in addition to the remaining members, if it is up. A removal from four members needs no such source.
+After `node abandon`, a member reads it in addition to the remaining members. A removal from four members needs no such source.
 
 An added member accepts two voters if every member has answered and it [cannot have voted](bug-successor-loses-its-disk.md). Until it votes, every quorum is one of the group of four.
 
 `Replaced` alone could not mark the source. If a successor is removed again, it holds the node that was swapped out before, which lacks what the successor has acknowledged. `Group.HasRemovedSource` tells the two apart.
 
 The first version ignored the removed node after an `abandon`, because it could then replace a member that remains. That still lost its commits when three disks were gone, so it now counts as a further source.
+
+A model that tested the fix lost commits in two more ways. An `abandon` of two members also gave up a removed node that was only stopped. The group now waits for that node unless the command names it.
+And an `abandon` ignored the node that was swapped out before a removed successor, although it had the last copies. It is now a further source too, once the command has lowered the count.
+
+## What remains
+
+Both are outages, lose no commit, and were found too late for a safe change of the planner.
+
+- A member that dies while a group shrinks from four members to three is not replaced. The other two need it as a source, and the planner changes no member while they lag. A start on an empty directory ends that.
+- The loss of a host with two members stops a group that is removing an unfinished successor. The node that was swapped out cannot tell whether that successor has voted, so it counts only after `node abandon`.
 
 ## Cost
 
@@ -31,4 +41,5 @@ Monitors of release 0.2.0 do not set the field, and its nodes do not ask the rem
 
 ## Tests
 
-`test/simulation/resize_test.go`. Its four `TestPromise` tests fail without the fix, and each `TestRule` test has a mutation.
+`test/simulation/resize_test.go`. Its `TestPromise` tests fail without the fix, and each `TestRule` test has a mutation.
+`TestKnownBugMemberThatDiesWhileAGroupShrinksToThreeStays` and `TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode` have the expected failures.

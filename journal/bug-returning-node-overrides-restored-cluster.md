@@ -81,12 +81,15 @@ The node is admitted as before in these cases:
 - Fewer than two of the nodes that it witnesses have lost a position that it knows, as when the snapshot is only about a second older than its stop. A witness can be the ID of a removed node.
 - The monitors are of release 0.2.0. Nodes of that release, or clocks that the restore has set back, can also hide a restart in the lost history.
 
-If nothing was written, only the nodes that it witnesses are called old, which matters above nine nodes. A `restore-map` to its newer map also drops that finding.
+If nothing was written, only the nodes that it witnesses are called old, which matters above nine nodes. A [`restore-map` to its newer map](bug-restore-map-takes-lost-history.md) also drops that finding.
 A paused node of release 0.2.0 is a source of repair if its lost map version is as high as the new registrations. These cases come from reading, except the first.
 
 ### A paused node answers clients
 
 A paused node whose lost map version is as high as the new registrations answers clients until a monitor answers it. In the simulation, a reader then returned the lost content.
+
+One attempt made clients reject a node's map whose registrations contradict their own. The reader still got that map through its detection of restores. With that path blocked too, a running client returned no lost row on 12 seeds.
+But a new client has no map to compare with, and a client that has survived the restore and knows only nodes could reject the true map for ever. Those two come from reading. The attempt was dropped.
 
 ## Tests
 

@@ -16,6 +16,8 @@ The successor still counted as new, so it caught up from the swapped-out node an
 The swapped-out node counts as a voter's copy only for the process that was registered when its successor joined. No earlier process can have voted, and that process keeps its own disk.
 Any later one treats it as restarted, as release 0.2.0 does, and so needs four copies or an answer from every node.
 
+A model that tested this fix found that the fourth copy could be on the successor's own host. Such a copy was counted and then not read, because a restored host lacks the same commits on all its disks. It is no longer counted.
+
 The same holds after `node abandon`, whose count of sources is the number of members that remain. The swapped-out node could have replaced one of them.
 
 ## Cost
@@ -24,4 +26,4 @@ A successor that restarts during a swap waits while two other members are down, 
 
 ## Tests
 
-`TestRuleSuccessorThatHasVotedTrustsNoFormerVoter` fails without the fix, and has a mutation.
+`TestRuleSuccessorThatHasVotedTrustsNoFormerVoter` fails without the fix, and has a mutation. `TestQuorum` has the copy on the same host.
