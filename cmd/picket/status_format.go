@@ -20,7 +20,7 @@ func explainHealth(cluster *status.Cluster) string {
 	case cluster.DamagedDatabaseCount > 0:
 		return fmt.Sprintf("%d databases have data of which no reachable node has a copy", cluster.DamagedDatabaseCount)
 	case groups.Unavailable > 0 && groups.Unavailable == groups.FirstOpenBlocked:
-		return fmt.Sprintf("%d of %d groups have had a loss, and the first open of each of their databases fails while a node is down", groups.Unavailable, groups.Total)
+		return fmt.Sprintf("%d of %d groups have had a loss, and the first open of each of their databases fails while a node or its disk is absent", groups.Unavailable, groups.Total)
 	case groups.Unavailable > 0:
 		return fmt.Sprintf("%d of %d groups lack a majority or a current replica, and operations on their databases fail", groups.Unavailable, groups.Total)
 	case !cluster.IsAudited:
@@ -41,6 +41,15 @@ func explainHealth(cluster *status.Cluster) string {
 		return "all data has three copies, but the monitors need attention"
 	}
 	return "all data has three copies"
+}
+
+// describeFirstOpenRemedy returns the end of the line for a node with status.Node.BlocksFirstOpens.
+func describeFirstOpenRemedy(node *status.Node) string {
+	if !node.IsReachable {
+		return "; start it, on an empty directory if its disk is gone, or finish its drain"
+	}
+	return fmt.Sprintf(", which has started on an empty directory; start it on its earlier disk, or run `picket node abandon %s --force` if that is gone",
+		node.ID.GetName())
 }
 
 // labeledCount is one item of a list such as "4 up, 1 down".
@@ -88,8 +97,8 @@ func formatSummary(cluster *status.Cluster) string {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
 		}
 		if node.BlocksFirstOpens {
-			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s; start it, on an empty directory if its disk is gone, or finish its drain",
-				groups.Unsearched, describeNode(node.ID), node.Address)
+			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s%s",
+				groups.Unsearched, describeNode(node.ID), node.Address, describeFirstOpenRemedy(&node))
 		}
 		if node.IsReachable && node.HasMissedAudit {
 			addLine("Warning", "the leading monitor cannot reach %s at %s", describeNode(node.ID), node.Address)

@@ -152,7 +152,10 @@ func (c *change) abandonUnneededDisks(editor *placement.Editor) {
 	if len(nodes) == 0 || !current.HasUnsearchedGroup() {
 		return
 	}
-	if cluster := c.evaluateAfterAudit(current, nodes); cluster != nil && !cluster.MayNeedAbsentDisk() {
+	// Any node may have the only evidence of damage, so the audit must have read each one since its return.
+	cluster := c.evaluateAfterAudit(current, current.Nodes)
+	// The status counts no unsearched group during an upgrade, in which the search cannot start.
+	if cluster != nil && cluster.Groups.Unsearched > 0 && !cluster.MayNeedAbsentDisk() {
 		for _, node := range nodes {
 			c.replaceEarlierDisk(editor, node.ID)
 		}

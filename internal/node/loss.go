@@ -114,9 +114,10 @@ func (n *Node) getDiskLossCount() uint32 {
 	return count
 }
 
-// mayBeRefused reports whether a later report can still fail checkLossCount. A backup of clusterMap would let the disk pass at its next start.
+// mayBeRefused reports whether checkLossCount can still fail for a loss of clusterMap, in this process or a later one.
+// A backup of clusterMap would let the disk pass, also after the search has seen another disk in its place.
 func (n *Node) mayBeRefused(clusterMap *placement.Map) bool {
-	return n.lossCheck.isDiskUsed.Load() && !n.diskCheck.hasIncarnation.Load() && n.getDiskLossCount() < n.getCheckedLossCount(clusterMap)
+	return n.lossCheck.isDiskUsed.Load() && !n.diskCheck.hasIncarnation.Load() && n.getDiskLossCount() < clusterMap.CountLosses()
 }
 
 // checkLossCount wraps ErrLostHistory if the node has voted after one of the first lossCount losses, and this disk has not. Its row self may be nil.

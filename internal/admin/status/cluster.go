@@ -151,7 +151,8 @@ type Node struct {
 	UnverifiedSize uint64 `json:"unverified_bytes"`
 	// IsUnreachableByPeer says that another node could not compare its shards with this one.
 	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
-	// BlocksFirstOpens says that the node does not answer, and that the opens in GroupSummary.Unsearched need it.
+	// BlocksFirstOpens says that the opens in GroupSummary.Unsearched need the node, and that it does not answer
+	// or has wire.NodeReport.AwaitsEarlierDisk.
 	BlocksFirstOpens bool `json:"blocks_first_opens"`
 	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
 	HasMissedAudit bool `json:"has_missed_audit"`

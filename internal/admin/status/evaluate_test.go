@@ -29,6 +29,34 @@ func newScenario(nodeCount int) *scenario {
 	return s
 }
 
+func TestMayNeedAbsentDisk(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(*scenario)
+		expected bool
+	}{
+		"no damage":                   {func(*scenario) {}, false},
+		"damage":                      {func(s *scenario) { s.audit.DamagedDatabaseCount = 1 }, true},
+		"a node is down":              {func(s *scenario) { delete(s.reports, 5) }, true},
+		"a node has missed the audit": {func(s *scenario) { s.audit.SilentNodes = []placement.NodeID{5} }, true},
+		"no current replica":          {func(s *scenario) { s.audit.Findings = []wire.Finding{{LacksCurrentReplica: true}} }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(5)
+			s.group.RecordLoss(1)
+			s.reports[1].AwaitsEarlierDisk = true
+			testCase.change(s)
+			reports := Reports{}
+			for _, report := range s.reports {
+				reports.AddReport(report)
+			}
+			cluster := Evaluate(s.m, reports, s.audit)
+			if actual := cluster.MayNeedAbsentDisk(); actual != testCase.expected || cluster.Health != Unavailable {
+				t.Errorf("MayNeedAbsentDisk is %t and the health %s; expected %t and %s", actual, cluster.Health, testCase.expected, Unavailable)
+			}
+		})
+	}
+}
+
 func TestEvaluate(t *testing.T) {
 	staleShards := []wire.GroupReport{{CatchUpGeneration: 1, StaleShardCount: 4}}
 	for _, testCase := range []struct {

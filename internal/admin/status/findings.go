@@ -47,7 +47,8 @@ func (c *Cluster) addUnsearchedGroups(reports Reports, audit *wire.AuditReport) 
 		}
 	}
 	for _, id := range c.Map.ListSearchedNodes() {
-		c.Nodes[id-1].BlocksFirstOpens = c.Groups.Unsearched > 0 && !c.Nodes[id-1].IsReachable
+		node := &c.Nodes[id-1]
+		node.BlocksFirstOpens = c.Groups.Unsearched > 0 && (!node.IsReachable || reports[id].AwaitsEarlierDisk)
 	}
 }
 
@@ -79,7 +80,9 @@ func (c *Cluster) mayNeedFormerHolders() bool {
 
 // MayNeedAbsentDisk reports whether a disk on which no node runs may have the last copy of some data.
 func (c *Cluster) MayNeedAbsentDisk() bool {
-	return c.mayNeedFormerHolders() || c.Groups.Unavailable+c.Groups.Waiting > 0
+	// A reachable node blocks first opens only while it awaits such a disk, which is no evidence that the disk is needed.
+	isUnread := func(node Node) bool { return node.HasMissedAudit || node.BlocksFirstOpens && !node.IsReachable }
+	return c.mayNeedFormerHolders() || c.Groups.Unavailable > c.Groups.FirstOpenBlocked || c.Groups.Waiting > 0 || slices.ContainsFunc(c.Nodes, isUnread)
 }
 
 func (c *Cluster) isVerifying() bool {
