@@ -7,14 +7,14 @@ Found on real clusters by a model that tested [the refusal of disks from before 
 A node ran on an old disk, was named in `node abandon`, and still waited for a stopped member. It wrote a map backup with the loss, because it delayed that only for losses before its registration.
 The search then saw an empty directory in its place. The old disk later passed by its backup, and lost commits replaced new ones under `healthy`.
 
-A used disk now gets no backup with a new loss until its process has begun an incarnation. A node that has not voted since its start therefore keeps an older backup.
+A used disk now gets no backup with a new loss until its process has begun an incarnation.
 
 ## A stale audit gave up the only copy
 
 Two nodes were down at the loss. The one with the only copy of a checkpoint booted without its volume, and then the other returned, which alone knew of that checkpoint.
 The change that registered it used the audit from before its return, found no damage, and gave up the volume.
 
-That audit must now have begun after the last change of every node, and every node that is up must have answered it. A node that the leading monitor cannot reach thus prolongs the wait, which `node abandon` still ends.
+That audit must now have begun after the last change of every node, and every node that is up must have answered it.
 
 ## An upgrade gave up a volume
 
@@ -25,6 +25,14 @@ The monitors now keep the disk until the search can start, which is when no serv
 
 The README said that a start on an empty directory lets the intact databases open. It no longer did beside a damaged database, and the status did not name the node.
 Such a node now has `blocks_first_opens`, the groups count as unavailable, and the status names both steps that end the wait: the earlier disk, or `node abandon`.
+
+## Cost
+
+- After a loss, a node that has not voted since its start keeps an older map backup.
+- A node that the leading monitor cannot reach prolongs the wait for another node's disk. `node abandon` still ends it.
+- An empty start before the search has ended makes the status `unavailable` at least until the next audit.
+
+No format or message has changed.
 
 ## What remains
 
@@ -39,3 +47,4 @@ A node can also learn from a witness that its disk is old after it has answered 
 ## Tests
 
 `test/simulation/loss_awaited_disk_test.go`, `TestMayNeedAbsentDisk` and `TestAwaitedDiskIsKeptUntilTheUpgradeEnds`. `TestKnownBugStartOnAnOldDirectoryGivesUpTheOnlyCopy` shows what remains.
+Each fix has a test that fails without it. The fixes were checked in the simulation, and that of the upgrade only in a unit test. The finder's cases were not repeated on real processes.
