@@ -55,8 +55,8 @@ func (c *Cluster) CheckMapHistory(ctx context.Context, network transport.Network
 	}
 	requests.Wait()
 	if names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) > 1 {
-		return fmt.Errorf("map version %d is of another history than the maps of %s; stop the nodes that have missed a restore or started on an empty directory, and add --force",
-			c.Map.Version, strings.Join(names, ", "))
+		return fmt.Errorf("map version %d is of another history than the maps of %s; stop those nodes to keep the history of that version, "+
+			"or the nodes that have missed their restore to keep theirs, and add --force", c.Map.Version, strings.Join(names, ", "))
 	}
 	return ctx.Err()
 }

@@ -5,10 +5,11 @@ import "slices"
 // Restored monitors use map versions again, so a higher version can be of another history. The registrations tell two histories apart.
 
 // ContradictsRows reports whether rows, which are of a later map, have a registration that m would have in the same history, and lacks.
+// A registration of release 0.1.0 has no BootVersion, so it may be later than m.
 func (m *Map) ContradictsRows(rows []Node) bool {
 	return slices.ContainsFunc(rows, func(row Node) bool {
 		known := m.GetNode(row.ID)
-		return known != nil && row.BootVersion <= m.Version && row.GetRegistration() != known.GetRegistration()
+		return known != nil && row.BootVersion != 0 && row.BootVersion <= m.Version && row.GetRegistration() != known.GetRegistration()
 	})
 }
 
