@@ -13,18 +13,17 @@ The command took the highest map version. Restored monitors use versions again, 
 ## Fix
 
 The command reads the map of every node, and refuses if the newest map does not descend from two or more of them. A node's map shows that in two ways:
-the newest map has a registration that it would know and lacks, or it registers the running process and the newest map does not.
+the newest map has a registration that it would know and lacks, or it registers that node at a version which the node's own map has not reached.
 
 One such node is no evidence, because it may have registered with the empty monitors.
 
-## What remains
-
-The command accepts the lost map if all restored nodes but one have restarted both late in the lost history and since the monitors stopped. A row keeps only its last two registrations, so nothing then tells the two maps from an older and a newer one.
+The first version asked only whether a node's own map registers its running process. A model that tested it still got the lost map after the restored nodes had restarted.
+It also found that the command refused maps of release 0.1.0, whose registrations have no version, and that the message named only one of the two histories as the one to stop.
 
 ## Cost
 
-One more request to each node.
+One more request to each node. The command also refuses beside two restored nodes, or two that have stopped before they stored the map of their last registration. It succeeds with `--force` once they are stopped.
 
 ## Tests
 
-`TestMapOfANodeThatMissedARestoreIsNotRestored` fails without either comparison. `TestKnownBugRestartsHideALostMapFromRestoreMap` is expected to fail.
+`TestMapOfANodeThatMissedARestoreIsNotRestored` fails without either comparison. `TestContradictsRows` covers release 0.1.0.

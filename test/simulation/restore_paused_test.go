@@ -262,17 +262,11 @@ func (s *scenario) checkLostMapRefusal(lostRestarts, lateRestarts string) error 
 }
 
 func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
-	for _, restarts := range []struct{ lost, late string }{{"B", ""}, {"BCDE", ""}, {"B", "BCDE"}} {
+	for _, restarts := range []struct{ lost, late string }{{"B", ""}, {"BCDE", ""}, {"B", "BCDE"}, {"BCDE", "BCDE"}} {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.requireSuccess("refuse the lost map", s.checkLostMapRefusal(restarts.lost, restarts.late))
 			})
 		})
 	}
-}
-
-func TestKnownBugRestartsHideALostMapFromRestoreMap(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, "restore-map takes the map of a lost history", s.checkLostMapRefusal("BCDE", "BCDE"))
-	})
 }

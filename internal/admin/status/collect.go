@@ -98,7 +98,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	results := make(chan result, len(endpoints))
 	for _, endpoint := range endpoints {
 		go func() {
-			m, _, err := fetchServerMap(ctx, network, endpoint)
+			m, err := fetchServerMap(ctx, network, endpoint)
 			results <- result{m, err}
 		}()
 	}
@@ -195,4 +195,18 @@ func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
 		})
 	}
 	requests.Wait()
+}
+
+func fetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, err error) {
+	reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
+	if err == nil {
+		m, err = m.ApplyUpdate(&reply.Update)
+	}
+	if err == nil && m == nil {
+		err = wire.StatusNotReady
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", endpoint.Address, err)
+	}
+	return m, err
 }

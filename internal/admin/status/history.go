@@ -8,28 +8,8 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
-
-// fetchServerMap returns the map of the server at endpoint, and the boot ID of a node's process.
-func fetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, bootID uint64, err error) {
-	var body *wire.MapUpdate
-	reply, err := transport.Call(ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
-	if err == nil {
-		body, err = wire.GetBody[*wire.MapUpdate](&reply)
-	}
-	if err == nil {
-		m, err = m.ApplyUpdate(&body.Update)
-	}
-	if err == nil && m == nil {
-		err = wire.StatusNotReady
-	}
-	if err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", endpoint.Address, err)
-	}
-	return m, reply.Clock.BootID, nil
-}
 
 // CheckMapHistory fails if c.Map, the newest map, does not descend from the maps of several nodes. It can then be that of a node
 // that has missed a restore, and would bring back the discarded history. A single such node may have registered with empty monitors.
@@ -42,13 +22,12 @@ func (c *Cluster) CheckMapHistory(ctx context.Context, network transport.Network
 		requests.Go(func() {
 			endpoint := transport.GetNodeEndpoint(&node)
 			endpoint.Registration = placement.Registration{}
-			m, bootID, err := fetchServerMap(requestCtx, network, endpoint)
+			m, err := fetchServerMap(requestCtx, network, endpoint)
 			if err != nil || m.Version > c.Map.Version {
 				return
 			}
-			// In one history, a process that its own map registers is the node's last, or has a successor that would answer instead.
-			self := m.GetNode(node.ID)
-			if m.ContradictsRows(c.Map.Nodes) || self != nil && self.BootID == bootID && node.BootID != bootID {
+			// In one history, a node has stored the map of its own last registration.
+			if m.ContradictsRows(c.Map.Nodes) || m.Version < node.BootVersion {
 				names[index] = node.ID.GetName()
 			}
 		})
