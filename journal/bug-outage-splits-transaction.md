@@ -38,7 +38,8 @@ For the others, `nested_failure.c` looks through the connection's statements aft
 
 If that query fails in a statement that is only prepared or explained, the statement succeeds after the rollback, and Python's `commit()` then ran nothing that could fail.
 The VFS now marks the database if a write transaction was open, and `commit()` and the end of a `with` block raise `SQLITE_IOERR` until the connection is closed, even after a `rollback()`. `close()` does not raise.
-The first version also raised after it had stored a later transaction on another database, as a model that tested it found. They now raise only if no transaction is open.
+The first version also raised after it had stored a later transaction on another database, as a model that tested it found. The second raised only if no transaction was open. Another model found that Python's implicit `BEGIN` then hid the loss again.
+They now roll back what is open, so that connection also commits to no other database.
 They inspect their connection for this only after such a failure in the process.
 
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.

@@ -111,11 +111,14 @@ static void *check_cleared_error(void *result, void *connection) {
 // then shows the failure, and the lock keeps other threads from beginning a new one.
 static void *commit_and_verify(abi_function original, void *connection, void **values,
                                ptrdiff_t count) {
+    // The original methods would succeed, and store only what has followed an implicit BEGIN.
+    if (picket_has_lost_transaction(connection)) {
+        return picket_check_commit(
+            call_method(connection, "rollback"), ABI_IOERR,
+            "a failed read has rolled back the transaction, expected a reopen of the connection");
+    }
     bool needs_lock = picket_is_shareable(connection) && FIND_HOST_SYMBOL("Py_Version") == NULL &&
                       picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION;
-    // After a rollback, the original methods run no statement that could fail.
-    bool is_lost = picket_has_lost_transaction(connection) &&
-                   picket_watch_connection(connection) != CONNECTION_IN_TRANSACTION;
     python_call outer_call;
     void *result = NULL;
     if (!needs_lock || picket_begin_write(connection, true, &outer_call)) {
@@ -128,11 +131,6 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
     result = check_cleared_error(result, connection);
     if (needs_lock) {
         result = picket_end_write(connection, result, NULL, outer_call);
-    }
-    if (result != NULL && is_lost) {
-        result = picket_check_commit(
-            result, ABI_IOERR,
-            "a failed read has rolled back the transaction, expected a reopen of the connection");
     }
     return check_earlier_commits(result, connection);
 }

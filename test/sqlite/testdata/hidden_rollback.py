@@ -47,8 +47,13 @@ def check_commits(commit: Callable[[sqlite3.Connection], object]) -> None:
     assert hidden_rollback_count > 0, "no failure has rolled the transaction back without an error"
 
 
+def commit_after_implicit_begin(connection: sqlite3.Connection) -> None:
+    with connection:
+        connection.executemany("INSERT INTO item VALUES (?)", [])
+
+
 def check_later_local_commits() -> None:
-    """A connection whose attached database has failed can still commit to another."""
+    """On a connection whose attached database has failed, a commit to another raises only if it stores nothing."""
     for request_number in itertools.count(1):
         with closing(sqlite3.connect(":memory:", uri=True)) as connection:
             connection.executescript(f"CREATE TABLE entry(id); ATTACH 'file:{journal_mode}?vfs=picket' AS remote")
@@ -59,8 +64,11 @@ def check_later_local_commits() -> None:
             has_failed = checker.execute("PRAGMA picket_fail_0").fetchone() == ("1",)
             connection.rollback()
             connection.execute("INSERT INTO main.entry VALUES (1)")
-            assert is_successful(connection.commit), f"request {request_number}: a local commit has raised"
+            is_committed = is_successful(connection.commit)
+            (row_count,) = connection.execute("SELECT count(*) FROM main.entry").fetchone()
+        assert row_count == is_committed, f"request {request_number}: {row_count} local rows, expected {is_committed:d}"
         if not has_failed:
+            assert is_committed, "the local transaction without a failure is not committed"
             return
 
 
@@ -74,5 +82,6 @@ checker.executescript(
 )
 check_commits(lambda connection: connection.commit())
 check_commits(lambda connection: connection.__exit__(None, None, None))
+check_commits(commit_after_implicit_begin)
 check_later_local_commits()
 checker.close()
