@@ -241,32 +241,41 @@ func TestKnownBugPausedNodeAnswersClientsAfterARestore(t *testing.T) {
 	})
 }
 
-// checkLostMapRefusal returns an error if restore-map would take the map of A, which has the highest version, from the lost history.
-// lostRestarts names the members that restart in that history, and lateRestarts those that restart after the monitors have stopped.
-func (s *scenario) checkLostMapRefusal(lostRestarts, lateRestarts string) error {
-	checkNewestMap := func() error {
-		collected, err := status.Collect(s.ctx, s.auditor, &config.Client{Nodes: []string{s.getMember('B').name}})
-		s.requireSuccess("collect the status", err)
-		return collected.CheckMapHistory(s.ctx, s.auditor)
-	}
-	resume := s.restoreServersWhilePaused('A', lostRestarts, 12)
-	s.cutPower(nil)
-	s.applyToMembers(lateRestarts, (*nodeHost).killProcess)
-	s.applyToMembers(lateRestarts, (*nodeHost).startProcess)
-	time.Sleep(registrationDelay)
-	resume()
-	isRefused := strings.Contains(fmt.Sprint(checkNewestMap()), "another history")
-	s.getMember('A').killProcess()
-	s.requireSuccess("check the map without A", checkNewestMap())
-	return checkEqual(isRefused, true)
+// checkNewestMap returns the error with which restore-map would refuse.
+func (s *scenario) checkNewestMap() error {
+	collected, err := status.Collect(s.ctx, s.auditor, &config.Client{Nodes: []string{s.getMember('B').name}})
+	s.requireSuccess("collect the status", err)
+	return collected.CheckMapHistory(s.ctx, s.auditor)
 }
 
+// A has the highest map version, from the lost history. Other members restart in that history, and after the monitors have stopped.
 func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 	for _, restarts := range []struct{ lost, late string }{{"B", ""}, {"BCDE", ""}, {"B", "BCDE"}, {"BCDE", "BCDE"}} {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.requireSuccess("refuse the lost map", s.checkLostMapRefusal(restarts.lost, restarts.late))
+				resume := s.restoreServersWhilePaused('A', restarts.lost, 12)
+				s.cutPower(nil)
+				s.applyToMembers(restarts.late, (*nodeHost).killProcess)
+				s.applyToMembers(restarts.late, (*nodeHost).startProcess)
+				time.Sleep(registrationDelay)
+				resume()
+				s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(s.checkNewestMap()), "another history"), true)
+				s.getMember('A').killProcess()
+				s.requireSuccess("check the map without A", s.checkNewestMap())
 			})
 		})
 	}
+}
+
+func TestMapIsRestoredBesideOlderDisksOfItsHistory(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		time.Sleep(witnessDelay)
+		restoreDisks := s.copyDisks("DE")
+		s.restartMembers("DE")
+		s.cutPower(nil)
+		s.applyToMembers("DE", (*nodeHost).cutPower)
+		restoreDisks()
+		s.restartMembers("DE")
+		s.requireSuccess("check the map", s.checkNewestMap())
+	})
 }

@@ -92,7 +92,8 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		if index < placement.ReplicaCount {
 			node.ReplicaCount++
 			node.StaleShardCount += uint64(progress.StaleShardCount)
-			if node.IsReachable {
+			// Clients reject the replies of a process that the map does not register.
+			if node.IsReachable && node.BootID == c.Map.GetNode(node.ID).BootID {
 				reachableReplicaCount++
 			}
 			if node.IsReachable && progress.StaleShardCount == 0 && reports[member.Node].MapVersion >= returnVersion {

@@ -77,6 +77,7 @@ func TestEvaluate(t *testing.T) {
 			delete(s.reports, 3)
 		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1}},
 		{"unregistered process", 5, func(s *scenario) { s.reports[3].BootID = 2 }, NodeCatchingUp, Degraded, GroupSummary{Degraded: 1}},
+		{"two unregistered replicas", 5, func(s *scenario) { s.reports[2].BootID, s.reports[3].BootID = 2, 2 }, NodeCatchingUp, Unavailable, GroupSummary{Unavailable: 1}},
 		{"stale shards", 5, func(s *scenario) { s.reports[3].Groups = staleShards }, NodeCatchingUp, Degraded, GroupSummary{Degraded: 1}},
 		{"waiting for a disk", 3, func(s *scenario) {
 			delete(s.reports, 2)

@@ -26,8 +26,8 @@ func (c *Cluster) CheckMapHistory(ctx context.Context, network transport.Network
 			if err != nil || m.Version > c.Map.Version {
 				return
 			}
-			// In one history, a node has stored the map of its own last registration.
-			if m.ContradictsRows(c.Map.Nodes) || m.Version < node.BootVersion {
+			// In one history, a node has stored the map of its own last registration, unless its disk has been restored.
+			if m.ContradictsRows(c.Map.Nodes) || m.Version < node.BootVersion && !m.SharesHistory([]placement.Node{node}, 0) {
 				names[index] = node.ID.GetName()
 			}
 		})
