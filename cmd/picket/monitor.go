@@ -49,7 +49,7 @@ data directory and run this command. Commits continue throughout.`,
 						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
 					}
 				}
-				if err := cluster.CheckMapHistory(command.Context(), client.network); err != nil {
+				if err := cluster.CheckMapHistory(command.Context(), client.network, client.settings.ListNodeEndpoints()); err != nil {
 					return err
 				}
 				if _, err = client.callLeader(command.Context(), &wire.RestoreMap{Update: cluster.Map.CreateUpdate(0)}); err == nil {

@@ -197,6 +197,7 @@ func TestRuleRestartDuringChangeReadsBothQuorums(t *testing.T) {
 		unblockA := s.blockMessages(selectTypes("A", &wire.ListLocks{}))
 		s.blockMessages(selector{client: s.getMember('A').name, members: "E", types: []wire.Message{&wire.ListLocks{}}})
 		s.drainMember('E')
+		s.requireEqual("source count", int(s.monitors.getMap().Groups[0].SourceCount), 3)
 		s.restartOnDisk('A', snapshot)
 		unblockA()
 		time.Sleep(5 * time.Second)

@@ -140,3 +140,17 @@ func TestReturnOfAnAwaitedDiskEndsTheWaitBesideDamage(t *testing.T) {
 		s.requireSuccess("open with the disk", s.openOtherDatabase())
 	})
 }
+
+// Each command counts only the disks that it names, so the group still waits for those of the other.
+func TestKnownBugSeparateAbandonCommandsDoNotAddUp(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.applyToMembers("ABCE", (*nodeHost).killProcess)
+		s.abandonDisksBeside("ABC", func(*wire.AbandonDisks) {})
+		s.abandonDisksBeside("E", func(*wire.AbandonDisks) {})
+		time.Sleep(recoveryTimeout)
+		knownbug.ExpectFailure(t, "a group waits after all its lost disks are abandoned", s.checkVote(s.getMember('A')))
+		s.abandonDisksBeside("ABCE", func(*wire.AbandonDisks) {})
+		s.requireSuccess("vote", s.waitUntil(func() error { return s.checkVote(s.getMember('A')) }))
+	})
+}

@@ -137,10 +137,27 @@ func TestKnownBugMemberThatDiesWhileAGroupShrinksToThreeStays(t *testing.T) {
 	})
 }
 
+// C and D stay down, so no member has three sources, and the planner changes no member while they lag.
+func TestKnownBugHostThatDiesWhileAGroupShrinksToFourStays(t *testing.T) {
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+		owner, unblock := s.interruptRemovalOfE("CDE")
+		lost := []*nodeHost{s.getMember('C'), s.getMember('D')}
+		s.applyToMembers("CD", (*nodeHost).killProcess)
+		unblock()
+		s.nodes[s.NodeCount].startProcess()
+		time.Sleep(recoveryTimeout)
+		knownbug.ExpectFailure(t, "a host that dies while a group shrinks to four is not replaced", checkEqual(s.evaluateStatus().Groups.Unavailable, 0))
+		s.wipeDisks(lost)
+		s.verifyOn("ABCD", owner)
+	})
+}
+
+func useShortLossTimeouts(changed *settings) {
+	changed.Timeouts.Promote, changed.Timeouts.Lost = 5*time.Second, 10*time.Second
+}
+
 func TestPromiseMemberThatDiesDuringARemovalIsReplaced(t *testing.T) {
-	runScenarioWith(t, func(changed *settings) {
-		changed.Timeouts.Promote, changed.Timeouts.Lost = 5*time.Second, 10*time.Second
-	}, func(s *scenario) {
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		lost := s.getMember('D')
 		lost.setRetired(true)

@@ -241,11 +241,13 @@ func TestKnownBugPausedNodeAnswersClientsAfterARestore(t *testing.T) {
 	})
 }
 
-// checkNewestMap returns the error with which restore-map would refuse.
-func (s *scenario) checkNewestMap() error {
-	collected, err := status.Collect(s.ctx, s.auditor, &config.Client{Nodes: []string{s.getMember('B').name}})
+// checkNewestMap returns the error with which restore-map would refuse, if the newest map had obsolete addresses for movedMembers.
+func (s *scenario) checkNewestMap(movedMembers string) error {
+	client := &config.Client{Nodes: []string{s.getMember('B').name}}
+	collected, err := status.Collect(s.ctx, s.auditor, client)
 	s.requireSuccess("collect the status", err)
-	return collected.CheckMapHistory(s.ctx, s.auditor)
+	s.applyToMembers(movedMembers, func(host *nodeHost) { collected.Map.Nodes[host.id-1].Address = s.nodes[s.NodeCount].name })
+	return collected.CheckMapHistory(s.ctx, s.auditor, client.ListNodeEndpoints())
 }
 
 // A has the highest map version, from the lost history. Other members restart in that history, and after the monitors have stopped.
@@ -259,9 +261,11 @@ func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 				s.applyToMembers(restarts.late, (*nodeHost).startProcess)
 				time.Sleep(registrationDelay)
 				resume()
-				s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(s.checkNewestMap()), "another history"), true)
+				for _, movedMembers := range []string{"", "BCDE"} {
+					s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(s.checkNewestMap(movedMembers)), "another history"), true)
+				}
 				s.getMember('A').killProcess()
-				s.requireSuccess("check the map without A", s.checkNewestMap())
+				s.requireSuccess("check the map without A", s.checkNewestMap(""))
 			})
 		})
 	}
@@ -276,6 +280,6 @@ func TestMapIsRestoredBesideOlderDisksOfItsHistory(t *testing.T) {
 		s.applyToMembers("DE", (*nodeHost).cutPower)
 		restoreDisks()
 		s.restartMembers("DE")
-		s.requireSuccess("check the map", s.checkNewestMap())
+		s.requireSuccess("check the map", s.checkNewestMap(""))
 	})
 }
