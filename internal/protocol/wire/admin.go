@@ -42,13 +42,11 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &m.HasMap)
 	codec.CodeInteger(c, &m.MapVersion)
 	codec.CodeString(c, &m.Version)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &m.IsDamaged)
-		codec.CodeFixed64(c, &m.StoreID)
-		codec.CodeFixed64(c, &m.FormationToken)
-		codec.CodeSlice(c, &m.HeardNodes, codec.CodeInteger)
-		codec.CodeBool(c, &m.LacksQuorum)
-	}
+	codec.CodeBool(c, &m.IsDamaged)
+	codec.CodeFixed64(c, &m.StoreID)
+	codec.CodeFixed64(c, &m.FormationToken)
+	codec.CodeSlice(c, &m.HeardNodes, codec.CodeInteger)
+	codec.CodeBool(c, &m.LacksQuorum)
 }
 
 // GetType implements Message.

@@ -38,9 +38,7 @@ func (a *AuditReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &a.Findings)
 	codec.CodeInteger(c, &a.DamagedDatabaseCount)
 	codec.CodeSlice(c, &a.SilentNodes, codec.CodeInteger)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &a.SupportsLossSearch)
-	}
+	codec.CodeBool(c, &a.SupportsLossSearch)
 }
 
 // GetType implements Message.
@@ -81,9 +79,7 @@ func (f *Finding) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &f.LacksIntactReplica)
 	codec.CodeInteger(c, &f.ShardCount)
 	codec.CodeInteger(c, &f.LogCount)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &f.LacksCurrentReplica)
-	}
+	codec.CodeBool(c, &f.LacksCurrentReplica)
 }
 
 func init() {

@@ -142,11 +142,9 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &n.Counters)
 	codec.CodeString(c, &n.Version)
 	n.Activity.CodeFields(c)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &n.SupportsLossSearch)
-		codec.CodeBool(c, &n.AwaitsEarlierDisk)
-		codec.CodeInteger(c, &n.MinDiskIncarnation)
-	}
+	codec.CodeBool(c, &n.SupportsLossSearch)
+	codec.CodeBool(c, &n.AwaitsEarlierDisk)
+	codec.CodeInteger(c, &n.MinDiskIncarnation)
 }
 
 // GetType implements Message.
@@ -177,9 +175,7 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &h.HasOldDisk)
 	codec.CodeString(c, &h.HostLabel)
 	codec.CodeFixed64(c, &h.MachineID)
-	if c.HasVersion(version3) {
-		codec.CodeInteger(c, &h.MinIncarnation)
-	}
+	codec.CodeInteger(c, &h.MinIncarnation)
 }
 
 // GetType implements Message.

@@ -114,9 +114,7 @@ func (s *LogSummary) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.Ranges)
 	codec.CodeValues(c, &s.IntactChunks)
 	codec.CodeValues(c, &s.CorruptChunks)
-	if c.HasVersion(version3) {
-		s.Last.CodeFields(c)
-	}
+	s.Last.CodeFields(c)
 }
 
 // RecordRange is consecutive records with the same Record.OriginEpoch, which together with an LSN identifies a record.

@@ -72,9 +72,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.RemainingLease)
 	codec.CodeInteger(c, &l.RenewalCount)
 	l.Floors.CodeFields(c)
-	if c.HasVersion(version3) {
-		codec.CodeInteger(c, &l.LastEpoch)
-	}
+	codec.CodeInteger(c, &l.LastEpoch)
 }
 
 // GetType implements Message.
@@ -194,10 +192,8 @@ type Renew struct {
 // CodeFields implements codec.Value.
 func (r *Renew) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &r.Claims)
-	if c.HasVersion(version3) {
-		codec.CodeFixed64(c, &r.BootID)
-		codec.CodeSlice(c, &r.UnverifiedIndexes, codec.CodeInteger)
-	}
+	codec.CodeFixed64(c, &r.BootID)
+	codec.CodeSlice(c, &r.UnverifiedIndexes, codec.CodeInteger)
 }
 
 // GetType implements Message.
@@ -241,9 +237,7 @@ func (l *ListLocks) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.Generation)
 	codec.CodeString(c, &l.AfterName)
 	codec.CodeBool(c, &l.AwaitsFlush)
-	if c.HasVersion(version3) {
-		codec.CodeFixed64(c, &l.BootID)
-	}
+	codec.CodeFixed64(c, &l.BootID)
 }
 
 // GetType implements Message.
@@ -282,9 +276,7 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	l.Disks.CodeFields(c)
 	codec.CodeInteger(c, &l.Generation)
 	l.Floors.CodeFields(c)
-	if c.HasVersion(version3) {
-		codec.CodeBool(c, &l.WasVoter)
-	}
+	codec.CodeBool(c, &l.WasVoter)
 }
 
 // GetType implements Message.

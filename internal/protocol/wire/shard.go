@@ -166,9 +166,7 @@ type ListShards struct {
 // CodeFields implements codec.Value.
 func (l *ListShards) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &l.Groups, codec.CodeInteger)
-	if c.HasVersion(version3) {
-		codec.CodeFixed64(c, &l.BootID)
-	}
+	codec.CodeFixed64(c, &l.BootID)
 }
 
 // GetType implements Message.
@@ -192,9 +190,7 @@ func (s *ShardList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.DamagedShards)
 	codec.CodeBool(c, &s.IsInspected)
 	codec.CodeValues(c, &s.Hints)
-	if c.HasVersion(version3) {
-		codec.CodeValues(c, &s.UnpatchableShards)
-	}
+	codec.CodeValues(c, &s.UnpatchableShards)
 }
 
 // GetType implements Message.

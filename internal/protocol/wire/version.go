@@ -12,12 +12,12 @@ type ProtocolVersion uint8
 
 // The versions that this release supports. A release keeps the newest one of its predecessor, so that an upgrade can roll.
 const (
-	MinProtocolVersion ProtocolVersion = 2
-	MaxProtocolVersion ProtocolVersion = 3
+	MinProtocolVersion ProtocolVersion = 3
+	MaxProtocolVersion ProtocolVersion = ProtocolVersion(version4)
 )
 
-// version3 is the argument of codec.Codec.HasVersion for the fields that a peer of release 0.2.0 neither sends nor receives.
-const version3 codec.Version = 3
+// version4 is the argument of codec.Codec.HasVersion for the fields that a peer of release 0.2.1 neither sends nor receives.
+const version4 codec.Version = 4
 
 // String returns the name of v in the TLS handshake.
 func (v ProtocolVersion) String() string { return fmt.Sprintf("picket/%d", uint8(v)) }
