@@ -6,7 +6,7 @@ In 0.1.0 every open took the lease. A live database could not be queried or expo
 
 ## Finding the last commit
 
-The rules are in [the architecture](../docs/architecture.md#a-reader-without-the-lease). These choices differ from the modelled design, in which the reader sends the last record again and finishes an abandoned takeover with a barrier.
+The rules are in [the architecture](../docs/design/reads.md#a-reader-without-the-lease). These choices differ from the modelled design, in which the reader sends the last record again and finishes an abandoned takeover with a barrier.
 
 | Question | Choice | Reason |
 |---|---|---|

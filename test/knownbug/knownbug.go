@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show a bug of the README's known issues.
+// Package knownbug marks the tests that show a bug of docs/known-issues.md.
 package knownbug
 
 import "testing"
@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, description string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("the known bug %q no longer shows: assert the correct behaviour, and remove the bug from the README's known issues", description)
+		t.Errorf("the known bug %q no longer shows: assert the correct behaviour, and remove the bug from docs/known-issues.md", description)
 		return
 	}
 	t.Logf("expected failure %q: %v", description, violation)
