@@ -116,6 +116,7 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 	row.IsUp, row.IsInitialized, row.BootID = true, true, heartbeat.Report.BootID
 	row.Address, row.Rack = heartbeat.Address, heartbeat.Rack
 	row.HostLabel, row.MachineID = heartbeat.HostLabel, heartbeat.MachineID
+	row.Zone, row.Weight = heartbeat.Zone, placement.ChooseWeight(heartbeat.Weight, heartbeat.Report.DiskCapacity, row.Weight)
 	if row.State == placement.NodeLost {
 		row.State = placement.NodeActive
 	}
@@ -126,6 +127,7 @@ func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node 
 func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartbeat, command *command) bool {
 	row := placement.Node{
 		ID: heartbeat.Report.Node, Address: heartbeat.Address, Rack: heartbeat.Rack, HostLabel: heartbeat.HostLabel, State: placement.NodeLost,
+		Zone: heartbeat.Zone,
 	}
 	if existing := editor.GetMap().GetNode(row.ID); existing != nil && existing.Address != "" {
 		row = *existing

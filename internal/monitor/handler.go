@@ -50,7 +50,7 @@ func validateRequest(peer *transport.Peer, request wire.Message) error {
 		if peer.Role != transport.RoleNode || peer.Node != id {
 			return fmt.Errorf("%w: a heartbeat of node ID %d needs the certificate of that node", wire.StatusDenied, id)
 		}
-		if id == 0 || id > placement.MaxNodeID || request.Address == "" || max(len(request.Address), len(request.Rack), len(request.HostLabel)) > maxLabelSize {
+		if id == 0 || id > placement.MaxNodeID || request.Address == "" || max(len(request.Address), len(request.Zone), len(request.Rack), len(request.HostLabel)) > maxLabelSize {
 			return fmt.Errorf("%w: expected a node ID from 1 to %d, an address, and labels of at most %d bytes",
 				wire.StatusInvalid, placement.MaxNodeID, maxLabelSize)
 		}

@@ -33,6 +33,7 @@ func (n *Node) runHeartbeats() {
 		n.endReplacementIfDue()
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
+		request.Zone, request.Weight = n.options.Zone, n.options.Weight
 		n.addDiskReport(request, trigger)
 		if failureCount > 0 {
 			n.notifyWitnesses()

@@ -39,6 +39,8 @@ type Options struct {
 	ClusterID  string
 	Version    string
 	Address    string
+	Zone       string
+	Weight     uint32
 	Rack       string
 	HostLabel  string
 	MachineID  uint64

@@ -54,6 +54,7 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, log
 	var server atomic.Pointer[transport.Server]
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
+		Zone: configuration.Zone, Weight: configuration.Weight,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		MemorySize:         sysmemory.ReadStatus().TotalSize,

@@ -20,6 +20,8 @@ type Client struct {
 	Monitors []string `json:"monitors,omitempty"`
 	// AddressOverrides maps a server's address to the one to dial instead, such as a proxy's.
 	AddressOverrides map[string]string `json:"address_overrides,omitempty"`
+	// Zone is the zone of this machine. Reads prefer its nodes.
+	Zone string `json:"zone,omitempty"`
 	// MemoryBudgetMiB limits the process's block cache and memtables. 0 selects the default.
 	MemoryBudgetMiB int `json:"memory_budget_mib,omitempty"`
 }

@@ -53,6 +53,7 @@ type MonitorPeer struct {
 	// Address serves nodes and clients; PeerAddress serves the other monitors' etcd.
 	Address     string `json:"address"`
 	PeerAddress string `json:"peer_address"`
+	Zone        string `json:"zone,omitempty"`
 }
 
 // FailureTimeouts is monitor.Timeouts in a file.
@@ -78,6 +79,8 @@ type InitialNode struct {
 	Address   string `json:"address"`
 	Rack      string `json:"rack,omitempty"`
 	HostLabel string `json:"host,omitempty"`
+	Zone      string `json:"zone,omitempty"`
+	Weight    uint32 `json:"weight,omitempty"`
 }
 
 // CreateMap returns the cluster's first map.
@@ -90,7 +93,7 @@ func (i *InitialMap) CreateMap() (*placement.Map, error) {
 	}
 	nodes := make([]placement.Node, len(i.Nodes))
 	for index, node := range i.Nodes {
-		nodes[index] = placement.Node{Address: node.Address, Rack: node.Rack, HostLabel: node.HostLabel}
+		nodes[index] = placement.Node{Address: node.Address, Rack: node.Rack, HostLabel: node.HostLabel, Zone: node.Zone, Weight: node.Weight}
 	}
 	layout := placement.Layout{GroupCount: i.GroupCount, StripeBlockCount: uint32(i.StripeSize / placement.BlockSize), ShardCount: i.ShardCount}
 	return placement.CreateMap(layout, time.Duration(i.Lease), nodes)

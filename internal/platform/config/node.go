@@ -24,6 +24,10 @@ type Node struct {
 	Address string `json:"address"`
 	// HostLabel names the node's host, where its address and its kernel do not identify it.
 	HostLabel string `json:"host,omitempty"`
+	// Zone is the failure domain above the rack.
+	Zone string `json:"zone,omitempty"`
+	// Weight is the node's share of the data, relative to the other nodes. 0 selects the size of its disk in GiB.
+	Weight uint32 `json:"weight,omitempty"`
 	// Rack is the failure domain above the host.
 	Rack          string   `json:"rack,omitempty"`
 	DataDirectory string   `json:"data_directory"`

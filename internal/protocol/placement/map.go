@@ -90,6 +90,10 @@ type Node struct {
 	ReplacementBootID, MinDiskIncarnation uint64
 	// UndoneLossCount is the number of a loss that a restore has undone, and in whose range the node's reported position was at the next loss.
 	UndoneLossCount uint32
+	// Zone is the failure domain above the rack, or empty.
+	Zone string
+	// Weight is the node's share of the data, relative to the other nodes. It is 0 until the node has registered, unless configured.
+	Weight uint32
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -112,6 +116,8 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &n.ReplacementBootID)
 		codec.CodeInteger(c, &n.MinDiskIncarnation)
 		codec.CodeInteger(c, &n.UndoneLossCount)
+		codec.CodeString(c, &n.Zone)
+		codec.CodeInteger(c, &n.Weight)
 	})
 }
 

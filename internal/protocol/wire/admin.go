@@ -34,6 +34,8 @@ type MonitorReport struct {
 	FormationToken uint64
 	// HeardNodes lists the nodes whose heartbeats have arrived within servertiming.LeaderSearchGap.
 	HeardNodes []placement.NodeID
+	// Zone is that of the monitor's configuration.
+	Zone string
 }
 
 // CodeFields implements codec.Value.
@@ -47,6 +49,9 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeFixed64(c, &m.FormationToken)
 	codec.CodeSlice(c, &m.HeardNodes, codec.CodeInteger)
 	codec.CodeBool(c, &m.LacksQuorum)
+	if c.HasVersion(version4) {
+		codec.CodeString(c, &m.Zone)
+	}
 }
 
 // GetType implements Message.

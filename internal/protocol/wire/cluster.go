@@ -65,6 +65,8 @@ type GroupReport struct {
 	StaleShardCount uint32
 	// UnreachablePeers lists the members that are up, and did not answer this replica's last comparison of shards.
 	UnreachablePeers []placement.NodeID
+	// IsAtHintLimit says that this standby must become a replica, because the hints that it holds have reached their limit.
+	IsAtHintLimit bool
 }
 
 // CodeFields implements codec.Value.
@@ -75,6 +77,9 @@ func (g *GroupReport) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &g.ShardGeneration)
 	codec.CodeInteger(c, &g.StaleShardCount)
 	codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &g.IsAtHintLimit)
+	}
 }
 
 // Counter is a named measurement of a node.
@@ -164,6 +169,9 @@ type Heartbeat struct {
 	HasOldDisk bool
 	// MinIncarnation bounds from below every incarnation that this process begins from now on. It is 0 for release 0.2.0.
 	MinIncarnation uint64
+	// Zone and Weight are those of the node's configuration. A Weight of 0 selects the size of the disk.
+	Zone   string
+	Weight uint32
 }
 
 // CodeFields implements codec.Value.
@@ -176,6 +184,10 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &h.HostLabel)
 	codec.CodeFixed64(c, &h.MachineID)
 	codec.CodeInteger(c, &h.MinIncarnation)
+	if c.HasVersion(version4) {
+		codec.CodeString(c, &h.Zone)
+		codec.CodeInteger(c, &h.Weight)
+	}
 }
 
 // GetType implements Message.
