@@ -115,7 +115,7 @@ Checked by a model that wrote none of them, against Debian 12's man pages and th
 | An open shard file reveals its removal or replacement | man, unlink(2); `TestOpenFileDetectsRemovalAndReplacement` | The link count is 0. A file that is renamed away stays linked and correct, until the next fold raises the expected generation |
 | One epoll instance can watch another | man, epoll_ctl(2) | Holds up to a depth of 5; `idleWaiter` makes it 3 |
 | A borrowed socket can be closed during `ppoll` | man, poll(2); `closeDescriptor` | The shutdown ends the wait, and reads check the descriptor under a lock. `POLLNVAL` can make the caller spin until its hedge delay |
-| A keep-alive time of 300 s does not delay failures | man, tcp(7) | `TCP_USER_TIMEOUT` bounds unacknowledged data. A middlebox that drops a connection sooner costs one request its timeout (reasoned) |
+| A keep-alive time of 300 s does not delay failures | man, tcp(7) | The client's check of `TCP_INFO` and `TCP_USER_TIMEOUT` bound unacknowledged data. A middlebox that drops a connection sooner costs one request its timeout (reasoned) |
 | `time.Since` measures the age of a lease check | man, clock_gettime(2) | It does not count a suspend, so up to 1 ms of reads after one are unchecked. They belong to a transaction that began under the lease, or to an exclusive connection, which SQLite also serves from its own cache. Commits always check |
 | `TryLock` alone cannot leave a `sync.Mutex` in starvation mode | Source, `internal/sync/mutex.go` | Holds: only `Lock` enters it |
 | No holder of a `spin.Mutex` blocks | All six uses read | Holds, apart from short mutexes, non-blocking system calls and the cache's page faults |

@@ -137,8 +137,13 @@ Letting a sender make 23 writes instead of 3 before it delegates showed no clear
 
 - One timer per connection checks the pending calls every 500 ms while there are any. A call that times out
   closes its connection only if no byte has moved for 5 s, so a slow stream survives.
-- `TCP_USER_TIMEOUT` of 5 s replaces a connection whose packets are lost before TCP's back-off grows long.
-  The package's tests do not drop packets, so they cover only the timer.
+- The same timer reads `TCP_INFO`, and replaces a connection on which data or a window probe has had no acknowledgement
+  for 5 s, before TCP's back-off grows long. Its test drops the packets with a socket filter.
+- Up to 0.2.1, `TCP_USER_TIMEOUT` of 5 s did that. The wrong guess was that it counts only lost packets. `tcp_probe_timer` in
+  Linux's `net/ipv4/tcp_timer.c` also aborts when the peer's window has been closed for that long, although the peer answers
+  every probe. A server closes its window on purpose at 32 MiB of unanswered requests, so all bulk calls failed after 5.6 s,
+  with `connection timed out` or `connection closed by the server`. The option is now 30 s on both sides. Raising it alone would have
+  left a dead host to the call timeout of 10 s.
 - TLS 1.3 rejects a client's certificate after the client has finished its handshake. The server therefore
   echoes the lane byte, which costs one round trip per connection and makes the rejection a dial error.
 - Certificates are valid from 1970. A start date protects nothing and fails on a machine with a slow clock.

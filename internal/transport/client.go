@@ -18,8 +18,6 @@ const (
 	connectTimeout = 3 * time.Second
 	// redialDelay is the time for which requests fail at once after a failed dial.
 	redialDelay = 100 * time.Millisecond
-	// clientUserTimeout replaces a connection before TCP's retransmission back-off grows long.
-	clientUserTimeout = 5 * time.Second
 )
 
 // ClientOptions configures a Client.
@@ -189,7 +187,7 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 		}
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}
-	return result, result.socket.detachDescriptor(&c.classes[key.class].buffers, clientUserTimeout)
+	return result, result.socket.detachDescriptor(&c.classes[key.class].buffers)
 }
 
 func (c *Client) getDialAddress(address string) string {

@@ -39,6 +39,8 @@ type clientConnection struct {
 	lastRequestID atomic.Uint64
 	// stream.readMutex guards reply.
 	reply wire.Reply
+	// unacknowledgedTime is the first check since the last TCP acknowledgement that found a packet in flight. Only the timer uses it.
+	unacknowledgedTime time.Time
 
 	callsMutex sync.Mutex
 	calls      map[uint64]pendingCall
@@ -105,6 +107,7 @@ func (c *clientConnection) getCheckInterval() time.Duration {
 // check. The connection survives them if it has made progress recently.
 func (c *clientConnection) checkTimeouts() {
 	now, timeout := time.Now(), c.client.callTimeout
+	c.checkReachability(now)
 	var expired []Completion
 	c.callsMutex.Lock()
 	for requestID, call := range c.calls {

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// AcknowledgementTimeout is the time after which a client gives up a connection to an unreachable host.
+const AcknowledgementTimeout = acknowledgementTimeout
+
 // SetCallTimeout replaces CallTimeout. It must be called before the first request.
 func (c *Client) SetCallTimeout(timeout time.Duration) { c.callTimeout = timeout }
 

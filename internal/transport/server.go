@@ -19,10 +19,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const (
-	acceptRetryDelay  = 100 * time.Millisecond
-	serverUserTimeout = 3 * CallTimeout
-)
+const acceptRetryDelay = 100 * time.Millisecond
 
 // Server passes the requests of authenticated peers to a Handler.
 type Server struct {
@@ -152,7 +149,7 @@ func (s *Server) acceptLink(connection net.Conn) error {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	group := s.classes[class]
-	if err := accepted.socket.detachDescriptor(&group.buffers, serverUserTimeout); err != nil {
+	if err := accepted.socket.detachDescriptor(&group.buffers); err != nil {
 		return err
 	}
 	s.acceptedCount.Add(1)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +15,10 @@ import (
 
 // keepAliveSeconds is the idle time before a TCP probe. With Go's 15 s, probes are most of a large idle cluster's packets.
 const keepAliveSeconds = 300
+
+// userTimeout is the time after which the kernel breaks a connection whose output stays unacknowledged, or unsent
+// because the peer does not read. It exceeds CallTimeout, so that a server's backpressure fails no call early.
+const userTimeout = 3 * CallTimeout
 
 // errWouldBlock means that no input is available. It is a temporary net.Error,
 // after which crypto/tls resumes a partially received record.
@@ -51,9 +54,8 @@ type socket struct {
 }
 
 // detachDescriptor takes the descriptor away from the Go runtime's poller, which would
-// otherwise wake a second thread for every packet. The kernel breaks the
-// connection when sent data stays unacknowledged for userTimeout.
-func (s *socket) detachDescriptor(buffers *bufferPool, userTimeout time.Duration) error {
+// otherwise wake a second thread for every packet.
+func (s *socket) detachDescriptor(buffers *bufferPool) error {
 	connection, hasDescriptor := s.Conn.(syscall.Conn)
 	if !hasDescriptor {
 		return fmt.Errorf("connection of type %T has no file descriptor", s.Conn)
@@ -171,6 +173,12 @@ func (s *socket) isPeerClosed() bool {
 	defer s.descriptorMutex.RUnlock()
 	count, err := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLRDHUP}}, 0)
 	return err == nil && count > 0
+}
+
+func (s *socket) getTCPInfo() (*unix.TCPInfo, error) {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	return unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 }
 
 // shutDown ends the connection, even if a forked child shares the descriptor.
