@@ -65,8 +65,6 @@ type GroupReport struct {
 	StaleShardCount uint32
 	// UnreachablePeers lists the members that are up, and did not answer this replica's last comparison of shards.
 	UnreachablePeers []placement.NodeID
-	// IsAtHintLimit says that this standby must become a replica, because the hints that it holds have reached their limit.
-	IsAtHintLimit bool
 }
 
 // CodeFields implements codec.Value.
@@ -77,9 +75,6 @@ func (g *GroupReport) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &g.ShardGeneration)
 	codec.CodeInteger(c, &g.StaleShardCount)
 	codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger)
-	if c.HasVersion(version4) {
-		codec.CodeBool(c, &g.IsAtHintLimit)
-	}
 }
 
 // Counter is a named measurement of a node.
