@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -43,11 +44,22 @@ const (
 	// maxBatchSize is the number of seeds that share the start of a process.
 	maxBatchSize = 25
 	// workerTimeout ends a worker whose simulated time has stopped, as it does if a goroutine sleeps while it holds a mutex.
-	workerTimeout   = 10 * time.Minute
-	maxFailureCount = 30
+	workerTimeout = 10 * time.Minute
+	// workerMemoryLimit ends a worker that allocates in a loop without advancing the simulated time, which also stops its garbage collection.
+	workerMemoryLimit = 4 << 30
+	maxFailureCount   = 30
 	// minMeanCommitCount is the traffic that TestSeeds requires before recovery, per seed.
 	minMeanCommitCount = 50
 )
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *isWorkerFlag {
+		if err := syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: workerMemoryLimit, Max: workerMemoryLimit}); err != nil {
+			log.Fatalf("limit the worker's memory to %d bytes: %v", workerMemoryLimit, err)
+		}
+	}
+	m.Run()
+}
 
 // workerProgram is this package's test binary, built with the seeded scheduler.
 type workerProgram struct {
