@@ -64,6 +64,22 @@ The shard log has only the first case. Its writers wait under a shard's write lo
 My first version woke the maintenance goroutine at each such refusal, as for any other overload. That goroutine then woke the waiter, in a busy loop until compaction ended.
 The lock store's test passed with it. A directed test with a slow evacuation hung, because the simulated clock never advanced.
 
+## Padding of copies
+
+Seed 42026652 of release 0.2.1 grew to 122 GiB. A flush is padded to a sector, and padding is dead. A fold waits for the flush of its small header, so compacting the shard log
+added as much padding as it freed: 5,047 live bytes kept about 190,000 dead ones, against a limit of 146,213. The seed had a disk latency of 0, which stopped the simulated clock and with it the garbage collection.
+A real idle store with 50,000 shards folded about 4,000 times a second.
+
+| Option | Verdict |
+|---|---|
+| Share flushes among folds | The padding still depends on timing, so it bounds nothing |
+| Allow the shard log one sector for each live entry | It ends that loop. But unfolded parts are live entries too, so their padding would never start a compaction. It also misses the other logs |
+| Count the padding of flushes that contain a copy, up to one sector for each live entry | Chosen. After one pass over an idle log all dead bytes are counted, whatever the owner does |
+
+The first guess was that the other logs are safe, since their compactions do not wait for flushes. But the end of a flush starts the next one if an entry is pending. An owner that reads each entry before it copies it,
+as those of the hint log and the chunk log do, then gets one flush for each copy if a read takes about as long as a flush. `TestCompactionEndsDespiteItsOwnPadding` shows both loops with a minimal owner.
+The count is not stored, so a restart can cost one more pass.
+
 ## Freeing files in steps
 
 On a file system mounted with `discard`, deleting one 8 MiB file stalled the disk for 2-6 ms. Surplus files were deleted all together, and

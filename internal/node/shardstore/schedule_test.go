@@ -39,3 +39,20 @@ func TestSmallShardsDoNotDelayLargeWriter(t *testing.T) {
 		require.Less(t, time.Since(start), rewriteCount*20*flushLatency)
 	})
 }
+
+// A fold flushes the shard's header by itself, so the log keeps a sector of padding for each shard.
+func TestIdleStoreWithManyShardsStopsFolding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount = 300
+		r := openReplica(t, memdisk.New(memdisk.Options{SectorSize: 4096}), shardstore.Options{Layout: benchmarkLayout, SegmentSize: 32 << 10})
+		r.fileSystem.SetLatency(10 * time.Millisecond)
+		for index := range shardCount {
+			require.NoError(t, newShardWriter(index).writeBlocks(r.Store, []uint64{0}, 0, 1))
+		}
+		time.Sleep(time.Minute)
+		expected := r.getCounter("shard_folds")
+		require.Positive(t, expected)
+		time.Sleep(time.Minute)
+		require.Equal(t, expected, r.getCounter("shard_folds"))
+	})
+}

@@ -82,6 +82,7 @@ func (l *Log) appendEntry(entry []byte, level priority) (Location, Sequence, err
 	copy(destination[headerSize:], entry)
 	if level == priorityCopy {
 		l.statistics.CopiedBytes += uint64(len(destination))
+		l.pending.hasCopy = true
 	}
 
 	previousEnd := l.end
@@ -101,6 +102,7 @@ func (l *Log) addEntryLocked(position uint64, size uint32) Location {
 	target.liveBytes += headerSize + uint64(size)
 	target.entriesEnd = position + headerSize + uint64(size)
 	l.statistics.LiveBytes += headerSize + uint64(size)
+	l.liveEntryCount++
 	return location
 }
 

@@ -30,6 +30,7 @@ func (l *Log) Free(location Location) {
 	target := &l.segments[location.Segment-l.firstSegment]
 	target.liveBytes -= size
 	l.statistics.LiveBytes -= size
+	l.liveEntryCount--
 	if l.getPosition(location) < l.cut {
 		l.liveBytesBeforeCut -= size
 	}
@@ -89,16 +90,19 @@ func (l *Log) needsCompactionLocked() bool {
 	liveBytes := l.statistics.LiveBytes
 	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
 	if l.IsDiskFull() || l.isSpaceLow {
-		maxDeadBytes = l.segmentSize/2 + liveBytes/16 + l.getCopyPaddingLocked()
+		maxDeadBytes = l.segmentSize/2 + liveBytes/16
 	}
-	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes
+	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes+l.getCopyPaddingLocked()
 }
 
 func (l *Log) getDeadBytesLocked() uint64 { return l.end - l.start - l.statistics.LiveBytes }
 
 // getCopyPaddingLocked returns the padding that copying all live entries may add, which does not count as reclaimable.
+//
+// It expects two flushes for each segment, unless the previous copies have needed more: an owner that waits for each flush, or
+// reads slowly, pads each copy to a sector. A pass over an idle log leaves only such padding, so no second pass follows.
 func (l *Log) getCopyPaddingLocked() uint64 {
-	return 2 * l.statistics.LiveBytes / l.segmentSize * l.sectorSize
+	return max(2*l.statistics.LiveBytes/l.segmentSize*l.sectorSize, min(l.copyPadding, l.liveEntryCount*l.sectorSize))
 }
 
 // isOldestSegmentDeadLocked reports whether the oldest segment is complete and has no live entry.

@@ -30,6 +30,7 @@ type batch struct {
 	data    []byte
 	waiters []Waiter
 	extents []extent
+	hasCopy bool
 }
 
 func (b *batch) getEnd() uint64 { return b.start + uint64(len(b.data)) }
@@ -161,6 +162,12 @@ func (l *Log) beginFlushLocked() *batch {
 	padded := current.data[:alignUp(uint64(len(current.data)), l.sectorSize)]
 	clear(padded[len(current.data):])
 	current.extents = l.appendExtentsLocked(current.extents[:0], current.start, padded)
+	if current.hasCopy {
+		current.hasCopy = false
+		padding := uint64(len(padded) - len(current.data))
+		l.segments[(current.getEnd()-1)/l.segmentSize-l.firstSegment].copyPadding += padding
+		l.copyPadding += padding
+	}
 
 	if last := len(l.freeBatches) - 1; last >= 0 {
 		l.pending, l.freeBatches = l.freeBatches[last], l.freeBatches[:last]

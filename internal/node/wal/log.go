@@ -92,6 +92,8 @@ type segment struct {
 	liveBytes uint64
 	// entriesEnd is the end position of the last entry that starts in the segment.
 	entriesEnd uint64
+	// copyPadding is the padding of the flushes that end in the segment and contain an entry of AppendCopy.
+	copyPadding uint64
 }
 
 // Log is a write-ahead log. It is safe for concurrent use.
@@ -127,6 +129,8 @@ type Log struct {
 	segments     []segment
 	firstSegment uint64
 	runs         []run
+	// copyPadding is the sum of segment.copyPadding.
+	copyPadding, liveEntryCount uint64
 	// The positions of the oldest entry, after the last entry, and after the last durable entry.
 	start, end, durableEnd uint64
 	// position is that of the saved manifest.

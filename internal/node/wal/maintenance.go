@@ -205,6 +205,7 @@ func (l *Log) releaseSegmentsLocked() (isChanged bool) {
 		l.firstSegment++
 		l.start = max(l.start, l.segments[0].entriesEnd, l.firstSegment*l.segmentSize)
 		l.pool.addFile(l.segments[0].file)
+		l.copyPadding -= l.segments[0].copyPadding
 		l.segments = l.segments[1:]
 		l.hasReleasedFiles, isChanged = true, true
 	}
