@@ -16,7 +16,7 @@ The only other call of that function, in `pager.c`, takes its name from SQLite.
 
 ## Cost
 
-Each open of a journal searches the list of the process's open files. This was not measured.
+The first version searched a list of the process's open files, which [cost a third of one server's throughput](bug-journal-open-searches-all-files.md). It is now a hash table.
 
 ## Tests
 

@@ -47,7 +47,7 @@ static picket_commit_mode choose_mode(picket_file *file, const other_writers *ot
     if (others->has_changes) {
         return COMMIT_REFUSED;
     }
-    if (LOAD(file->super_journal_name) != NULL) {
+    if (file->index_entries[KEY_SUPER_JOURNAL_NAME].key != 0) {
         return COMMIT_DEFERRED;
     }
     // An error of the second phase could not undo that of an earlier database either.
@@ -162,6 +162,6 @@ void picket_end_writing(picket_file *file) {
         file->wal->has_rewrite = false;
     }
     file->is_deferred = file->is_stored = false;
-    picket_unlist_writer(file);
-    __atomic_store_n(&file->super_journal_name, NULL, __ATOMIC_RELAXED);
+    picket_set_file_key(file, KEY_GUARDED_CONNECTION, 0);
+    picket_set_file_key(file, KEY_SUPER_JOURNAL_NAME, 0);
 }

@@ -1,5 +1,4 @@
 // The sqlite3_io_methods of a main database file.
-#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <strings.h>
@@ -11,75 +10,6 @@
 void (*picket_notify_connection)(sqlite3 *, const abi_routines *);
 
 static const abi_io_methods methods;
-
-static LIST_HEAD(, picket_file) open_files, listed_writers;
-static pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
-
-// Is for a forked child, which has one thread.
-void picket_forget_open_files(void) {
-    LIST_INIT(&open_files);
-    LIST_INIT(&listed_writers);
-    pthread_mutex_init(&open_files_mutex, NULL);
-}
-
-// Takes the name of a journal or a super-journal, and compares addresses, which tell the
-// connections to one database apart. The result may be NULL.
-picket_file *picket_find_database(const char *journal_name) {
-    pthread_mutex_lock(&open_files_mutex);
-    picket_file *file = LIST_FIRST(&open_files);
-    while (file != NULL && LOAD(file->journal_name) != journal_name &&
-           LOAD(file->super_journal_name) != journal_name) {
-        file = LIST_NEXT(file, link);
-    }
-    pthread_mutex_unlock(&open_files_mutex);
-    return file;
-}
-
-// Lists a database with a write lock beside local files, for their guards. file->pager is set.
-void picket_list_writer(picket_file *file) {
-    if (!file->is_listed_writer) {
-        pthread_mutex_lock(&open_files_mutex);
-        LIST_INSERT_HEAD(&listed_writers, file, writer_link);
-        pthread_mutex_unlock(&open_files_mutex);
-        file->is_listed_writer = true;
-    }
-}
-
-void picket_unlist_writer(picket_file *file) {
-    if (file->is_listed_writer && !picket_is_inherited(file->vfs)) {
-        pthread_mutex_lock(&open_files_mutex);
-        LIST_REMOVE(file, writer_link);
-        pthread_mutex_unlock(&open_files_mutex);
-        file->is_listed_writer = false;
-    }
-}
-
-// Only compares connection, which may have been closed. SQLite cannot commit a pager in
-// PAGER_ERROR, which lasts beyond the rollback while a statement is open.
-bool picket_has_changed_writer(const sqlite3 *connection) {
-    if (LOAD(LIST_FIRST(&listed_writers)) == NULL) {
-        return false;
-    }
-    pthread_mutex_lock(&open_files_mutex);
-    picket_file *file = LIST_FIRST(&listed_writers);
-    while (file != NULL &&
-           (*file->connection != connection || file->pager->eState < PAGER_WRITER_CACHEMOD ||
-            file->pager->eState == PAGER_ERROR)) {
-        file = LIST_NEXT(file, writer_link);
-    }
-    pthread_mutex_unlock(&open_files_mutex);
-    return file != NULL;
-}
-
-bool picket_is_super_journal_id(uint64_t id) {
-    pthread_mutex_lock(&open_files_mutex);
-    picket_file *file = LIST_FIRST(&open_files);
-    while (file != NULL && LOAD(file->super_journal_id) != id) {
-        file = LIST_NEXT(file, link);
-    }
-    pthread_mutex_unlock(&open_files_mutex);
-    return file != NULL;
-}
 
 // file may be NULL, or the file of a VFS that wraps this one.
 bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
@@ -118,14 +48,13 @@ static int close_database(abi_file *base) {
     if (picket_is_forked(file->vfs)) {
         return ABI_IOERR;
     }
-    pthread_mutex_lock(&open_files_mutex);
-    LIST_REMOVE(file, link);
-    pthread_mutex_unlock(&open_files_mutex);
-    picket_unlist_writer(file);
     file->is_exclusive = file->is_mode_suspended = file->needs_schema_reset = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
     picket_finish_scan_report(file);
+    for (picket_key_kind kind = 0; kind < KEY_KIND_COUNT; kind++) {
+        picket_set_file_key(file, kind, 0);
+    }
     void *queue = file->state->queue;
     int code = CALL_FILE(file, OP_CLOSE);
     free(queue);
@@ -360,9 +289,7 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file) {
-    *file = (picket_file){.vfs = vfs,
-                          .journal_name = vfs->sqlite.filename_journal(request->name),
-                          .is_powersafe = true};
+    *file = (picket_file){.vfs = vfs, .is_powersafe = true};
     int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->state);
     if (code == ABI_OK) {
         file->base.pMethods = &methods;
@@ -370,9 +297,8 @@ int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_f
                                (vfs->sqlite.uri_parameter(request->name, "immutable") != NULL ||
                                 vfs->sqlite.uri_parameter(request->name, "nolock") != NULL);
         file->wal_close_count = LOAD(file->state->database->wal_close_count);
-        pthread_mutex_lock(&open_files_mutex);
-        LIST_INSERT_HEAD(&open_files, file, link);
-        pthread_mutex_unlock(&open_files_mutex);
+        picket_set_file_key(file, KEY_JOURNAL_NAME,
+                            (uintptr_t)vfs->sqlite.filename_journal(request->name));
     }
     return code;
 }

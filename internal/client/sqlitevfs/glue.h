@@ -34,18 +34,33 @@ typedef struct {
     unsigned char blocks[FILTER_BIT_COUNT / 8]; // By block index, modulo FILTER_BIT_COUNT.
 } picket_write_filter;
 
+// The keys of file_index.c. A name's key is the address of SQLite's own copy, which tells the
+// connections to one database apart.
+typedef enum {
+    KEY_JOURNAL_NAME,
+    KEY_SUPER_JOURNAL_NAME, // During a commit. See superjournal.c.
+    KEY_SUPER_JOURNAL_ID,   // Of the last super-journal that the file was the member of.
+    KEY_GUARDED_CONNECTION, // During a write lock beside local files. See local_guard.c.
+    KEY_KIND_COUNT,
+} picket_key_kind;
+
+typedef struct picket_index_entry {
+    LIST_ENTRY(picket_index_entry) link;
+    struct picket_file *file;
+    picket_key_kind kind;
+    uint64_t key; // It is 0 while the entry is not in the index.
+} picket_index_entry;
+
 // One connection's main database file.
 typedef struct picket_file {
     abi_file base;
     picket_vfs *vfs;
     picket_file_state *state;
-    sqlite3 **connection;     // From SQLITE_FCNTL_PDB.
-    picket_wal *wal;          // NULL in the rollback modes.
-    const char *journal_name; // SQLite's own copy.
-    LIST_ENTRY(picket_file) link, writer_link;
+    sqlite3 **connection; // From SQLITE_FCNTL_PDB.
+    picket_wal *wal;      // NULL in the rollback modes.
+    picket_index_entry index_entries[KEY_KIND_COUNT];
     bool needs_schema_reset; // See picket_reset_virtual_tables.
     bool has_lost_writes;    // See picket_has_lost_writes.
-    bool is_listed_writer;   // See picket_list_writer.
     bool may_omit_locks;     // Until SQLITE_FCNTL_PDB. See picket_enable_locking.
     bool has_enabled_locks;  // picket_enable_locking has changed the pager.
     bool has_writes;         // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.
@@ -53,9 +68,7 @@ typedef struct picket_file {
     bool is_rollback;        // is_deferred is from the sync that ends a rollback.
     bool is_stored;          // The commit in progress is stored, in a rollback mode.
     unsigned data_version;   // SQLite's, at the first phase of a deferred commit.
-    const char *super_journal_name; // SQLite's own copy, during a commit. See superjournal.c.
-    uint64_t super_journal_id;      // Of the last super-journal that file was the member of, or 0.
-    sqlite_pager *pager;            // NULL until picket_get_pager has found it.
+    sqlite_pager *pager;     // NULL until picket_get_pager has found it.
     sqlite_page_getter *original_getter; // See locking_mode.c for this and the next four.
     bool is_mode_suspended; // The pager is in normal mode until the end of the transaction.
     bool has_first_page;    // original_getter has been asked for page 1 in that transaction.
@@ -172,6 +185,12 @@ int picket_store_commit(picket_file *file);
 int picket_confirm_commit(picket_file *file);
 void picket_end_writing(picket_file *file);
 
+// file_index.c
+void picket_clear_file_index(void);
+void picket_set_file_key(picket_file *file, picket_key_kind kind, uint64_t key);
+picket_file *picket_find_file(picket_key_kind kind, uint64_t key,
+                              bool (*matches)(const picket_file *));
+
 // local_guard.c
 int picket_guard_local_files(picket_file *file);
 
@@ -257,12 +276,6 @@ static inline bool picket_is_commit_header(const unsigned char *header) {
 int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
 bool picket_is_database(const abi_file *file);
 picket_file *picket_unwrap_database(abi_file *database);
-picket_file *picket_find_database(const char *journal_name);
-void picket_list_writer(picket_file *file);
-void picket_unlist_writer(picket_file *file);
-bool picket_has_changed_writer(const sqlite3 *connection);
-bool picket_is_super_journal_id(uint64_t id);
-void picket_forget_open_files(void);
 int picket_check_synced(abi_file *database);
 int picket_discard_writes(abi_file *database);
 int picket_open_wal(picket_file *database, picket_wal *wal);

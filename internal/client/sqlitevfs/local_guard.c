@@ -87,9 +87,17 @@ static bool is_final_write(const file_guard *guard, const void *data, int size) 
            !(guard->has_irreversible_changes && guard->data_version == guard->pager->iDataVersion);
 }
 
+// SQLite cannot commit a pager in PAGER_ERROR, which lasts beyond the rollback while a statement is
+// open.
+static bool has_committable_changes(const picket_file *file) {
+    return file->pager->eState >= PAGER_WRITER_CACHEMOD && file->pager->eState != PAGER_ERROR;
+}
+
 static int write_guarded_file(abi_file *file, const void *data, int size, abi_int64 offset) {
     file_guard *guard = find_guard(file);
-    if (is_final_write(guard, data, size) && picket_has_changed_writer(get_connection(guard))) {
+    if (is_final_write(guard, data, size) &&
+        picket_find_file(KEY_GUARDED_CONNECTION, (uintptr_t)get_connection(guard),
+                         has_committable_changes) != NULL) {
         return CALL_GO(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     record_changes(guard);
@@ -174,7 +182,7 @@ static int guard_database(picket_file *file, sqlite_pager *pager) {
     if (guard == NULL) {
         return ABI_IOERR_NOMEM;
     }
-    picket_list_writer(file);
+    picket_set_file_key(file, KEY_GUARDED_CONNECTION, (uintptr_t)*file->connection);
     record_changes(guard);
     return guard_wal(guard, *file->connection);
 }

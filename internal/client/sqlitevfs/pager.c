@@ -35,9 +35,9 @@ sqlite_pager *picket_get_pager(picket_file *file) {
     const char *schema;
     if (file->pager == NULL && (schema = picket_find_schema(file)) != NULL) {
         file->pager = picket_find_pager(file->vfs, *file->connection, schema);
-        if (file->pager !=
-            NULL) { // A VFS that wraps this one may have passed another name to xOpen.
-            __atomic_store_n(&file->journal_name, file->pager->zJournal, __ATOMIC_RELAXED);
+        // A VFS that wraps this one may have passed another name to xOpen.
+        if (file->pager != NULL) {
+            picket_set_file_key(file, KEY_JOURNAL_NAME, (uintptr_t)file->pager->zJournal);
         }
     }
     return file->pager;

@@ -72,14 +72,14 @@ static uint64_t parse_id(const char *name) {
 // filter. SQLite rolls that database back only if the super-journal exists.
 bool picket_has_super_journal(const char *name) {
     uint64_t id = parse_id(name);
-    return id != 0 && picket_is_super_journal_id(id);
+    return id != 0 && picket_find_file(KEY_SUPER_JOURNAL_ID, id, NULL) != NULL;
 }
 
 // Each write is the journal name of one database of the transaction.
 static int write_super_journal(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_super_journal *super = (picket_super_journal *)base;
     if (super->member == NULL && !picket_is_forked(super->vfs)) {
-        super->member = picket_find_database(data);
+        super->member = picket_find_file(KEY_JOURNAL_NAME, (uintptr_t)data, NULL);
     }
     return ABI_OK;
 }
@@ -97,11 +97,11 @@ static int sync_super_journal(abi_file *base, int flags) {
     if (super->member == NULL) {
         return CALL_GO(super->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
-    __atomic_store_n(&super->member->super_journal_id, parse_id(super->name), __ATOMIC_RELAXED);
+    picket_set_file_key(super->member, KEY_SUPER_JOURNAL_ID, parse_id(super->name));
     int changed_count = 0;
     for (picket_schema writer = {0}; picket_find_next_writer(super->member, &writer);) {
         if (writer.file != NULL) {
-            __atomic_store_n(&writer.file->super_journal_name, super->name, __ATOMIC_RELAXED);
+            picket_set_file_key(writer.file, KEY_SUPER_JOURNAL_NAME, (uintptr_t)super->name);
         }
         if (!writer.is_persistent || !picket_has_changes(writer.pager) ||
             is_local_without_journal(&writer)) {
@@ -121,8 +121,8 @@ static int sync_super_journal(abi_file *base, int flags) {
 
 // name may be that of any file.
 int picket_delete_super_journal(const char *name) {
-    picket_file *member = picket_find_database(name);
-    if (member == NULL || LOAD(member->super_journal_name) != name) {
+    picket_file *member = picket_find_file(KEY_SUPER_JOURNAL_NAME, (uintptr_t)name, NULL);
+    if (member == NULL) {
         return ABI_OK;
     }
     for (picket_schema writer = {0}; picket_find_next_writer(member, &writer);) {

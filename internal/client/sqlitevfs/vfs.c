@@ -39,7 +39,7 @@ static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 // SQLite stores the name of a WAL directly after that of the rollback journal.
 static bool is_original_name(const char *name, int flags) {
     size_t distance = flags & ABI_OPEN_WAL ? strlen(name) - strlen("-wal") + sizeof "-journal" : 0;
-    return picket_find_database((const char *)((uintptr_t)name - distance)) != NULL;
+    return picket_find_file(KEY_JOURNAL_NAME, (uintptr_t)name - distance, NULL) != NULL;
 }
 
 // Several connections can have a journal of one name, and it must end the writes of its own.
