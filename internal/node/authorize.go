@@ -45,7 +45,7 @@ func isReadOnlyRequest(request wire.Message) bool {
 	switch request.(type) {
 	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots, *wire.ListVersions,
 		*wire.Probe, *wire.ProbeLog, *wire.ReadLog, *wire.ConfirmRecord, *wire.FinishTakeover,
-		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks:
+		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks, *wire.ListChecksums:
 		return true
 	}
 	return false

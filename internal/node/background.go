@@ -23,7 +23,7 @@ func getPriority(request wire.Message) admission.Priority {
 		}
 	case *wire.ReadChunk:
 		return getLogReadPriority(&request.Route)
-	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks:
+	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks, *wire.ListChecksums:
 		return admission.Read
 	case *wire.WriteShard, *wire.WriteHint:
 		return admission.Checkpoint
@@ -49,7 +49,7 @@ func (c *call) IsAbandoned() bool {
 	}
 	switch c.request.(type) {
 	case *wire.Acquire, *wire.Renew, *wire.GetMap, *wire.ListLocks, *wire.ReadLog, *wire.ReadChunk, *wire.ReadBlocks, *wire.ReadChanges,
-		*wire.ReadPinnedBlocks:
+		*wire.ReadPinnedBlocks, *wire.ListChecksums:
 		return true
 	}
 	return false

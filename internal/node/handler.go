@@ -137,6 +137,8 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return n.pinShard(request)
 	case *wire.ReadPinnedBlocks:
 		return n.readPinnedBlocks(request)
+	case *wire.ListChecksums:
+		return n.shards.ListChecksums(request)
 	case *wire.ListVersions:
 		return n.listVersions(request)
 	case *wire.ListRecentBlocks:

@@ -107,7 +107,7 @@ func TestFaultyTenantStopsNoOtherTenant(t *testing.T) {
 		for _, request := range []wire.Message{
 			&wire.Append{}, &wire.WriteChunk{}, &wire.SetCheckpoint{}, &wire.SetCheckpoint{}, &wire.WriteShard{}, &wire.WriteHint{}, &wire.FenceShard{},
 			&wire.ReadLog{}, &wire.ReadChunk{}, &wire.ReadBlocks{}, &wire.PinShard{}, &wire.ReadPinnedBlocks{}, &wire.PinChunks{}, &wire.ListVersions{},
-			&wire.ListRecentBlocks{}, &wire.MeasureSnapshots{}, &wire.ReportCorruption{}, &wire.ReportActivity{}, &wire.ListLocks{}, &wire.Seal{}, &wire.TrimLog{},
+			&wire.ListRecentBlocks{}, &wire.ListChecksums{}, &wire.MeasureSnapshots{}, &wire.ReportCorruption{}, &wire.ReportActivity{}, &wire.ListLocks{}, &wire.Seal{}, &wire.TrimLog{},
 			&wire.ConfirmRecord{}, &wire.Handover{}, &wire.Renew{}, &wire.Acquire{},
 		} {
 			tenant.fillValue(reflect.ValueOf(request).Elem())

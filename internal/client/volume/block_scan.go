@@ -1,0 +1,134 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// scanConcurrency is the number of requests that one call of a BlockScanner keeps in flight.
+const scanConcurrency = 8
+
+// BlockScanner reads whole blocks and their checksums without the cache, from a volume of OpenReader between
+// BeginRead and EndRead. Every block must start below the volume's size. It is safe for concurrent use.
+type BlockScanner struct{ *Volume }
+
+// ReadBlocks stores the content of the ascending blocks consecutively in data.
+func (s BlockScanner) ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error {
+	all := blockSet{list: blocks}
+	return s.visitBlocks(ctx, blocks, func(block uint64, content []byte) { copy(data[all.countBelow(block)*blockSize:], content) })
+}
+
+// visitBlocks calls visit concurrently.
+func (s BlockScanner) visitBlocks(ctx context.Context, blocks []uint64, visit blockVisitor) error {
+	readers, readerCtx := errgroup.WithContext(ctx)
+	readers.SetLimit(scanConcurrency)
+	for _, request := range s.planRequests(blocks) {
+		readers.Go(func() (err error) {
+			defer panics.Capture(&err)
+			if err := cmp.Or(readerCtx.Err(), s.checkOpen()); err != nil {
+				return err
+			}
+			if err := s.reader.fetchBlocks(request, request.blockRange, fetchUncached, visit); err != nil {
+				return fmt.Errorf("read database %q at block %d: %w", s.name, request.first, err)
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
+// planRequests returns a range for each long run of the ascending blocks, and lists by shard for the others.
+func (s BlockScanner) planRequests(blocks []uint64) (requests []blockSet) {
+	scattered := make([][]uint64, s.layout.ShardCount)
+	for len(blocks) > 0 {
+		run, limit := blockRange{blocks[0], blocks[0] + 1}, s.findTransfer(blocks[0]).end
+		for run.end < limit && run.getCount() < len(blocks) && blocks[run.getCount()] == run.end {
+			run.end++
+		}
+		if shard := s.layout.GetShard(run.first); run.getCount() < wire.MaxListedBlockCount/4 {
+			scattered[shard] = append(scattered[shard], blocks[:run.getCount()]...)
+		} else {
+			requests = append(requests, blockSet{blockRange: run})
+		}
+		blocks = blocks[run.getCount():]
+	}
+	for _, shardBlocks := range scattered {
+		for list := range slices.Chunk(shardBlocks, wire.MaxListedBlockCount) {
+			requests = append(requests, blockSet{blockRange{list[0], list[len(list)-1] + 1}, list})
+		}
+	}
+	return requests
+}
+
+// ReadChecksums fills checksums with delta.ComputeChecksum, for the seed 0, of the blocks from firstBlock on.
+// It reads only those blocks whose checksums it gets neither from the commit log nor from a replica.
+func (s BlockScanner) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
+	readers, readerCtx := errgroup.WithContext(ctx)
+	readers.SetLimit(scanConcurrency)
+	stripeSize, end := uint64(s.layout.StripeBlockCount), firstBlock+uint64(len(checksums))
+	for next := firstBlock; next < end && readerCtx.Err() == nil; {
+		blocks := blockRange{next, min(end, next+wire.MaxListedChecksumCount, next-next%stripeSize+stripeSize)}
+		readers.Go(func() (err error) {
+			defer panics.Capture(&err)
+			return s.readStripeChecksums(readerCtx, blocks, checksums[blocks.first-firstBlock:blocks.end-firstBlock])
+		})
+		next = blocks.end
+	}
+	return cmp.Or(readers.Wait(), ctx.Err())
+}
+
+func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockRange, checksums []uint64) error {
+	content := s.state.takeSealedSnapshot()
+	defer s.state.releaseSnapshot()
+	copy(checksums, s.listPinnedChecksums(ctx, blocks, &content))
+	chunks := chunkFinder{chunkStore: s.getChunkStore()}
+	defer chunks.releaseSlot()
+	for _, sealed := range content.sealedLayers {
+		for offset := range checksums {
+			if latest, err := chunks.findChange(sealed, blocks.first+uint64(offset)); err != nil {
+				return err
+			} else if latest != nil {
+				checksums[offset] = latest.Checksum
+			}
+		}
+	}
+	var unknownBlocks []uint64
+	for offset, checksum := range checksums {
+		if checksums[offset] ^= s.checksumSeed; checksum == 0 {
+			unknownBlocks = append(unknownBlocks, blocks.first+uint64(offset))
+		}
+	}
+	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) {
+		checksums[block-blocks.first] = delta.ComputeChecksum(0, block, content)
+	})
+}
+
+// listPinnedChecksums returns nil if the shard is empty at the checkpoint, or no replica answers.
+// The caller then reads the blocks, which repeats its requests, replaces a lost pin and reports a lasting failure.
+func (s BlockScanner) listPinnedChecksums(ctx context.Context, blocks blockRange, content *snapshot) []uint64 {
+	shard := s.layout.GetShard(blocks.first)
+	pin, release, err := s.follower.BorrowPin(ctx, shard)
+	if err != nil {
+		return nil
+	}
+	defer release()
+	checksums, _ := pin.ListChecksums(ctx, quorum.BlockRead{
+		FirstBlock: blocks.first, BlockCount: blocks.getCount(), MinVersion: content.checkpoint.GetShardVersion(shard), MaxVersion: content.head.LSN,
+	})
+	return checksums
+}
+
+// GetPosition returns that of the last commit that the scanner reads.
+func (s BlockScanner) GetPosition() wire.Position {
+	head, _ := s.state.getHead()
+	return head
+}
