@@ -84,7 +84,7 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 		return nil
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
-	isAllowed := slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
+	isAllowed := c.cluster.HasIncidents && isDamageError(err) || slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {
@@ -117,8 +117,11 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 	options.NotifyHandoverRequest = func() { s.isHandoverRequested.Store(true) }
 	model.addOpen(s.record)
 	s.record.Start = c.cluster.takeInstant()
+	startTime := time.Now()
 	err := c.runOperation("open "+model.name, extraTime, func() (err error) {
-		s.volume, err = c.manager.Open(c.ctx, model.name, options)
+		if s.volume, err = c.manager.Open(c.ctx, model.name, options); errors.Is(err, quorum.ErrNotFound) {
+			return errors.Join(err, c.cluster.losses.checkState(model.name, history.Absent, startTime))
+		}
 		return err
 	})
 	s.record.End, s.record.IsNotFound = c.cluster.takeInstant(), errors.Is(err, quorum.ErrNotFound)
@@ -134,6 +137,7 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 		return nil, errors.Join(err, s.closeSession())
 	}
 	c.logger.Info("opened "+model.name, "epoch", s.record.Epoch, "state", s.state, "size", len(s.content))
+	c.cluster.checkSuccess(c.name+": open "+model.name, c.cluster.losses.checkState(model.name, s.state, startTime))
 	c.cluster.addCount("opens", 1)
 	return s, nil
 }
@@ -197,11 +201,13 @@ func (s *session) tryHandover() bool {
 func (s *session) deleteDatabase() error {
 	commit := history.Commit{Start: s.client.cluster.takeInstant(), State: history.Absent}
 	s.model.noteAttempt(history.Absent, nil)
+	s.client.cluster.losses.addAttempt(s, history.Absent)
 	err := s.runOperation("delete", func() error { return s.volume.Delete(s.client.ctx) })
 	if err == nil {
 		commit.Outcome = history.Acknowledged
 		s.client.logger.Info("deleted " + s.model.name)
 		s.client.cluster.addCount("deletes", 1)
+		s.client.cluster.losses.acknowledgeAttempt(s, history.Absent)
 	}
 	s.record.Commits = append(s.record.Commits, commit)
 	return err

@@ -58,6 +58,8 @@ type settings struct {
 	HasClockFaults bool
 	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
 	HasPurges bool
+	// HasIncidents replaces the checks that assume one history with those of lossModel.
+	HasIncidents bool
 }
 
 // cluster is the processes of one simulation and the model of its databases.
@@ -73,6 +75,8 @@ type cluster struct {
 	clientOptions quorum.Options
 	network       *simnet.Network
 	observer      *observer
+	// losses is nil without settings.HasIncidents.
+	losses *lossModel
 	// No network fault affects the auditors.
 	admin, auditor, inventoryAuditor *simnet.Process
 	monitors                         *monitorSet
@@ -103,7 +107,9 @@ func runCluster(t *testing.T, seed uint64, createSettings func(generator) settin
 		c.ctx, c.cancel = context.WithCancel(t.Context())
 		defer c.shutDown()
 		c.startServers(random)
-		run(c, random)
+		if run(c, random); c.HasIncidents {
+			return
+		}
 		for _, model := range c.databases {
 			c.checkSuccess("history of "+model.name, history.Check(model.opens, !c.HasClockFaults))
 			c.checkSuccess("reads of "+model.name, history.CheckReads(model.opens, model.readStates))
@@ -122,7 +128,12 @@ func (c *cluster) startServers(random generator) {
 		return simnet.Deliver
 	})
 	c.observer = newObserver(c)
-	c.network.AddFilter(c.observer.observeMessage)
+	if c.HasIncidents {
+		c.losses = newLossModel(c)
+		c.network.AddFilter(c.losses.observeMessage)
+	} else {
+		c.network.AddFilter(c.observer.observeMessage)
+	}
 	c.admin = c.network.StartProcess("admin", transport.Peer{Role: transport.RoleAdmin})
 	c.auditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleAdmin})
 	c.inventoryAuditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleMonitor})

@@ -104,17 +104,22 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	in.startLastingFaults()
 	maxInterval := drawElement(random, time.Second, 2*time.Second, 4*time.Second)
 	for clock.Sleep(ctx, random.drawDuration(maxInterval, 1)) == nil {
-		if in.involvedHosts = nil; random.drawBool(0.7) {
-			in.waitForMessage()
-		}
-		chosen := drawElement(random, faults...)
-		in.logger.Info("FAULT " + chosen.name)
-		in.addCount("fault "+chosen.name, 1)
-		if end := chosen.start(in); end != nil {
-			in.scheduleEnd(chosen.name, random.drawDuration(maxFaultDuration, 6), end)
-		}
+		in.injectFault(faults)
 	}
 	in.active.Wait()
+}
+
+// injectFault starts one of faults.
+func (in *injector) injectFault(faults []fault) {
+	if in.involvedHosts = nil; in.random.drawBool(0.7) {
+		in.waitForMessage()
+	}
+	chosen := drawElement(in.random, faults...)
+	in.logger.Info("FAULT " + chosen.name)
+	in.addCount("fault "+chosen.name, 1)
+	if end := chosen.start(in); end != nil {
+		in.scheduleEnd(chosen.name, in.random.drawDuration(maxFaultDuration, 6), end)
+	}
 }
 
 func (in *injector) scheduleEnd(name string, delay time.Duration, end func()) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -22,6 +23,8 @@ const (
 // database is the model of one database.
 type database struct {
 	name string
+	// isSuspended keeps the workers from opening the database.
+	isSuspended atomic.Bool
 
 	mutex sync.Mutex
 	opens []*history.Open

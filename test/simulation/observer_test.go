@@ -162,9 +162,8 @@ func (o *observer) observeFrame(message *simnet.Message, frame *wire.Append) {
 	if len(frame.Records) > 1 {
 		o.cluster.addCount(sharedFramesName, 1)
 	}
-	result, hasRefusals := message.Reply.Body.(*wire.AppendResult)
 	for index := range frame.Records {
-		if hasRefusals && slices.ContainsFunc(result.Refusals, func(refusal wire.Refusal) bool { return int(refusal.Index) == index }) {
+		if isRefused(message.Reply, index) {
 			o.cluster.addCount("refusals in shared frames", 1)
 			continue
 		}
@@ -173,6 +172,12 @@ func (o *observer) observeFrame(message *simnet.Message, frame *wire.Append) {
 		o.addAcknowledgement(message, accepted)
 		o.lastPayloads[message.Server] = accepted.Record.Payload
 	}
+}
+
+// isRefused reports whether the successful reply to an Append refuses the record at index.
+func isRefused(reply *wire.Reply, index int) bool {
+	result, hasRefusals := reply.Body.(*wire.AppendResult)
+	return hasRefusals && slices.ContainsFunc(result.Refusals, func(refusal wire.Refusal) bool { return int(refusal.Index) == index })
 }
 
 func (o *observer) addCheckpoint(node string, route *wire.Route, lsn uint64) {

@@ -20,7 +20,8 @@ type follower struct {
 	model  *database
 	volume *volume.Volume
 	// minState had been acknowledged or read before the current transaction began.
-	minState history.State
+	minState  history.State
+	startTime time.Time
 }
 
 func (c *client) openFollower(model *database) (*follower, error) {
@@ -42,6 +43,9 @@ func (f *follower) runStart(verb string, start func() error) error {
 	f.model.mutex.Lock()
 	f.minState = max(f.model.lastAcknowledgedState, slices.Max(append(f.model.readStates, history.Empty)))
 	f.model.mutex.Unlock()
+	if f.startTime = time.Now(); f.client.cluster.HasIncidents {
+		f.minState = history.Empty
+	}
 	return f.client.runOperation(f.model.name+": "+verb+" a reader", 0, func() error {
 		err := start()
 		if errors.Is(err, quorum.ErrNotFound) {
@@ -75,12 +79,14 @@ func (f *follower) observeContent(content []byte) error {
 	if !f.model.hasHadContent(content, f.minState) {
 		return fmt.Errorf("%w: %d bytes that start with %x, expected state %d or a later one", errWrongContent, len(content), content[:min(len(content), headerSize)], f.minState)
 	}
+	state := history.Empty
 	if len(content) > 0 {
+		state = history.State(binary.LittleEndian.Uint64(content))
 		f.model.mutex.Lock()
-		defer f.model.mutex.Unlock()
-		f.model.readStates = slices.Compact(append(f.model.readStates, history.State(binary.LittleEndian.Uint64(content))))
+		f.model.readStates = slices.Compact(append(f.model.readStates, state))
+		f.model.mutex.Unlock()
 	}
-	return nil
+	return f.client.cluster.losses.checkState(f.model.name, state, f.startTime)
 }
 
 // requireReadDuring calls run in the middle of a read transaction. The faults have ended, so that must succeed, and keep its pins.

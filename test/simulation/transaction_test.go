@@ -78,6 +78,7 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 	c := s.client.cluster
 	commit := history.Commit{Start: c.takeInstant(), State: state}
 	s.model.noteAttempt(state, content)
+	c.losses.addAttempt(s, state)
 	err := s.runOperation("commit", runCommit)
 	switch {
 	case err == nil:
@@ -100,13 +101,16 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 // adoptState follows the volume's statement that the commit of state is stored, and checks its copies.
 func (s *session) adoptState(state history.State, content []byte) {
 	c := s.client.cluster
-	if s.state != s.record.Initial && s.state != history.Empty {
+	if s.state != s.record.Initial && s.state != history.Empty && !c.HasIncidents {
 		s.model.removeState(s.state)
 	}
 	s.state, s.content = state, content
 	lsn := s.volume.GetStatus().LSN
 	s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
-	c.addCount("commits", 1)
+	if c.addCount("commits", 1); c.HasIncidents {
+		c.losses.acknowledgeAttempt(s, state)
+		return
+	}
 	key := recordKey{s.client.name, s.model.name, lsn}
 	c.checkSuccess("commit of "+s.client.name, c.checkCopies(key))
 	s.model.addCommit(committedRecord{lsn, c.observer.listChunks(key), c.observer.getLogGroup(key)})

@@ -144,7 +144,7 @@ func (w *worker) sleepRandomly(limit time.Duration, halvingCount int) bool {
 
 func (w *worker) runSessions() {
 	for w.sleepRandomly(3*time.Second, 3) {
-		if w.model.isAwaitingPurge() {
+		if w.model.isAwaitingPurge() || w.model.isSuspended.Load() {
 			continue
 		}
 		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8), RequestsHandover: w.random.drawBool(0.15)}
