@@ -37,10 +37,20 @@ For the others, `nested_failure.c` looks through the connection's statements aft
 | R*Tree's query of `sqlite_stat1` | The connection's Picket databases fail until it is closed. No code fails that table's connection, and SQLite defers a reset during it |
 
 If that query fails in a statement that is only prepared or explained, the statement succeeds after the rollback, and Python's `commit()` then ran nothing that could fail.
-The VFS now marks the database if a write transaction was open, and `commit()` and the end of a `with` block raise `SQLITE_IOERR` until the connection is closed, even after a `rollback()`. `close()` does not raise.
-The first version also raised after it had stored a later transaction on another database, as a model that tested it found. The second raised only if no transaction was open. Another model found that Python's implicit `BEGIN` then hid the loss again.
-They now roll back what is open, so that connection also commits to no other database.
-They inspect their connection for this only after such a failure in the process.
+Three versions made `commit()` and the end of a `with` block raise `SQLITE_IOERR`, from a mark on the database.
+The first also raised after it had stored a later transaction on another database, as a model that tested it found. The second raised only if no transaction was open. Another model found that Python's implicit `BEGIN` then hid the loss again.
+The third missed the commits that `executescript` and a change of `isolation_level` imply, and a `DETACH` removed its mark. All three cases reported success and stored nothing.
+
+The call that has prepared the statement now raises the error, so it does not matter how the program commits. The VFS names the connection if a write transaction was open, and `execute`, `executemany` and `executescript` check for that at their end.
+They replace any other exception, because a program takes its transaction for intact after `no such column`. They also roll back an implicit `BEGIN`, so that `in_transaction` is false.
+As after any other `SQLITE_IOERR`, a later `commit()` then has nothing to do, and succeeds. It still checks for a statement that the undocumented `Connection.__call__` has prepared.
+
+Rejected without a build:
+
+| Option | Fault |
+|---|---|
+| Wrap the setters of `isolation_level` and `autocommit` | More wrappers, and each later way to commit would need one |
+| Make R*Tree's next preparation fail in the VFS, with `sqlite3_limit` or an authorizer | It would serve every connector. But no call follows in which to restore the setting, and the usual case would give `SQLITE_ERROR` instead of `SQLITE_IOERR` |
 
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.
 
@@ -62,8 +72,8 @@ Rejected without a build:
 
 ## What remains
 
-If the statement that first uses an R*Tree with an auxiliary column is only prepared or explained, it succeeds after the rollback. Every later statement on the database fails, as do `COMMIT` and Python's `commit()`.
-The commits that Python implies in `executescript` and in a change of `isolation_level` do not check the mark, and a `DETACH` removes it. This follows from the code.
+Outside Python's `sqlite3`, a statement that first uses an R*Tree with an auxiliary column succeeds after the rollback if it is only prepared or explained. Every later statement on the database fails, as does `COMMIT`.
+A Python script that contains such a statement runs until one of those, or to its end, before it raises.
 `SQLITE_LOCKED` would keep the transaction, but the statement that is run would then find no rows without any call of the VFS. SQLite 3.39 and 3.40 ignore `SQLITE_IOERR_NOMEM` there too.
 
 Other rows of the table break the promise of `SQLITE_IOERR` on a connection that recovers: the program sees `SQLITE_NOMEM` or `SQLITE_INTERRUPT`, or must reopen.
@@ -79,4 +89,4 @@ A successful call only gains two comparisons.
 
 `TestFailureInNestedStatementSplitsNoTransaction` fails each request of 27 statements once, in both journal modes, repeats the transaction, and checks its state and the content. `versions.sh` runs it on three versions of SQLite.
 15 of its first 20 cases failed without the fix on SQLite 3.40.1, and the cases for the totals and the integrity check without theirs. It also shows what remains, with `TestSpillInNestedStatementSplitsNoTransaction` for the failed spill and `TestStatementAfterFailedReadBesideCursor` for an open cursor. The rule for SQLite 3.45 has no test, because the suite has no such version; its finder's script passes.
-`TestPythonReportsRollbackOfNestedStatement` fails each request of such an `EXPLAIN`. Without the mark, `commit()` succeeds and stores nothing.
+`TestPythonReportsRollbackOfNestedStatement` fails each request of such a statement, in 11 combinations with a commit. Seven of them succeed and store nothing with the third version.

@@ -42,10 +42,6 @@ static bool take_restart(sqlite3 *connection, const abi_function *slots, const c
     return picket_take_restart(get_database_file(connection, slots, schema));
 }
 
-static bool has_lost_writes(sqlite3 *connection, const abi_function *slots, const char *schema) {
-    return picket_has_lost_writes(get_database_file(connection, slots, schema));
-}
-
 // matches may be NULL.
 static bool has_database(sqlite3 *connection, const abi_function *slots, database_filter *matches) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
@@ -75,10 +71,6 @@ bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots
 
 bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots) {
     return has_database(connection, slots, take_restart);
-}
-
-bool picket_has_database_with_lost_writes(sqlite3 *connection, const abi_function *slots) {
-    return has_database(connection, slots, has_lost_writes);
 }
 
 bool picket_has_unread_row(const abi_function *slots, void *statement) {

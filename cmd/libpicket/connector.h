@@ -20,9 +20,6 @@ bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots
 // Calls picket_take_restart for the Picket databases of connection.
 bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots);
 
-// Reports whether picket_has_lost_writes is true for a Picket database of connection.
-bool picket_has_database_with_lost_writes(sqlite3 *connection, const abi_function *slots);
-
 typedef bool statement_filter(const abi_function *slots, void *statement);
 
 bool picket_has_unread_row(const abi_function *slots, void *statement);

@@ -111,11 +111,9 @@ static void *check_cleared_error(void *result, void *connection) {
 // then shows the failure, and the lock keeps other threads from beginning a new one.
 static void *commit_and_verify(abi_function original, void *connection, void **values,
                                ptrdiff_t count) {
-    // The original methods would succeed, and store only what has followed an implicit BEGIN.
-    if (picket_has_lost_transaction(connection)) {
-        return picket_check_commit(
-            call_method(connection, "rollback"), ABI_IOERR,
-            "a failed read has rolled back the transaction, expected a reopen of the connection");
+    if (picket_take_hidden_rollback(connection)) { // Connection.__call__ prepares a statement too.
+        picket_raise_sqlite_error(ABI_IOERR, NULL);
+        return NULL;
     }
     bool needs_lock = picket_is_shareable(connection) && FIND_HOST_SYMBOL("Py_Version") == NULL &&
                       picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION;
@@ -324,7 +322,8 @@ static void *lock_and_execute_script(abi_function original, void *cursor, void *
     void *result = picket_begin_write(connection, true, &outer_call)
                        ? execute_script_and_verify(original, cursor, values, has_tuple)
                        : NULL;
-    return picket_end_write(connection, result, NULL, outer_call);
+    return picket_check_hidden_rollback(picket_end_write(connection, result, NULL, outer_call),
+                                        connection);
 }
 
 DEFINE_WRAPPER(execute_script, TUPLE) {

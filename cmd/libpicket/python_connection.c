@@ -26,7 +26,8 @@ typedef struct address_node {
 } address_node;
 typedef address_node *_Atomic address_set;
 
-static address_set closing_connections, inspected_connections, handles_with_unreported_failure;
+static address_set closing_connections, inspected_connections, handles_with_unreported_failure,
+    handles_with_hidden_rollback;
 
 static bool replace_address(address_set *set, const void *old_address, const void *new_address) {
     for (address_node *node = *set; node != NULL; node = node->next) {
@@ -68,12 +69,18 @@ static _Atomic ptrdiff_t handle_offset = OFFSET_UNKNOWN, cursor_connection_offse
 static _Atomic ptrdiff_t statement_object_offset, statement_offset;
 static _Atomic ptrdiff_t check_same_thread_offset;
 
+static void record_hidden_rollback(sqlite3 *handle) {
+    add_address(&handles_with_hidden_rollback, handle);
+}
+
 void picket_record_new_handle(sqlite3 *handle, const abi_function *slots) {
-    remove_address(&handles_with_unreported_failure,
-                   handle); // A dropped connection had this address.
+    // A dropped connection may have had this address.
+    remove_address(&handles_with_unreported_failure, handle);
+    remove_address(&handles_with_hidden_rollback, handle);
     if (current_call.is_probe) {
         current_call.handle = handle;
         module_slots = slots;
+        picket_notify_hidden_rollback = record_hidden_rollback;
     }
 }
 
@@ -343,6 +350,11 @@ static int is_deferred_without_blob(sqlite3 *handle) {
            !has_pending_write(handle, is_blob);
 }
 
+static int execute_sql(sqlite3 *handle, const char *sql) {
+    return CALL_SQLITE(int, exec, (sqlite3 *, const char *, void *, void *, char **))(
+        handle, sql, NULL, NULL, NULL);
+}
+
 // After a rollback, the close of a blob would succeed without its writes.
 static int roll_back_handle(sqlite3 *handle) {
     if (!is_deferred_without_blob(handle)) {
@@ -351,9 +363,7 @@ static int roll_back_handle(sqlite3 *handle) {
     if (current_call.has_earlier_write) { // handle_rollback ignores an explicit ROLLBACK.
         record_unreported_failure(handle);
     }
-    int code = CALL_SQLITE(int, exec, (sqlite3 *, const char *, void *, void *, char **))(
-        handle, "BEGIN; ROLLBACK", NULL, NULL, NULL);
-    return code == ABI_OK ? ABI_BUSY : ABI_IOERR;
+    return execute_sql(handle, "BEGIN; ROLLBACK") == ABI_OK ? ABI_BUSY : ABI_IOERR;
 }
 
 typedef enum {
@@ -410,13 +420,18 @@ int picket_roll_back_deferred_commit(void *connection) {
     return inspect_connection(connection, roll_back_handle, INSPECT_WITHOUT_GIL);
 }
 
-static int has_lost_writes(sqlite3 *handle) {
-    return picket_has_database_with_lost_writes(handle, module_slots);
+static int end_transaction(sqlite3 *handle) {
+    return is_autocommit(handle) ? ABI_OK : execute_sql(handle, "ROLLBACK");
 }
 
-bool picket_has_lost_transaction(void *connection) {
-    return picket_may_have_lost_writes &&
-           inspect_connection(connection, has_lost_writes, INSPECT_WITH_GIL);
+bool picket_take_hidden_rollback(void *connection) {
+    if (handles_with_hidden_rollback == NULL ||
+        !remove_address(&handles_with_hidden_rollback, picket_get_handle(connection))) {
+        return false;
+    }
+    // After Python's implicit BEGIN, in_transaction would claim that the transaction is intact.
+    inspect_connection(connection, end_transaction, INSPECT_WITHOUT_GIL);
+    return true;
 }
 
 // Calls

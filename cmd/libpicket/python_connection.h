@@ -69,8 +69,9 @@ bool picket_is_connection_idle(void *connection);
 // that has failed, and otherwise ABI_OK.
 int picket_roll_back_deferred_commit(void *connection);
 
-// Reports whether picket_has_lost_writes is true for a database of connection.
-bool picket_has_lost_transaction(void *connection);
+// Reports, once, whether picket_notify_hidden_rollback has named connection. It then also rolls
+// back a transaction that has begun since.
+bool picket_take_hidden_rollback(void *connection);
 
 // These enclose Connection.close, which frees the handle without the GIL.
 sqlite3 *picket_begin_close(void *connection);

@@ -15,6 +15,19 @@ void *picket_check_commit(void *result, int code, const char *message) {
     return NULL;
 }
 
+void *picket_check_hidden_rollback(void *result, void *connection) {
+    if (!picket_take_hidden_rollback(connection)) {
+        return result;
+    }
+    release_object(result);
+    clear_exception(); // After an error such as "no such column", a program expects its transaction
+                       // to be intact.
+    picket_raise_sqlite_error(
+        ABI_IOERR,
+        "a failed read has rolled back the transaction, expected a reopen of the connection");
+    return NULL;
+}
+
 bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call) {
     sqlite3 *handle = picket_get_handle(connection);
     *outer_call = handle == NULL ? picket_suspend_call() : picket_begin_call(handle);
@@ -88,6 +101,7 @@ static void *end_execute(void *connection, void *self, void *result, python_call
                    : result != NULL && picket_is_cursor(result) ? result
                                                                 : NULL;
     result = picket_end_write(connection, result, cursor, outer_call);
+    result = picket_check_hidden_rollback(result, connection);
     return result != NULL && cursor != NULL && was_open
                ? picket_check_commit(result, picket_end_write_if_closed(connection, cursor), NULL)
                : result;
@@ -96,7 +110,7 @@ static void *end_execute(void *connection, void *self, void *result, python_call
 void *picket_execute_statement(fast_method *original, void *connection, void *self, void **values,
                                ptrdiff_t count) {
     if (count == 0 || connection == NULL || picket_is_plain_query(values[0])) {
-        return original(self, values, count);
+        return picket_check_hidden_rollback(original(self, values, count), connection);
     }
     python_call outer_call;
     void *result = picket_begin_write(connection, true, &outer_call)

@@ -18,6 +18,10 @@ void picket_find_last_row_id_field(void);
 // Returns result, or raises the error of code unless result is NULL already.
 void *picket_check_commit(void *result, int code, const char *message);
 
+// Ends a call that has prepared statements. Returns result, or raises SQLITE_IOERR, in place of any
+// other exception, if a preparation has rolled back the transaction.
+void *picket_check_hidden_rollback(void *result, void *connection);
+
 // Locks connection, and begins to record its failed commits. Returns false with an exception.
 // picket_end_write follows in either case.
 bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call);

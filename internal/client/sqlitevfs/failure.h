@@ -16,12 +16,9 @@ extern _Atomic unsigned long picket_failure_count;
 // statement.
 bool picket_take_restart(abi_file *database);
 
-// Reports whether the failed first use of an R*Tree has rolled back a write transaction of the
-// connection of database. SQLite can ignore that error, and the connection stays failed.
-bool picket_has_lost_writes(abi_file *database);
-
-// Is false as long as picket_has_lost_writes is false for every database of the process.
-extern _Atomic bool picket_may_have_lost_writes;
+// Is called, unless it is NULL, when the failed first use of an R*Tree rolls back a write
+// transaction of connection. If the statement does not then access that table, it succeeds.
+extern void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *connection);
 
 #pragma GCC visibility pop
 

@@ -60,7 +60,6 @@ typedef struct picket_file {
     picket_wal *wal;      // NULL in the rollback modes.
     picket_index_entry index_entries[KEY_KIND_COUNT];
     bool needs_schema_reset; // See picket_reset_virtual_tables.
-    bool has_lost_writes;    // See picket_has_lost_writes.
     bool may_omit_locks;     // Until SQLITE_FCNTL_PDB. See picket_enable_locking.
     bool has_enabled_locks;  // picket_enable_locking has changed the pager.
     bool has_writes;         // Since the last SQLITE_FCNTL_SYNC or SQLITE_FCNTL_COMMIT_PHASETWO.

@@ -92,19 +92,14 @@ static bool configure_writable_schema(picket_file *file, int value) {
     return is_enabled;
 }
 
-_Atomic bool picket_may_have_lost_writes;
-
-bool picket_has_lost_writes(abi_file *database) {
-    picket_file *file = picket_unwrap_database(database);
-    return file != NULL && file->has_lost_writes;
-}
+void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *);
 
 // code is SQLITE_IOERR or SQLITE_FULL.
 static int convert_failure(picket_file *file, picket_operation operation, int code) {
     if (has_statement(file, is_rtree_estimate)) {
-        if (file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
-            file->has_lost_writes = true;
-            picket_may_have_lost_writes = true;
+        if (picket_notify_hidden_rollback != NULL &&
+            file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
+            picket_notify_hidden_rollback(*file->connection);
         }
         for (picket_schema schema = {0}; picket_find_next_schema(file, &schema);) {
             if (schema.file != NULL) {
