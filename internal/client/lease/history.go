@@ -110,7 +110,7 @@ func (l *Lease) verifyHistory(ctx context.Context, view *cluster.View) error {
 	}
 	// A takeover has read the log under its grant, so the grant suffices.
 	if start.knowsLogEnd {
-		if err := l.checkNotPurged(Grant{Responses: responses}); err != nil {
+		if err := l.checkNotPurged(Grant{Responses: responses}, committed); err != nil {
 			return err
 		}
 		if MergeStates(states).Checkpoint.LSN < checkpointLSN {

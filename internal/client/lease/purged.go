@@ -8,8 +8,8 @@ import (
 )
 
 // checkNotPurged fails the lease if the home members of grant may have purged the name, and with it the records of any later owner.
-func (l *Lease) checkNotPurged(grant Grant) error {
-	committed, _ := l.log.GetPositions()
+// committed must have had its quorum before those members answered. They cannot show a later record.
+func (l *Lease) checkNotPurged(grant Grant, committed wire.Position) error {
 	blankStates := slices.DeleteFunc(ListStates(grant.Responses), func(state *wire.LockState) bool { return state.HasHistory() || state.Last == committed })
 	// The owner's own tombstone must still be on a majority, because its next record builds on it.
 	lacksTombstone := !committed.Exists && slices.ContainsFunc(blankStates, func(state *wire.LockState) bool { return state.Floors.Purged >= committed.LSN })

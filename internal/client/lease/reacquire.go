@@ -91,7 +91,9 @@ func (l *Lease) reacquireEpoch(ctx context.Context, view *cluster.View) error {
 
 // adoptEpoch switches to the epoch of grant, unless another owner's record follows the owner's.
 func (l *Lease) adoptEpoch(ctx context.Context, grant Grant) error {
-	if failure := l.checkNotPurged(grant); failure != nil {
+	// The grant fences the previous epoch in the home group, so no record has got its quorum there since.
+	committed, _ := l.log.GetPositions()
+	if failure := l.checkNotPurged(grant, committed); failure != nil {
 		return cluster.MarkPermanent(failure)
 	}
 	states, err := l.log.SealEnd(ctx, grant)
