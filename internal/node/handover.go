@@ -25,6 +25,9 @@ func (n *Node) handleHandover(c *call, request *wire.Handover) {
 
 // applyHandoverStep returns the reply, or else a channel for which the reply waits.
 func (n *Node) applyHandoverStep(request *wire.Handover) (body wire.Message, released <-chan struct{}, err error) {
+	if err := checkOwnerSize(request.Sender); err != nil {
+		return nil, nil, err
+	}
 	v, err := n.lockVoter(&request.Route)
 	if err != nil {
 		return nil, nil, err
@@ -49,7 +52,16 @@ func (n *Node) applyHandoverStep(request *wire.Handover) (body wire.Message, rel
 	case wire.HandoverWithdraw:
 		return nil, nil, l.WithdrawHandover(lock, request, v.now)
 	case wire.HandoverAccept:
-		return nil, nil, l.AcceptHandover(lock, request, v.now)
+		if err := l.AcceptHandover(lock, request, v.now); err != nil {
+			return nil, nil, err
+		}
+		if request.Epoch == 0 { // An owner of release 0.2.1 sends only its token.
+			request = &wire.Handover{Token: request.Token, Epoch: lock.Epoch, Sender: lock.Owner}
+		}
+		fallthrough
+	case wire.HandoverReserve:
+		l.ReserveForOwner(request, v.now, v.leaseDuration)
+		return nil, nil, nil
 	}
-	return nil, nil, fmt.Errorf("%w: handover step %d, expected %d to %d", wire.StatusInvalid, request.Step, wire.HandoverRequest, wire.HandoverAccept)
+	return nil, nil, fmt.Errorf("%w: handover step %d, expected %d to %d", wire.StatusInvalid, request.Step, wire.HandoverRequest, wire.HandoverReserve)
 }

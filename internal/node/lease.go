@@ -64,6 +64,7 @@ func (v *voter) findOrCreateLease() (*lease, error) {
 func (l *lease) getState(now time.Duration) *wire.LockState {
 	state := new(l.database.GetLockState())
 	state.RenewalCount, state.RemainingLease = l.GetRenewalCount(), l.GetRemaining(state.Lock, now)
+	state.Reservation = l.GetReservation(now)
 	return state
 }
 
@@ -108,9 +109,16 @@ func (n *Node) probeLock(request *wire.Probe) (*wire.LockState, error) {
 	return v.getState(v.findLease()), nil
 }
 
+func checkOwnerSize(owner wire.Owner) error {
+	if size := max(len(owner.Host), len(owner.Address)); size > wire.MaxOwnerTextSize {
+		return fmt.Errorf("%w: host name or address of %d bytes, limit %d", wire.StatusInvalid, size, wire.MaxOwnerTextSize)
+	}
+	return nil
+}
+
 func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequence, error) {
-	if size := max(len(request.Owner.Host), len(request.Owner.Address)); size > wire.MaxOwnerTextSize {
-		return nil, 0, fmt.Errorf("%w: host name or address of %d bytes, limit %d", wire.StatusInvalid, size, wire.MaxOwnerTextSize)
+	if err := checkOwnerSize(request.Owner); err != nil {
+		return nil, 0, err
 	}
 	v, err := n.lockHomeVoter(&request.Route)
 	if err != nil {
@@ -127,6 +135,7 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 	if err != nil {
 		return nil, 0, err
 	}
+	l.ProlongHandover(request.HandoverToken, v.now)
 	if err := l.CheckAcquire(l.database.GetLock(), request, v.now); err != nil {
 		return nil, 0, err
 	}
@@ -177,7 +186,11 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 	}
 	defer v.mutex.Unlock()
 	l := v.findLease()
-	if l == nil || l.WithdrawGrant(l.database.GetLock(), &request.Claim, v.now) {
+	if l == nil {
+		return 0, nil
+	}
+	l.EndReservations(request)
+	if l.WithdrawGrant(l.database.GetLock(), &request.Claim, v.now) {
 		return 0, nil
 	}
 	return l.releaseLock(request.Token)
@@ -185,7 +198,6 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 
 // releaseLock ends the lease if token holds it.
 func (l *lease) releaseLock(token uint64) (wal.Sequence, error) {
-	l.EndFallback(token)
 	lock := l.database.GetLock()
 	if !acceptor.CanRelease(lock, token) {
 		return l.database.GetSequence(), nil

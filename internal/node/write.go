@@ -67,6 +67,7 @@ func (n *Node) setCheckpoint(request *wire.SetCheckpoint) (wal.Sequence, error) 
 		if err != nil || !request.ReleasesLease {
 			return sequence, err
 		}
+		l.EndReservations(&wire.Release{Claim: request.Claim})
 		return l.releaseLock(request.Token)
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -76,7 +75,7 @@ func TestCloseAfterDeadRequesterEndsReservation(t *testing.T) {
 }
 
 // The requester dies between its grant and its barrier. The owner's requests for a new epoch arrive after those of the plain open.
-func TestKnownBugPlainOpenEvictsOwnerAfterGrantToDeadRequester(t *testing.T) {
+func TestPlainOpenEvictsNoOwnerAfterGrantToDeadRequester(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
 		owner := s.openOn(memberLetters)
 		owner.requireCommit(0, "before")
@@ -90,24 +89,21 @@ func TestKnownBugPlainOpenEvictsOwnerAfterGrantToDeadRequester(t *testing.T) {
 		s.requireSuccess("the owner has handed over", waitForOwner())
 		s.delayMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Acquire{}}}, time.Second)
 
-		contender, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{})
-		if err == nil {
-			s.requireEqual("state after the plain open", contender.state, owner.state)
-		} else {
-			s.requireError("plain open", err, quorum.ErrLocked)
-		}
-		knownbug.ExpectFailure(t, "a plain open evicts a live owner whose requester has died with the lease", owner.fillBlocks(1, 1, 'a'))
+		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{})
+		s.requireError("plain open", err, quorum.ErrLocked)
+		owner.requireCommit(1, "after")
 	})
 }
 
 // Only a LockedError gives the owner's address to the caller.
-func TestKnownBugRefusalDuringHandoverNamesNoOwner(t *testing.T) {
+func TestRefusalDuringHandoverNamesOwner(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
-		_, waitForOwner := s.handOverToDeadRequester()
+		owner, waitForOwner := s.handOverToDeadRequester()
 		_, err := s.startLimitedClient(memberLetters).openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
 		s.requireError("plain open", err, quorum.ErrLocked)
 		s.requireEqual("the owner has handed over", waitForOwner(), false)
-		_, hasOwner := errors.AsType[*quorum.LockedError](err)
-		knownbug.ExpectFailure(t, "an open that is refused during a handover names no owner", checkEqual(hasOwner, true))
+		locked, hasOwner := errors.AsType[*quorum.LockedError](err)
+		s.requireEqual("the error names an owner", hasOwner, true)
+		s.requireEqual("host of the owner", locked.Owner.Host, owner.client.name)
 	})
 }

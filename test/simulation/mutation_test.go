@@ -36,7 +36,7 @@ func listMutations() []mutation {
 		}, "TestSettledOutcomeIsFinal", "state after an open on ABC"},
 		{"reservation of a handover", harness.Patch{
 			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "return nil",
-		}, "TestHandoverReservesLease", "the old owner's next open"},
+		}, "TestPartialGrantEndsNoReservation", "a plain open's request for an epoch"},
 		{"reservation against a second requester", harness.Patch{
 			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "if request.HandoverToken != 0 { return nil }",
 		}, "TestHandoverReservesLease", "a second requester's open"},

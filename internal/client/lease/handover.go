@@ -18,6 +18,7 @@ import (
 // handoverRequest has the fields of an open's wire.Handover. It is zero until the first one is sent.
 type handoverRequest struct {
 	token, epoch uint64
+	sender       wire.Owner
 	// groups have the request, and start with the home group. It is empty after a withdrawal.
 	groups []placement.LogGroup
 }
@@ -25,7 +26,7 @@ type handoverRequest struct {
 func (r *handoverRequest) sendStep(client *cluster.Client, address cluster.LogAddress, step wire.HandoverStep) (replies *fanout.Collector, majority int) {
 	view := client.GetView()
 	return client.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Handover{Route: route, Step: step, Epoch: r.epoch, Token: r.token}
+		return &wire.Handover{Route: route, Step: step, Epoch: r.epoch, Token: r.token, Sender: r.sender}
 	}), view.GetLogGroup(address).CountMajority()
 }
 
@@ -42,7 +43,7 @@ func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.T
 	waitCtx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), time.Until(w.expiry), wire.HandoverWaitTimeout))
 	defer cancel()
 	request, home := &w.handover, MergeStates(ListStates(w.responses))
-	request.epoch, request.groups = home.Lock.Epoch, nil
+	request.epoch, request.sender, request.groups = home.Lock.Epoch, l.Owner, nil
 	// The home group tells the owner in its next renewal, and the group at the end of the log in its next commit.
 	for group, last := placement.HomeGroup, home.Last; !slices.Contains(request.groups, group); group = last.Next {
 		request.groups = append(request.groups, group)
@@ -72,6 +73,14 @@ func (w *Watcher) WithdrawHandover(ctx context.Context, name string) (err error)
 	return err
 }
 
+// getHandoverToken returns wire.Acquire.HandoverToken. Reservations refuse only plain opens, and no owner that regains its lease.
+func (l *Lease) getHandoverToken() uint64 {
+	if l.state.Load().knowsLogEnd {
+		return l.Owner.Token
+	}
+	return l.handoverToken
+}
+
 // AcceptHandover returns nil if another open still waits for the lease, which is then reserved for it.
 // The owner should call HandOver at once. After an error it continues.
 func (l *Lease) AcceptHandover(ctx context.Context) error {
@@ -81,8 +90,22 @@ func (l *Lease) AcceptHandover(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.OperationTimeout)
 	defer cancel()
 	l.nextToken.Store(l.Client.GenerateToken())
-	replies, majority := (&handoverRequest{token: l.nextToken.Load()}).sendStep(l.Client, cluster.GetHomeAddress(l.Name), wire.HandoverAccept)
-	return replies.AwaitSuccesses(ctx, majority)
+	replies, majority := l.sendOwnerStep(wire.HandoverAccept)
+	err := replies.AwaitSuccesses(ctx, majority)
+	if err != nil {
+		l.cancelReservation()
+	}
+	return err
+}
+
+func (l *Lease) sendOwnerStep(step wire.HandoverStep) (replies *fanout.Collector, majority int) {
+	request := handoverRequest{token: l.nextToken.Load(), epoch: l.GetEpoch(), sender: l.Owner}
+	return request.sendStep(l.Client, cluster.GetHomeAddress(l.Name), step)
+}
+
+// cancelReservation follows an acceptance after which the owner keeps its lease. If it is lost, the reservation expires.
+func (l *Lease) cancelReservation() {
+	l.manager.sendRelease(l.Client.GetView(), wire.Release{Claim: wire.Claim{Route: wire.Route{Name: l.Name}, Token: l.nextToken.Load()}})
 }
 
 // HandOver releases the lease, and reports whether it has failed within timing.HandoverGracePeriod, as it does when another open succeeds.
@@ -95,15 +118,17 @@ func (l *Lease) HandOver(ctx context.Context) (hasFailed bool) {
 		}
 	})
 	if previous.isAcquiring {
+		l.cancelReservation()
 		return false // The requester repeats its request.
 	}
 	defer l.startReacquisition()
 	defer l.FinishAcquisition()
 	ctx, cancel := context.WithTimeout(ctx, timing.HandoverGracePeriod)
 	defer cancel()
-	claim := l.BuildClaim(wire.Route{Name: l.Name}, previous.epoch)
+	l.sendOwnerStep(wire.HandoverReserve) // The members that have missed the request have refused the acceptance.
+	release := wire.Release{Claim: l.BuildClaim(wire.Route{Name: l.Name}, previous.epoch)}
 	// A lease that is not released expires.
-	_ = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error { return l.manager.releaseClaim(ctx, view, claim) })
+	_ = l.Client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error { return l.manager.releaseClaim(ctx, view, release) })
 	for delay := timing.FirstRetryDelay; l.GetFailure() == nil && clock.Sleep(ctx, delay) == nil; delay = min(2*delay, timing.SuccessorPollInterval) {
 		// Both record the failure.
 		view := l.Client.GetView()

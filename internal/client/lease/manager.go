@@ -30,12 +30,12 @@ type Manager struct {
 	mutex  sync.Mutex
 	leases []*Lease
 	// unreleased holds, by database name, the claim of a closed lease whose release has failed.
-	unreleased map[string]wire.Claim
+	unreleased map[string]wire.Release
 }
 
 // NewManager starts the renewal goroutine, which ends with the background tasks of client.
 func NewManager(client *cluster.Client, selector GroupSelector) *Manager {
-	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1), unreleased: map[string]wire.Claim{}}
+	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1), unreleased: map[string]wire.Release{}}
 	client.StartBackground(m.runRenewals)
 	return m
 }

@@ -13,10 +13,14 @@ func (l *Lease) ProbeLock(view *cluster.View) *fanout.Collector {
 	collector := l.Client.ProbeMembers(view, cluster.GetHomeAddress(l.Name))
 	collector.Check = func(response *fanout.Response) error {
 		state, err := wire.GetBody[*wire.LockState](&response.Reply)
-		if err == nil && state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
+		if err != nil {
+			return err
+		}
+		isReserved := state.Reservation.Epoch > 0 && l.getHandoverToken() == 0
+		if isReserved || state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
 			return wire.StatusLeaseHeld
 		}
-		return err
+		return nil
 	}
 	return collector
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 // ReleaseGrants makes one attempt to release whatever grants the owner holds.
@@ -22,23 +23,28 @@ func (l *Lease) ReleaseGrants(ctx context.Context) {
 // SendRelease makes one attempt to release the grants of a majority.
 func (l *Lease) SendRelease(ctx context.Context, view *cluster.View) error {
 	s := l.state.Load()
-	return l.manager.releaseClaim(ctx, view, wire.Claim{Route: wire.Route{Name: l.Name}, Epoch: s.epoch, Token: s.token})
+	claim := wire.Claim{Route: wire.Route{Name: l.Name}, Epoch: s.epoch, Token: s.token}
+	return l.manager.releaseClaim(ctx, view, wire.Release{Claim: claim, IsFailedOpen: !s.knowsLogEnd})
 }
 
 // maxUnreleasedCount bounds the failed releases that a process remembers.
 const maxUnreleasedCount = 4096
 
-func (m *Manager) releaseClaim(ctx context.Context, view *cluster.View, claim wire.Claim) error {
-	collector := m.client.SendToMembers(view, cluster.GetHomeAddress(claim.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Release{Claim: wire.Claim{Route: route, Epoch: claim.Epoch, Token: claim.Token}}
+func (m *Manager) sendRelease(view *cluster.View, release wire.Release) *fanout.Collector {
+	return m.client.SendToMembers(view, cluster.GetHomeAddress(release.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
+		release.Route = route
+		return new(release)
 	})
-	err := collector.AwaitSuccesses(ctx, view.GetLockGroup(claim.Name).CountMajority())
+}
+
+func (m *Manager) releaseClaim(ctx context.Context, view *cluster.View, release wire.Release) error {
+	err := m.sendRelease(view, release).AwaitSuccesses(ctx, view.GetLockGroup(release.Name).CountMajority())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err == nil && m.unreleased[claim.Name] == claim {
-		delete(m.unreleased, claim.Name)
-	} else if err != nil && claim.Epoch > 0 && len(m.unreleased) < maxUnreleasedCount {
-		m.unreleased[claim.Name] = claim
+	if err == nil && m.unreleased[release.Name] == release {
+		delete(m.unreleased, release.Name)
+	} else if err != nil && release.Epoch > 0 && len(m.unreleased) < maxUnreleasedCount {
+		m.unreleased[release.Name] = release
 	}
 	return err
 }
@@ -47,10 +53,10 @@ func (m *Manager) releaseClaim(ctx context.Context, view *cluster.View, claim wi
 // Nodes that have all restarted would otherwise make the process wait a full lease for its own closed session.
 func (m *Manager) repeatRelease(ctx context.Context, view *cluster.View, name string) error {
 	m.mutex.Lock()
-	claim, isUnreleased := m.unreleased[name]
+	release, isUnreleased := m.unreleased[name]
 	m.mutex.Unlock()
 	if !isUnreleased {
 		return nil
 	}
-	return m.releaseClaim(ctx, view, claim)
+	return m.releaseClaim(ctx, view, release)
 }

@@ -116,6 +116,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 	})
 	leases = slices.DeleteFunc(leases, func(l *Lease) bool {
 		if l.state.Load().isReleased() {
+			l.sendOwnerStep(wire.HandoverReserve)
 			l.startReacquisition() // A renewal would prolong the lease on a member that has missed the release.
 			return true
 		}

@@ -70,12 +70,16 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 	if !probes.AwaitCondition(ctx, func() bool { return len(ListStates(probes.Successes, probes.Failures)) >= majority }) {
 		return cause
 	}
-	var holder wire.Lock
+	var holder, reservation wire.Lock
 	var holders []fanout.Response
 	var remainingLeases []time.Duration
 	for _, response := range probes.Failures {
 		state, isState := response.Reply.Body.(*wire.LockState)
 		if !isState {
+			continue
+		}
+		if state.RemainingLease == 0 {
+			reservation = commitlog.MergeLocks(reservation, state.Reservation)
 			continue
 		}
 		holder = commitlog.MergeLocks(holder, state.Lock)
@@ -89,6 +93,10 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 				observation.renewalCount > previous.renewalCount && renewalTime > previous.firstTime+leaseDuration/timing.RenewalDelaysPerLease
 		}
 		w.observations[response.Node] = observation
+	}
+	if reservation.Epoch > 0 {
+		// No expiry predicts the end of a handover, so the open repeats its probes.
+		return cluster.MarkPermanent(&LockedError{reservation})
 	}
 	if holder.Epoch == 0 {
 		return cause

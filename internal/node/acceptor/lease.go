@@ -15,8 +15,9 @@ type Lease struct {
 	// lock's: a catch-up can store the lock of a contender while an owner with a lower epoch is alive.
 	holderToken  uint64
 	renewalCount uint64
-	handover     *handover
-	fallback     *fallback
+	// handover and ownerReservation are nil unless a handover has been requested.
+	handover         *handover
+	ownerReservation *reservation
 }
 
 // GetRemaining returns how long the lease of lock still excludes other owners.

@@ -12,7 +12,7 @@ const (
 	HandoverWaitTimeout = 400 * time.Millisecond
 	// HandoverLifetime is the time for which a member keeps a request that is not repeated, or reserves the lease for an accepted one.
 	HandoverLifetime = 3 * HandoverWaitTimeout
-	// HandoverReturnTimeout is the time from the acceptance for which a member refuses the released lease to opens that request no handover.
+	// HandoverReturnTimeout is the minimum time for which a member keeps an owner's reservation that is not repeated.
 	// It covers the owner's release, its wait for the requester, and its acquisition.
 	HandoverReturnTimeout = 9 * time.Second
 )
@@ -28,8 +28,10 @@ const (
 	HandoverAwait
 	// HandoverWithdraw ends the request. It fails with StatusConflict if the owner has accepted it.
 	HandoverWithdraw
-	// HandoverAccept is the owner's step. It fails with StatusNotFound unless there is a request.
+	// HandoverAccept is the owner's step. It fails with StatusNotFound unless there is a request, and otherwise includes HandoverReserve.
 	HandoverAccept
+	// HandoverReserve keeps opens that request no handover from the lease. The owner repeats it until it has a successor or a new epoch.
+	HandoverReserve
 )
 
 // Handover is one step of a request that a live owner release its lease. The owner does so only if a majority of
@@ -37,10 +39,12 @@ const (
 type Handover struct {
 	Route
 	Step HandoverStep
-	// Epoch is the highest one that the requester has seen. The request does not apply to a later owner.
+	// Epoch is the highest one that the requester has seen, or the owner's. The request does not apply to a later owner.
 	Epoch uint64
-	// Token identifies the request. For HandoverAccept it is the one with which the owner would regain the lease, or 0.
+	// Token identifies the request. In the owner's steps it is the one with which the owner would regain the lease.
 	Token uint64
+	// Sender is reported to the opens that its reservation refuses.
+	Sender Owner
 }
 
 // CodeFields implements codec.Value.
@@ -49,6 +53,9 @@ func (h *Handover) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &h.Step)
 	codec.CodeInteger(c, &h.Epoch)
 	codec.CodeFixed64(c, &h.Token)
+	if c.HasVersion(version4) {
+		h.Sender.CodeFields(c)
+	}
 }
 
 // GetType implements Message.

@@ -61,6 +61,8 @@ type LockState struct {
 	RenewalCount uint64
 	// Floors is set by a home member that has no database of that name, except in a LockList.
 	Floors Floors
+	// Reservation, unless its epoch is 0, names a party to a running handover. The member then refuses an Acquire without a HandoverToken.
+	Reservation Lock
 }
 
 // CodeFields implements codec.Value.
@@ -73,6 +75,9 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.RenewalCount)
 	l.Floors.CodeFields(c)
 	codec.CodeInteger(c, &l.LastEpoch)
+	if c.HasVersion(version4) {
+		l.Reservation.CodeFields(c)
+	}
 }
 
 // GetType implements Message.
@@ -151,7 +156,7 @@ type Acquire struct {
 	Route
 	Epoch uint64
 	Owner Owner
-	// HandoverToken is the Token of the sender's Handover. Before that is sent it is any other number, or 0 for an open that requests no handover.
+	// HandoverToken is the Token of the sender's Handover. Without one it is any other number, but 0 for an open that requests no handover.
 	HandoverToken uint64
 }
 
@@ -170,11 +175,16 @@ func (*Acquire) GetType() Type { return 12 }
 // or 0. A grant of a higher epoch only expires, and its lock is not marked as released.
 type Release struct {
 	Claim
+	// IsFailedOpen says that the sender has not finished its takeover, so an earlier owner may continue.
+	IsFailedOpen bool
 }
 
 // CodeFields implements codec.Value.
 func (r *Release) CodeFields(c *codec.Codec) {
 	r.Claim.CodeFields(c)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &r.IsFailedOpen)
+	}
 }
 
 // GetType implements Message.
