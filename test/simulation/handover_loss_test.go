@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
@@ -54,8 +55,10 @@ func TestRandomHandoversAdmitNoPlainOpen(t *testing.T) {
 func (s *scenario) handOverWithMessageLoss(seed uint64) {
 	owner, contender := s.openOn(memberLetters), s.startLimitedClient(memberLetters)
 	owner.requireCommit(0, "before")
+	var contenderEnd time.Time
 	waitForContender := startOperation(func() error {
 		_, err := contender.openSession(s.model, quorum.OpenOptions{LockTimeout: new(3 * s.Lease)})
+		contenderEnd = time.Now()
 		return err
 	})
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -70,8 +73,14 @@ func (s *scenario) handOverWithMessageLoss(seed uint64) {
 		}
 		return []simnet.Action{simnet.Drop, simnet.Reset, simnet.Reset}[random.IntN(3)]
 	})
-	requester, waitForRequester := s.requestHandover(nil)
-	_, barrierCount := s.addFilter(simnet.Deliver, selector{client: requester.name, types: []wire.Message{&wire.Append{}}})
+	requester, waitForOpen := s.requestHandover(nil)
+	var requesterEnd time.Time
+	waitForRequester := startOperation(func() error {
+		_, err := waitForOpen()
+		requesterEnd = time.Now()
+		return err
+	})
+	_, barrierCount := s.addFilter(simnet.Deliver, selector{client: requester.name, types: []wire.Message{&wire.Append{}}, minLSN: owner.volume.GetStatus().LSN + 1})
 	killRequester := sync.OnceFunc(func() {
 		if seed%2 == 1 {
 			time.AfterFunc(killDelay, requester.killProcess)
@@ -82,10 +91,12 @@ func (s *scenario) handOverWithMessageLoss(seed uint64) {
 			break
 		}
 	}
-	_, _ = waitForRequester() // The loss of messages may fail it.
+	hasRequesterEnded := waitForRequester() != nil || seed%2 == 1
 	endLoss()
-	if err := waitForContender(); err == nil {
-		// A requester that dies after its barrier has been the owner, and its lease then expires.
-		s.requireEqual("a plain open follows a dead requester's barrier", seed%2 == 1 && barrierCount.Load() > 0, true)
+	if waitForContender() == nil {
+		// The requester's barrier ends the ownership, even if the requester then dies or times out.
+		s.requireEqual("the plain open follows the requester's barrier", barrierCount.Load() > 0, true)
+		// A failed open returns after its release and its withdrawal.
+		s.requireEqual("the plain open follows the requester's end", hasRequesterEnded && contenderEnd.After(requesterEnd.Add(-2*timing.ReleaseTimeout)), true)
 	}
 }
