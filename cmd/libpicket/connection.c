@@ -28,8 +28,8 @@ static void get_last_error(void *context, int argument_count, void **arguments) 
 static _Atomic bool has_attempted_open;
 
 static void record_shell_open(void) {
-    const abi_function *slots = picket_find_copy(NULL);
-    if (picket_find_caller(slots[SLOT_step]) == NULL) { // A failed ATTACH keeps its connection.
+    // A failed ATTACH keeps its connection.
+    if (picket_is_shell() && picket_find_caller(picket_find_copy(NULL)[SLOT_step]) == NULL) {
         has_attempted_open = true;
     }
 }
@@ -45,10 +45,7 @@ void picket_add_functions(sqlite3 *connection, const abi_function *slots) {
 }
 
 __attribute__((constructor)) static void watch_shell_opens(void) {
-    if (picket_is_shell()) {
-        picket_notify_open = record_shell_open;
-        picket_watch_shell_errors();
-    }
+    picket_notify_open = record_shell_open;
 }
 
 // After a failed .open, the sqlite3 shell continues with a temporary database and exits with 0,

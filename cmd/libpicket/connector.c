@@ -124,9 +124,6 @@ static void watch_attachment(sqlite3 *connection, const abi_routines *routines) 
 
 __attribute__((constructor)) static void detect_host(void) {
     is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
-    if (is_node_host || picket_is_shell()) {
-        picket_notify_connection = watch_attachment;
-    }
 }
 
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
@@ -140,6 +137,10 @@ void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
 }
 
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (is_node_host || picket_detect_shell(connection, &sqlite)) {
+        picket_notify_connection = watch_attachment;
+    }
     set_rollback_hook(connection, slots);
     if (dlsym(RTLD_DEFAULT, "Py_IsInitialized") != NULL) {
         picket_wrap_python_methods(picket_find_caller(slots[SLOT_step]) != NULL);

@@ -1,7 +1,6 @@
 #define _GNU_SOURCE
 #include "shell.h"
 
-#include <errno.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -13,13 +12,30 @@
 #include "failure.h"
 #include "register.h"
 
-bool picket_is_shell(void) { return strcmp(program_invocation_short_name, "sqlite3") == 0; }
+static _Atomic bool is_shell;
+
+bool picket_is_shell(void) { return is_shell; }
 
 // SQLite calls no VFS, log or extension for a URI that it rejects, so the shell's message is the
 // only evidence. A line stays in the buffer of a line-buffered stream after it has been written.
 static char error_line[8192];
 
-void picket_watch_shell_errors(void) { setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1); }
+static int find_shell_function(void *is_found, int column_count, char **values, char **names) {
+    *(bool *)is_found |= values != NULL && strcmp(values[0], "shell_add_schema") == 0;
+    return ABI_OK;
+}
+
+// The shell defines this function on each of its connections, for .schema. Preparing a call of it
+// would write an error to the log of every other host.
+bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite) {
+    bool is_found = false;
+    sqlite->exec(loader, "PRAGMA function_list", find_shell_function, &is_found, NULL);
+    if (is_found && !is_shell) {
+        is_shell = true;
+        setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1);
+    }
+    return is_found;
+}
 
 bool picket_take_failed_open(void) {
     flockfile(stderr);

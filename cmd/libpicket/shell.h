@@ -8,10 +8,12 @@
 
 #pragma GCC visibility push(hidden)
 
-bool picket_is_shell(void);
+// Reports whether the shell has opened loader, the connection that is loading the extension. If so,
+// it begins to retain the last line that the shell prints to stderr, for picket_take_failed_open.
+bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite);
 
-// Begins to retain the last line that the shell prints to stderr, for picket_take_failed_open.
-void picket_watch_shell_errors(void);
+// Reports whether picket_detect_shell has returned true.
+bool picket_is_shell(void);
 
 // Reports, once, whether that line is the failure to open a URI with vfs=picket.
 bool picket_take_failed_open(void);

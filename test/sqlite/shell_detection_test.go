@@ -1,0 +1,35 @@
+package sqlite_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
+	t.Parallel()
+	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
+	shellPath := filepath.Join(t.TempDir(), "console")
+	runCommand(t, harness.NewCommand(t, "cp", harness.RequireTool(t, "sqlite3"), shellPath))
+	for _, loadCommand := range []string{".load " + extensionPath, "SELECT load_extension('" + extensionPath + "');"} {
+		for parameters, isValid := range map[string]bool{"missing?mode=rw": false, "orders?mode=invalid": false, "orders?mode=rwc": true} {
+			shell := cluster.NewCommand(shellPath)
+			shell.Stdin = strings.NewReader(loadCommand + "\n.open file:" + parameters + "&vfs=picket\nPRAGMA user_version=1;\nSELECT 'stored';\n")
+			output, err := shell.Output()
+			require.Equal(t, isValid, err == nil, "%s: %v", parameters, err)
+			require.Equal(t, isValid, strings.Contains(string(output), "stored"), parameters)
+		}
+	}
+}
+
+func TestProgramWithTheShellsNameContinuesAfterAFailedOpen(t *testing.T) {
+	t.Parallel()
+	programPath := filepath.Join(t.TempDir(), "sqlite3")
+	require.NoError(t, os.Rename(compileC(t, getSourcePath("test/sqlite/testdata/open_fallback.c")), programPath))
+	runCommand(t, startCluster(t).NewCommand(programPath, harness.BuildExtension(t)))
+}
