@@ -18,7 +18,7 @@ I did not lock the fetches, because a cursor's destructor cannot be wrapped.
 | `executemany` with one SQL text in several threads stored rows twice, or raised `InterfaceError` | Its cursor kept the cached statement, and stepped or reset it while another thread ran it | It waits for the lock after its last row too, and releases the finished statement |
 | 94 to 136 of 300 blocked `INSERT`s succeeded while another thread dropped a cursor. 0.2.0 has it too | The destructor ran their commit before they checked for a deferred one | The rollback hook tells the lock's owner, which raises `SQLITE_IOERR` |
 | A blocked `commit()` beside a querying thread succeeded with Python 3.10, and raised `SystemError` with later versions. 0.2.0 has it too | The query had cleared the error | It raises `SQLITE_IOERR`. Before 3.11 it takes the lock, and checks that the transaction has ended |
-| `lastrowid` was `None` in an adapter, even on a local database | `execute` clears it to detect a cleared error | It does so only with `check_same_thread=False` and a Picket database |
+| `lastrowid` was `None` in an adapter, even on a local database | `execute` clears it to detect a cleared error | It [marks it](#the-marker-in-lastrowid), and only with `check_same_thread=False` and a Picket database |
 | A query with `pragma_` in a literal was buffered | Any such text counted as a pragma table | Only `pragma_journal_mode` and `pragma_optimize` count |
 
 My first fix for the blob was in the rollback hook alone. The new test showed that the refusal discards the blob too, with an explicit `ROLLBACK` that the hook ignores.
@@ -39,12 +39,19 @@ Two attempts called the original method with an empty script, for its checks and
 
 A model that tested it found a crash for a cursor without a connection, and a `UnicodeDecodeError` for a message with invalid UTF-8. Both are fixed, and are cases of `shared_scripts.py`.
 
+## The marker in `lastrowid`
+
+That `execute` has not replaced `lastrowid` is the only sign of a cleared error, and without it failed writes succeed. A comparison with the old object fails, because Python has one object for each small integer.
+Release 0.2.1 stored `None` there during the call, which a callback then read on a shared connection. The marker is now an equal instance of a subclass of `int`, and is compared by identity.
+
+- The wrapper holds a reference of its own, so that the new value cannot get the marker's address.
+- An anonymous subclass cannot be pickled, so its `__reduce__` gives an `int`. Only a test of the exact type, as in `marshal` or an adapter for `int`, tells it apart.
+- A second exact `int` with a small value would need the private layout of integers, which changed in 3.12. That was not built.
+
 ## What remains
 
-All cases need `check_same_thread=False` and a Picket database.
+This needs `check_same_thread=False` and a Picket database.
 
-- A callback reads `None` from the `lastrowid` of the cursor that is executing a statement other than `SELECT`. I narrowed the clearing as above, and cannot drop it: it is the only sign of a cleared error, and without it failed writes succeed.
-  A comparison with the old object fails, because Python has one object for each small integer.
 - An SQL function of a `SELECT` runs another kind of statement while a second thread writes. The function holds SQLite's mutex and waits for the lock, whose owner waits for the mutex, so it fails after 30 s.
   I rejected skipping the lock within `sqlite3_step`: the owner can be between the rows of a write, and the function's write would then return without a commit. With 0.2.0 and Python 3.13, the tester's program hung.
 
@@ -59,7 +66,7 @@ The lock also slows `executemany` on a shared connection: four threads took 3.6 
 ## Tests
 
 In `commits.py`: `check_shared_cursor_is_not_fetched`, `check_discarded_blob_is_reported`, `check_executemany_leaves_cached_statement`, `check_commit_in_destructor_of_other_thread`, `check_cleared_error`, `check_last_row_id_in_adapter` and `check_buffered_rows`.
-`TestPythonCallbacksUseASharedConnection` expects the two remaining cases to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
+`TestPythonCallbacksUseASharedConnection` fails with `None` as the marker, and expects the remaining case to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
 
 `TestOldPythonReportsFailedScripts` runs on Python 3.10, and its script also passes on 3.8 and 3.9. It compares traces, exceptions and rows with the module's own, and has a case for each failed attempt.
 Its race needs two cores, so a busy machine can miss a regression, but cannot fail correct code.

@@ -71,25 +71,64 @@ static bool is_from_module(void *result, void *connection, void *self) {
     return result != NULL && (self != connection || picket_is_base_cursor(result));
 }
 
-// Calls execute, which sets lastrowid only if its statement has succeeded. Callbacks can read that
-// field, so it is cleared only where another thread can clear the error of a Picket database.
+// Returns a new object that equals row_id and that execute cannot store in lastrowid, or NULL with
+// an exception. Python has only one int for each small value, so this uses a subclass. Each thread
+// has its own, because interpreters cannot share a class.
+static void *create_row_id_marker(void *row_id) {
+    enum { PY_EVAL_INPUT = 258 };
+    static const char source[] = "type('int', (int,), {'__reduce__': lambda i: (int, (int(i),))})";
+    if (row_id == FIND_HOST_SYMBOL("_Py_NoneStruct")) {
+        return get_none();
+    }
+    void *cache = CALL_HOST(void *, "PyThreadState_GetDict", (void))();
+    void *class =
+        CALL_HOST(void *, "PyMapping_GetItemString", (void *, const char *))(cache, source);
+    if (class == NULL) {
+        clear_exception();
+        void *globals = CALL_HOST(void *, "PyDict_New", (void))();
+        class = globals == NULL ? NULL
+                                : CALL_HOST(void *, "PyRun_StringFlags",
+                                            (const char *, int, void *, void *, void *))(
+                                      source, PY_EVAL_INPUT, globals, globals, NULL);
+        release_object(globals);
+        if (class != NULL) {
+            CALL_HOST(int, "PyMapping_SetItemString", (void *, const char *, void *))
+            (cache, source, class);
+        }
+    }
+    void *marker = has_exception() ? NULL
+                                   : CALL_HOST(void *, "PyObject_CallFunction",
+                                               (void *, const char *, ...))(class, "O", row_id);
+    release_object(class);
+    return marker;
+}
+
+// Calls execute, which replaces lastrowid only if its statement has succeeded. Callbacks can read
+// that field, so its marker has the same value. Only another thread can clear an error.
 static void *execute_and_verify(fast_method *original, void *connection, void *self, void **values,
                                 ptrdiff_t count) {
-    void *none = FIND_HOST_SYMBOL("_Py_NoneStruct");
     void **field = (void **)((char *)self + last_row_id_offset), *old_row_id = NULL;
-    if (self != connection && last_row_id_offset != 0 && picket_is_shareable(connection) &&
-        picket_watch_connection(connection) != CONNECTION_UNWATCHED) {
+    bool needs_marker = self != connection && last_row_id_offset != 0 &&
+                        picket_is_shareable(connection) &&
+                        picket_watch_connection(connection) != CONNECTION_UNWATCHED;
+    void *marker = needs_marker ? create_row_id_marker(*field) : get_none();
+    if (marker == NULL) {
+        return NULL;
+    }
+    if (needs_marker) {
+        CALL_HOST(void, "Py_IncRef", (void *))(marker);
         old_row_id = *field;
-        *field = get_none();
+        *field = marker;
     }
     void *result = original(self, values, count);
     bool has_failed =
-        is_from_module(result, connection, self) && get_field(result, last_row_id_offset) == none;
-    if (old_row_id != NULL && *field == none) {
+        is_from_module(result, connection, self) && get_field(result, last_row_id_offset) == marker;
+    if (needs_marker && *field == marker) {
         *field = old_row_id;
-        old_row_id = none;
+        old_row_id = marker;
     }
     release_object(old_row_id);
+    release_object(marker);
     return has_failed ? raise_lost_error(result, connection, values[0]) : result;
 }
 

@@ -93,18 +93,22 @@ func TestPythonRefusesAWriteThatAConverterWaitsFor(t *testing.T) {
 	require.Equal(t, "SQLITE_BUSY [(1,)]", strings.TrimSpace(runCommand(t, command)))
 }
 
+// adapterRowIDs is the correct output of shared_callbacks.py for its adapter.
+const adapterRowIDs = "[None, 1, 1, 0, 0, -1, 1000, 1000, 9223372036854775807, 9223372036854775807]"
+
 func TestPythonCallbacksUseASharedConnection(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	for callback, knownOutput := range map[string]string{"adapter": "None", "function": "user-defined function raised exception"} {
-		command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), callback)
-		var violation error
-		if output := strings.TrimSpace(runCommand(t, command)); output != "1" {
-			require.Equal(t, knownOutput, output)
-			violation = fmt.Errorf("the %s gave %q, expected 1", callback, output)
-		}
-		knownbug.ExpectFailure(t, "a Python callback cannot use its shared connection", violation)
+	runCallback := func(callback string) string {
+		return strings.TrimSpace(runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), callback)))
 	}
+	require.Equal(t, adapterRowIDs, runCallback("adapter"))
+	var violation error
+	if output := runCallback("function"); output != "1" {
+		require.Equal(t, "user-defined function raised exception", output)
+		violation = fmt.Errorf("the function gave %q, expected 1", output)
+	}
+	knownbug.ExpectFailure(t, "a Python callback cannot use its shared connection", violation)
 }
 
 func TestPythonRaisesNothingForARestartedWrite(t *testing.T) {
@@ -128,13 +132,24 @@ func TestPythonReportsRollbackOfNestedStatement(t *testing.T) {
 	})
 }
 
-func TestOldPythonReportsFailedScripts(t *testing.T) {
-	t.Parallel()
+func requireOldPython(t *testing.T) string {
+	t.Helper()
 	pythonPath := getSourcePath("bin/python3.10/bin/python")
 	if _, err := os.Stat(pythonPath); err != nil {
 		harness.SkipUnlessCI(t, "the test needs the Python 3.10 that .ci/run installs: %v", err)
 	}
-	runCommand(t, startCluster(t).NewCommand(pythonPath, getSourcePath("test/sqlite/testdata/shared_scripts.py"), buildRefusingExtension(t)))
+	return pythonPath
+}
+
+func TestOldPythonCallbackReadsLastRowID(t *testing.T) {
+	t.Parallel()
+	command := startCluster(t).NewCommand(requireOldPython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), "adapter")
+	require.Equal(t, adapterRowIDs, strings.TrimSpace(runCommand(t, command)))
+}
+
+func TestOldPythonReportsFailedScripts(t *testing.T) {
+	t.Parallel()
+	runCommand(t, startCluster(t).NewCommand(requireOldPython(t), getSourcePath("test/sqlite/testdata/shared_scripts.py"), buildRefusingExtension(t)))
 }
 
 func TestPythonClosesAConnectionOfDaemonThreadsAtExit(t *testing.T) {

@@ -2,23 +2,36 @@
 
 Usage: shared_callbacks.py EXTENSION_PATH CASE
 
-CASE is "adapter" or "function". It prints the value that the callback has read, which should be 1, or the error.
+CASE is "adapter" or "function". It prints what the callback has read, or the error.
 """
 
 import faulthandler
+import pickle
 import sqlite3
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 
 def read_last_row_id_in_adapter() -> object:
-    class Adapter:
-        def __conform__(self, protocol: object) -> str:
-            return str(cursor.lastrowid)
+    """A successful statement that leaves lastrowid unchanged must not count as failed."""
 
-    cursor: sqlite3.Cursor = shared.execute("INSERT INTO item VALUES (0)")
-    return cursor.execute("INSERT INTO item VALUES (?) RETURNING id", (Adapter(),)).fetchone()[0]
+    class Adapter:
+        def __conform__(self, protocol: object) -> object:
+            row_ids.append(pickle.loads(pickle.dumps(cursor.lastrowid)))
+            return cursor.lastrowid or 0
+
+    row_ids: list[object] = []
+    cursor: sqlite3.Cursor = shared.cursor()
+    for row_id in [1, 1, 0, 0, -1, 1000, 1000, 2**63 - 1, 2**63 - 1, 2]:
+        previous_row_id = cursor.lastrowid or 0
+        cursor.execute("REPLACE INTO item(rowid, id) VALUES (?, ?) RETURNING id", (row_id, Adapter()))
+        assert cursor.fetchall() == [(previous_row_id,)], f"the adapter has read {row_ids}"
+        with suppress(sqlite3.IntegrityError):
+            cursor.execute("INSERT INTO item(rowid) VALUES (?)", (row_id,))
+        assert (type(cursor.lastrowid), cursor.lastrowid) == (int, row_id), "a failed statement has changed lastrowid"
+    return row_ids
 
 
 def read_pragma_in_function() -> object:
