@@ -15,7 +15,7 @@ func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 	t.Parallel()
 	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
 	shellPath := filepath.Join(t.TempDir(), "console")
-	runCommand(t, harness.NewCommand(t, "cp", harness.RequireTool(t, "sqlite3"), shellPath))
+	require.NoError(t, os.Symlink(harness.RequireTool(t, "sqlite3"), shellPath)) // A copy could lose its libraries.
 	for _, loadCommand := range []string{".load " + extensionPath, "SELECT load_extension('" + extensionPath + "');"} {
 		for parameters, isValid := range map[string]bool{"missing?mode=rw": false, "orders?mode=invalid": false, "orders?mode=rwc": true} {
 			shell := cluster.NewCommand(shellPath)
