@@ -35,10 +35,10 @@ func listMutations() []mutation {
 			Path: "internal/client/logwriter/own_record.go", Function: "appendOwnRecord", Statement: "if w.abandonedCommit.LSN > 0 { return nil }",
 		}, "TestSettledOutcomeIsFinal", "state after an open on ABC"},
 		{"reservation of a handover", harness.Patch{
-			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "return nil",
+			Path: "internal/node/acceptor/reservation.go", Function: "checkReservation", Statement: "return nil",
 		}, "TestPartialGrantEndsNoReservation", "a plain open's request for an epoch"},
 		{"reservation against a second requester", harness.Patch{
-			Path: "internal/node/acceptor/handover.go", Function: "checkReservation", Statement: "if request.HandoverToken != 0 { return nil }",
+			Path: "internal/node/acceptor/reservation.go", Function: "checkReservation", Statement: "if request.HandoverToken != 0 { return nil }",
 		}, "TestHandoverReservesLease", "a second requester's open"},
 		{"flush", harness.Patch{
 			Path: "internal/node/handler.go", Function: "replyWhenDurable", Statement: "sequence = 0",
