@@ -1,20 +1,37 @@
 # A lost disk hides the commit of a cloned owner
 
-Found by a model that read this journal for admitted faults, and shown in the simulation. **This is open.** It was not tried on the programs, because it needs a copy of a running process.
+Found by a model that read this journal for admitted faults, and shown in the simulation. It was not tried on the programs, because it needs a copy of a running process.
 
 ## How it shows
 
 Two [clones of one process](cloned-owners.md) send different records for one LSN. A, B and C acknowledge the first. D and E store the second, whose commit fails.
 The first clone commits nothing more, and C then loses its disk. C copies the second record from D and E, and the next open keeps that one.
 
-## No fix exists
+## No rule can choose
 
 After the loss, A and B hold one record, and D and E the other, with the same epoch and token. If C had received the second record first, that commit would have succeeded, and the same four disks would remain.
-No rule can choose correctly in both histories.
 
-A refusal was worked out, and not built. Two clones beside one stopped node also leave two copies against two, without any acknowledged commit, and a member that has nothing cannot prove that it never had anything.
-So the refusal would make such a database unreadable for good, and lose all commits since its backup instead of one.
+A refusal was first rejected, because it would have made the database unreadable for good. That overlooked that both records are intact, so an operator can choose.
+
+## Fix
+
+A record is discarded only if a majority of the members provably has not acknowledged it. Takeovers, readers, catch-ups, anti-entropy and the audit share that rule in `commitlog/dispute.go`.
+
+| Option for C | Outcome |
+|---|---|
+| Copy neither record | Wrong: a takeover on C, D and E sees only the failed one. A mutation shows it |
+| Do not vote | Not built. One database would cost its whole group a member |
+| Store a permanent mark of damage | Not built. C reads only three of four members, so it would also condemn a record that three members still hold, or whose owner continues |
+| Store a marker record at that LSN and epoch | Chosen. It needs no new message or log entry. A successor, a checkpoint or a higher epoch supersedes it as any other record |
+
+`db export --commit` reads the database with either record. `db resolve` is a takeover that prefers one, and writes it again under its own epoch.
+
+## Cost and limits
+
+A restarted member cannot prove that it never had a record. So two commits that have both failed can need an operator too.
+While a member is down, a database with such records can be unavailable. A disputed move of the log counts as undecided even if another group has its successor.
 
 ## Tests
 
-`TestKnownBugLostDiskHidesCommitOfClonedOwner` is expected to fail.
+`TestNoMajorityChoosesRivalOfCommit` enumerates three records on three to five members, with every set of sources and every majority.
+`TestLostDiskBesideClonedOwnerNeedsOperator` and `TestLostDiskOfFailedCloneIsNoDamage` run the simulation.

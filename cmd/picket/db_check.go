@@ -30,9 +30,12 @@ Exit status: 0 if no database is damaged, otherwise 1.`,
 					if damage.Snapshot != "" {
 						command.Printf("snapshot %q of ", damage.Snapshot)
 					}
-					if damage.HasBrokenLog {
+					switch {
+					case len(damage.ConflictingCommits) > 0:
+						command.Printf("%q has the conflicting commits %v; keep one with `picket db resolve`\n", damage.Name, damage.ConflictingCommits)
+					case damage.HasBrokenLog:
 						command.Printf("%q has a gap in its commit log\n", damage.Name)
-					} else {
+					default:
 						command.Printf("%q has lost the shards %v\n", damage.Name, damage.LostShards)
 					}
 				}

@@ -11,6 +11,7 @@ import (
 
 func newExportCommand(flags *databaseFlags) *cobra.Command {
 	var overwrites bool
+	var commitID string
 	var source catalog.Reference
 	command := &cobra.Command{
 		Use:   "export NAME FILE",
@@ -24,6 +25,11 @@ The export takes no lease. It holds one committed state, also while the owner co
 				return errors.New(`FILE is "-", expected a path: standard output cannot be verified`)
 			}
 			source.Name = arguments[0]
+			if commitID != "" {
+				if err := databases.SelectCommit(command.Context(), source.Name, commitID); err != nil {
+					return err
+				}
+			}
 			startTime := time.Now()
 			progress, stopProgress := startProgress("Exporting")
 			transfer, err := databases.ExportDatabase(command.Context(), source, arguments[1], overwrites, progress)
@@ -40,5 +46,7 @@ The export takes no lease. It holds one committed state, also while the owner co
 	}
 	command.Flags().BoolVar(&overwrites, "overwrite", false, "replace FILE if it exists")
 	addSnapshotFlag(command, &source.Label)
+	command.Flags().StringVar(&commitID, "commit", "", "export the state after this `ID`, one of the conflicting commits that \"picket db check\" lists")
+	command.MarkFlagsMutuallyExclusive("commit", "snapshot")
 	return command
 }

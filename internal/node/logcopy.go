@@ -174,6 +174,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
 		c.reportDiscardedCommit(state.Name, union)
+		union.WithholdDisputes(catchup.LocalIndex, c.node.isVoter(c.groupIndex), c.row.CountMajority())
 		c.omitReplicated(ctx, database, union, time.Since(readTime))
 		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
 	}

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // storeRivalRecord commits a record on A, B and C. A clone of the owner's memory, which has its epoch and its token, stores another for that LSN on D and E.
-func (s *scenario) storeRivalRecord() *session {
-	s.blockCheckpoints()
-	owner := s.openOn(memberLetters)
+func (s *scenario) storeRivalRecord() (owner *session, unblockCheckpoints func()) {
+	unblockCheckpoints = s.blockCheckpoints()
+	owner = s.openOn(memberLetters)
 	var requests sync.Map
 	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 		if request, isAppend := message.Request.(*wire.Append); isAppend {
@@ -42,27 +41,12 @@ func (s *scenario) storeRivalRecord() *session {
 		err := s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{request}})
 		s.requireEqual("acceptance of the clone's record by "+string(letter), err == nil, letter != 'C')
 	}
-	return owner
-}
-
-func TestKnownBugLostDiskHidesCommitOfClonedOwner(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		owner := s.storeRivalRecord()
-		unblock := s.blockMessages(selectTypes("B", &wire.ListLocks{}))
-		s.restartOnDisk('C', nil)
-		time.Sleep(registrationDelay)
-		s.requireSuccess("catch up", s.waitUntil(func() error { return checkEqual(s.isVoter('C'), true) }))
-		unblock()
-		s.model.mutex.Lock()
-		s.model.contents[owner.state-1] = nil // The model forgets a state at its session's next commit.
-		s.model.mutex.Unlock()
-		knownbug.ExpectFailure(t, "a lost disk hides the commit of a cloned owner", s.checkUnmodeledOpen(owner))
-	})
+	return owner, unblockCheckpoints
 }
 
 func TestRegressionClonedOwnerCannotReplaceRecord(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		owner := s.storeRivalRecord()
+		owner, _ := s.storeRivalRecord()
 		releaseGrants, grantCount := s.addFilter(simnet.Hold, selectTypes("AB", &wire.Acquire{}))
 		startOperation(func() error {
 			defer releaseGrants()

@@ -22,6 +22,8 @@ type Damage struct {
 	LostShards []int `json:"lost_shards"`
 	// HasBrokenLog means that the log lacks a commit whose successor, or whose data in a shard, still exists. An open fails.
 	HasBrokenLog bool `json:"has_broken_log"`
+	// ConflictingCommits, if the log is broken for that reason, are the IDs of last commits of which any can be the successful one.
+	ConflictingCommits []string `json:"conflicting_commits,omitempty"`
 }
 
 // logCheckConcurrency is the number of logs that FindDamage reads at a time.
@@ -52,7 +54,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	}
 	finder := shardFinder{client: c.client, layout: clusterMap.Layout, versions: computeRestorableVersions(shardLists), isSearched: map[placement.GroupIndex]bool{}}
 	for index, state := range lockStates {
-		damage := Damage{HasBrokenLog: logs[index].isBroken || damages[state.Name].HasBrokenLog}
+		damage := Damage{HasBrokenLog: logs[index].isBroken || damages[state.Name].HasBrokenLog, ConflictingCommits: logs[index].conflictingCommits}
 		if damage.LostShards, err = finder.findLostShards(ctx, &state, logs[index].checkpoint); err != nil {
 			return nil, err
 		}
@@ -64,7 +66,8 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 }
 
 type verifiedLog struct {
-	isBroken bool
+	isBroken           bool
+	conflictingCommits []string
 	// checkpoint is the stored one, or the one that a bulk load in the log implies.
 	checkpoint *wire.Checkpoint
 }
@@ -85,6 +88,7 @@ func (c *Catalog) verifyLogs(ctx context.Context, states []wire.LockState) ([]ve
 				log.checkpoint = bulkLoadCheckpoint
 			}
 			if log.isBroken = errors.Is(err, commitlog.ErrBrokenChain); log.isBroken {
+				log.conflictingCommits = listConflictingCommits(err)
 				return nil
 			}
 			return err

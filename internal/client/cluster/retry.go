@@ -21,6 +21,8 @@ const retriesPerGrowthStep = 16
 // permanentError ends RetryOperation with the wrapped error.
 type permanentError struct{ error }
 
+func (e permanentError) Unwrap() error { return e.error }
+
 // ErrUnavailable reports that there is no reachable majority or no valid lease.
 var ErrUnavailable = errors.New("cluster is unavailable")
 

@@ -23,6 +23,9 @@ var (
 
 // decideLastRecord reports whether last is committed. If not, it was not acknowledged before the call, or changes no content.
 func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collector, previous wire.Position, last *wire.Record) (bool, error) {
+	if last.Checksum == r.keptChecksum {
+		return true, nil
+	}
 	view := r.lease.Client.GetView()
 	address := cluster.LogAddress{Name: r.lease.Name, Group: previous.Next}
 	majority := view.GetLogGroup(address).CountMajority()

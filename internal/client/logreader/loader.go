@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
@@ -22,6 +23,8 @@ const estimatedPageSize = 256 << 10
 // Loader fetches log pages for all opens of one process. It is safe for concurrent use.
 type Loader struct {
 	client *cluster.Client
+	// keptChecksum is the argument of KeepDisputedRecord, or 0.
+	keptChecksum atomic.Uint64
 
 	mutex sync.Mutex
 	// replyTimes has the time of each node's latest page.

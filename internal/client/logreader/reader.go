@@ -4,7 +4,6 @@ package logreader
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -35,6 +34,8 @@ type Reader struct {
 	earlyProbes map[placement.LogGroup]*fanout.Collector
 	// lastEntry has the highest LSN that readGroup has returned.
 	lastEntry wire.LogEntry
+	// keptChecksum is that of the record that an operator's choice has selected in a dispute, or 0.
+	keptChecksum uint64
 	// endTime becomes commitlog.Union.EndTime.
 	endTime time.Time
 	// startTime is that of the reader's creation.
@@ -168,13 +169,9 @@ func (r *Reader) readGroup(ctx context.Context, logGroup placement.LogGroup, fir
 			return r.fetchPage(ctx, address, group, node, request)
 		})
 	}
-	sourceCount := len(responses)
-	union, err := commitlog.ReadHedgedUnion(ctx, sources, sourceCount, firstLSN, r.computeHedgeDelay())
+	union, sourceCount, err := r.readDecidedUnion(ctx, group, sources, len(responses), firstLSN)
 	if err != nil {
 		return nil, err
-	}
-	if union.RivalCopyCount > 0 && union.RivalCopyCount+len(group.Members)-sourceCount >= group.CountMajority() {
-		return nil, fmt.Errorf("%w: %d of %d members do not show which of two last records was committed", wire.StatusCorrupt, sourceCount, len(group.Members))
 	}
 	if union.EndTime = r.endTime; merged.Last.Next != logGroup {
 		// The log continues in another group, which usually has most of its records.

@@ -119,7 +119,7 @@ func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventori
 			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }
 			a.addLaggingNodes(slices.DeleteFunc(slices.Clone(members), isComplete), required.database)
 		}
-		if copyCount == 0 && a.hasAllMajorities && !required.isTrimConcurrent && !required.isDeleted {
+		if copyCount == 0 && a.hasAllMajorities && !required.isTrimConcurrent && !required.isDeleted || copies.hasUndecidedEnd(group, stored) {
 			a.damagedDatabases = append(a.damagedDatabases, required.database)
 		}
 	}

@@ -8,29 +8,31 @@ import (
 
 // chooseEntries returns one entry for each LSN of logs, from those with the highest epoch.
 //
-// Records under one epoch differ only if the owner's process was cloned. At most one of them had a
-// quorum: the one that has a successor, or at the end of the log the one with the most copies.
-func chooseEntries(logs []wire.LogPage) (chosen []wire.LogEntry, rivalCopyCount int) {
+// Of different records under one epoch it chooses the one that has a successor. Without such a record the
+// LSN is in disputes, and its entry is the one with the most copies, which is only a proposal.
+func chooseEntries(logs []wire.LogPage) (chosen []wire.LogEntry, disputes []Dispute) {
 	remaining, maxCount := make([][]wire.LogEntry, len(logs)), 0
 	for index := range logs {
 		remaining[index], maxCount = logs[index].Entries, max(maxCount, len(logs[index].Entries))
 	}
 	chosen = make([]wire.LogEntry, 0, maxCount)
 	for candidates := takeCandidates(remaining, nil); len(candidates) > 0; candidates = takeCandidates(remaining, candidates) {
-		getScore := func(entry wire.LogEntry) int {
-			if len(chosen) > 0 && chosen[len(chosen)-1].Record.PreviousChecksum == entry.Record.Checksum {
-				return len(candidates)
+		best := candidates[0]
+		if countCopies(candidates, best) < len(candidates) || best.Record.PreviousChecksum == markerChecksum {
+			hasSuccessor := func(entry wire.LogEntry) bool {
+				return len(chosen) > 0 && chosen[len(chosen)-1].Record.PreviousChecksum == entry.Record.Checksum
 			}
-			return countCopies(candidates, entry)
-		}
-		best := slices.MaxFunc(candidates, func(left, right wire.LogEntry) int { return getScore(left) - getScore(right) })
-		if len(chosen) == 0 {
-			rivalCopyCount = len(candidates) - countCopies(candidates, best)
+			if index := slices.IndexFunc(candidates, hasSuccessor); index >= 0 {
+				best = candidates[index]
+			} else {
+				dispute := Dispute{slices.Clone(candidates)}
+				best, disputes = dispute.proposeEntry(), append(disputes, dispute)
+			}
 		}
 		chosen = append(chosen, best)
 	}
 	slices.Reverse(chosen)
-	return chosen, rivalCopyCount
+	return chosen, disputes
 }
 
 // takeCandidates removes the entries with the highest LSN from logs, and returns those with the highest epoch in the memory of buffer.

@@ -6,7 +6,8 @@ func (u *Union) FindDiscardedCommit() (lsn uint64, isFound bool) {
 	for _, header := range u.headers {
 		for _, successor := range header.Entries {
 			index, isChosen := findEntry(u.Entries, successor.Record.LSN-1)
-			if isChosen && u.Entries[index].Epoch >= successor.Epoch && u.Entries[index].Record.Checksum != successor.Record.PreviousChecksum {
+			isDisputed := successor.Record.PreviousChecksum == markerChecksum || isChosen && u.Entries[index].Record.PreviousChecksum == markerChecksum
+			if isChosen && !isDisputed && u.Entries[index].Epoch >= successor.Epoch && u.Entries[index].Record.Checksum != successor.Record.PreviousChecksum {
 				return successor.Record.LSN - 1, true
 			}
 		}

@@ -31,8 +31,6 @@ type Union struct {
 	// Entries has, for each higher LSN, the entry accepted under the highest
 	// epoch, in LSN order. Payloads are absent until FetchPayloads.
 	Entries []wire.LogEntry
-	// RivalCopyCount is the number of sources that hold another record with the LSN and the epoch of the last entry.
-	RivalCopyCount int
 	// EndTime, if it is in the future, makes FetchPayloads space its requests evenly until then.
 	EndTime time.Time
 	// ExcludesUnreadable makes FetchPayloads treat an unreadable copy as a corrupt one. It is safe if any sufficient sources would have done.
@@ -42,7 +40,8 @@ type Union struct {
 	// spareSources have no headers, and only replace bad copies.
 	spareSources []Source
 	// headers holds all pages of each source as one.
-	headers []wire.LogPage
+	headers  []wire.LogPage
+	disputes []Dispute
 }
 
 // ReadUnion reads the record headers of all sources, from firstLSN on.
@@ -78,7 +77,7 @@ func ReadHeaders(ctx context.Context, source Source, firstLSN uint64) (headers w
 
 func (u *Union) selectEntries() {
 	u.Checkpoint = wire.Checkpoint{}
-	u.Entries, u.RivalCopyCount = chooseEntries(u.headers)
+	u.Entries, u.disputes = chooseEntries(u.headers)
 	for _, header := range u.headers {
 		u.advanceCheckpoint(header.Checkpoint)
 	}
@@ -123,7 +122,8 @@ func (u *Union) advanceCheckpoint(checkpoint wire.Checkpoint) {
 // then that of the other sources, provided that isSufficientWithout accepts them.
 func (u *Union) FetchPayloads(ctx context.Context, isSufficientWithout func(sourceIndexes []int) bool) error {
 	corruptIndexes, err := u.fetchMissing(ctx)
-	if len(corruptIndexes) == 0 || !isSufficientWithout(corruptIndexes) {
+	// Without a source, a dispute could be decided for the other side.
+	if len(corruptIndexes) == 0 || len(u.disputes) > 0 || !isSufficientWithout(corruptIndexes) {
 		return err
 	}
 	for _, index := range corruptIndexes {

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// emptyDisk restarts a member on an empty disk. It catches up without the locks of unreadMember.
+func (s *scenario) emptyDisk(letter rune, unreadMember string) {
+	defer s.blockMessages(selectTypes(unreadMember, &wire.ListLocks{}))()
+	s.restartOnDisk(letter, nil)
+	time.Sleep(registrationDelay)
+	s.waitForVote(letter)
+}
+
+// readDisputedValue returns what storeRivalRecord has written, as a read-only connection of process finds it.
+func (s *scenario) readDisputedValue(process operator) (_ string, err error) {
+	reader, err := process.volumes.OpenReader(s.ctx, s.model.name)
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, reader.Close(s.ctx)) }()
+	if _, err := reader.BeginRead(s.ctx); err != nil {
+		return "", err
+	}
+	defer reader.EndRead()
+	value := make([]byte, len("on ABC"))
+	_, err = reader.ReadAt(value, blockSize)
+	return string(value), err
+}
+
+// requireDispute returns the IDs of the conflicting commits.
+func (s *scenario) requireDispute(process operator) []string {
+	_, err := process.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+	s.requireError("open", err, commitlog.ErrBrokenChain)
+	_, err = s.readDisputedValue(process)
+	s.requireError("read", err, commitlog.ErrBrokenChain)
+	s.waitForHealth(status.Unavailable)
+	damages, err := process.FindDamage(s.ctx)
+	s.requireSuccess("check the databases", err)
+	s.requireEqual("number of damaged databases", len(damages), 1)
+	s.requireEqual("number of conflicting commits", len(damages[0].ConflictingCommits), 2)
+	return damages[0].ConflictingCommits
+}
+
+// C has acknowledged the record of A and B. Without its disk, that record cannot be told from the one of D and E.
+func TestLostDiskBesideClonedOwnerNeedsOperator(t *testing.T) {
+	for _, unreadMember := range []string{"B", "E"} {
+		runScenario(t, func(s *scenario) {
+			process := s.startOperator()
+			defer process.Close()
+			owner, unblockCheckpoints := s.storeRivalRecord()
+			s.emptyDisk('C', unreadMember)
+			unblockCheckpoints()
+			for _, members := range []string{"CDE", "ABC", "ABDE"} {
+				s.requireFailedOpen(members, quorum.ErrUnavailable)
+			}
+			s.requireDispute(process)
+			time.Sleep(3 * time.Minute) // Anti-entropy and the audits' repairs must add no copy.
+			s.cutPower(s.nodes[:s.NodeCount])()
+			time.Sleep(2 * s.Lease)
+			commitIDs := s.requireDispute(process)
+
+			s.requireEqual("refusal of an unknown commit", process.ResolveConflict(s.ctx, s.model.name, "1") != nil, true)
+			var values []string
+			for _, commitID := range commitIDs {
+				exporter := s.startOperator()
+				s.requireSuccess("select a commit", exporter.SelectCommit(s.ctx, s.model.name, commitID))
+				value, err := s.readDisputedValue(exporter)
+				exporter.Close()
+				s.requireSuccess("read with the commit", err)
+				values = append(values, value)
+			}
+			s.requireEqual("values of the commits", fmt.Sprint(slices.Sorted(slices.Values(values))), "[on ABC on CDE]")
+			s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs[slices.Index(values, "on ABC")]))
+			s.verifyOn("CDE", owner)
+			s.waitForHealth(status.Healthy)
+		})
+	}
+}
+
+// Three members still have the committed record, so the loss of a rival's disk needs no operator.
+func TestLostDiskOfFailedCloneIsNoDamage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		owner, _ := s.storeRivalRecord()
+		s.emptyDisk('E', "A")
+		value, err := s.readDisputedValue(process)
+		s.requireSuccess("read", err)
+		s.requireEqual("value", value, "on ABC")
+		damages, err := process.FindDamage(s.ctx)
+		s.requireSuccess("check the databases", err)
+		s.requireEqual("number of damaged databases", len(damages), 0)
+		s.verifyOn(memberLetters, owner)
+	})
+}
