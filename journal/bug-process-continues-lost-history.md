@@ -63,16 +63,35 @@ At first they failed after 3 s, as for any lapsed lease, and a model that tested
 
 Watching the connections was rejected. A machine that loses power closes none, and the renewals already repeat 3 to 4.4 s after an outage begins.
 
-## What remains
+## Reads beside a new owner
 
-An owner whose renewals do not reach the restored nodes in time reads the lost commits until one does, for at most one lease. That takes a paused or partitioned owner, or a restore within those 4.4 s. It can store nothing.
+An owner whose renewals did not reach the restored nodes still read the lost commits beside a new owner, for at most one lease.
 
-No fix keeps both the reads without a request and the promise that an open waits for no lease after a restart of all nodes. Take a closed database, and two histories. In the first, all servers lose power and boot.
-In the second, a process opens the database, commits and is cut off, and all servers boot from a snapshot taken before that open. The servers are in the same state in both, so they grant the next open at once in both.
-The owner cannot tell the second from a partition, in which it reads until its lease ends.
+This page claimed that no fix exists. The servers are in the same state after a power loss and after a restore to before an open, and the owner cannot tell the latter from a partition.
+That proves only that both cases must wait. The wrong guess was that an open must not wait after a power loss, which nothing promises.
+
+A member that catches up from too few voters now refuses every new owner, of any name, until one lease after the start of its process. The survivor's lease rests on a majority of earlier processes,
+each of which ended before its successor started, and a new owner needs one of those nodes.
+
+| Variant | Outcome |
+|---|---|
+| Count from the end of the catch-up, as for unreleased locks | Longer than necessary. From the start, the registration and the catch-up overlap the wait |
+| Only the members without enough voters wait | Wrong: a rolling restart within the lease forgets the wait. The lists of a catch-up now carry it |
+| Exempt every proven disk | Wrong, by reasoning: a second restart of all processes proves the restored disks. The exemption also needs one voter to inherit from |
+| Exempt none | A restart beside two stopped members delayed opens for no reason |
+| Refuse only the request for an epoch | Members without the wait granted an epoch at each poll: 55 in one open. Probes now report the wait |
+| Poll without reading the log | In the simulation, goodput was 85% at 15 s after a restart of all nodes. With the prefetch that a dead owner's log gets, it is 97 to 100% in 12 seeds, against 97 to 103% without the wait |
+
+A node's first process is exempt, so a new cluster does not wait. Owners that survive a power loss renew as before.
+
+## Limits
+
+The survivor still reads its own lost commits until its lease ends, while `mode=ro` connections of other processes show the restored state. Reads without a request allow nothing else.
+
+By reasoning, the wait does not stop the owner whose lock is in the snapshot, if it was paused through the survivor's whole ownership. Its renewals must be granted, as after a power loss.
 
 ## Tests
 
 `TestSurvivingOwnerNeedsItsLastCommit`, `TestSurvivingOwnerNeedsItsGrant` and `TestSurvivingReaderFollowsTheRestoredLog` fail without the fix, and each has a mutation.
 `TestSurvivingOwnerNeedsTheBatchesOfItsCheckpoint` and `TestSurvivingOwnerSendsLostChunksAgain` cover batches and chunks.
-`TestSurvivingOwnerContinuesIfNothingIsLost` covers a power loss. `TestSurvivingOwnerStopsReadingBeforeRestoredNodesVote` covers reads. `TestKnownBugSurvivingOwnerReadsUntilItsNextRenewal` shows what remains.
+`TestSurvivingOwnerContinuesIfNothingIsLost` covers a power loss. `TestSurvivingOwnerStopsReadingBeforeRestoredNodesVote` covers reads. `TestOpenAfterRestoreWaitsForSurvivingOwner` and `TestOpenWaitsForNoLeaseInNewClusterOrAfterRollingRestart` cover the wait, with three mutations.

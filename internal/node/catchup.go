@@ -68,6 +68,7 @@ func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awai
 		return 0, false, err
 	}
 	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
+	n.assumeUnknownLeases(clusterMap, row, firstPages)
 	isComplete, err := n.copyGroup(clusterMap, request, firstPages)
 	if generation = row.Generation; isResuming || !isComplete {
 		generation = n.locks.GetCatchUpGeneration(row.Index)

@@ -76,6 +76,7 @@ func (n *Node) initializeDisk() error {
 	if self == nil || n.awaitsPredecessor(self) {
 		return nil
 	}
+	n.isFirstProcess.Store(!self.IsInitialized)
 	var sequence wal.Sequence
 	for _, row := range clusterMap.Groups {
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {

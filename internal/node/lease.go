@@ -106,7 +106,9 @@ func (n *Node) probeLock(request *wire.Probe) (*wire.LockState, error) {
 		return nil, err
 	}
 	defer v.mutex.Unlock()
-	return v.getState(v.findLease()), nil
+	state := v.getState(v.findLease())
+	state.RemainingUnknownLease = v.GetRemainingUnknownLease(v.now)
+	return state, nil
 }
 
 func checkOwnerSize(owner wire.Owner) error {
@@ -125,6 +127,11 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 		return nil, 0, err
 	}
 	defer v.mutex.Unlock()
+	if l := v.findLease(); l == nil || !l.IsHeldBy(request.Owner.Token) {
+		if err := v.CheckUnknownLeases(v.name, v.now); err != nil {
+			return nil, 0, err
+		}
+	}
 	// The floor may have risen since the grant that the request repeats.
 	if state := v.getState(v.findLease()); request.Epoch != state.Lock.Epoch {
 		if err := acceptor.CheckFloor(v.name, state.Floors, request.Epoch); err != nil {

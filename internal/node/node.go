@@ -74,16 +74,18 @@ type Options struct {
 
 // Node is a running storage node. It implements transport.Handler.
 type Node struct {
-	options    Options
-	bootID     uint64
-	startTime  time.Time
-	locks      *logstore.Store
-	counters   counters
-	recordRate rateMeter
-	diskCheck  diskCheck
-	lossCheck  lossCheck
-	witness    witness
-	pointReads pointReadBatch
+	options   Options
+	bootID    uint64
+	startTime time.Time
+	// isFirstProcess says that no earlier process of the node has voted.
+	isFirstProcess atomic.Bool
+	locks          *logstore.Store
+	counters       counters
+	recordRate     rateMeter
+	diskCheck      diskCheck
+	lossCheck      lossCheck
+	witness        witness
+	pointReads     pointReadBatch
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
 	// isDiskSlow is set during awaitFastWrite.

@@ -104,6 +104,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		list.Disks, list.WasVoter = n.getDiskEvidence(), g.WasVoter(row, n.options.ID)
 	}
 	now := n.options.Clock()
+	list.RemainingUnknownLease = g.GetRemainingUnknownLease(now)
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()
 		if name <= request.AfterName || !peer.CanAccess(placement.GetDatabaseName(name)) {

@@ -237,7 +237,11 @@ func TestReopenAfterRestartWaitsForNoOwnLease(t *testing.T) {
 		owner := s.openOn(memberLetters)
 		s.visitNodes((*nodeHost).cutPower)
 		s.requireError("close without nodes", owner.closeSession(), quorum.ErrUnavailable)
+		// Every open waits for one lease from the nodes' start. An unreleased lock adds one from the end of their catch-ups.
+		unblockCatchUps := s.blockMessages(selectTypes("", &wire.ListLocks{}))
 		s.visitNodes((*nodeHost).startProcess)
+		time.Sleep(s.Lease)
+		unblockCatchUps()
 		start := time.Now()
 		owner.client.requireSession(s.model)
 		s.requireAtMost("milliseconds to reopen", time.Since(start).Milliseconds(), (s.Lease / 2).Milliseconds())

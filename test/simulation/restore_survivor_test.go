@@ -11,7 +11,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -201,25 +200,6 @@ func TestSurvivingReaderForgetsLostCheckpoint(t *testing.T) {
 		s.requireFirstByte(reader, 'b')
 		restoreServers()
 		s.requireFirstByte(reader, 'b')
-	})
-}
-
-// The restored nodes have a released lock, so they grant an epoch while the survivor's lease still runs.
-func TestKnownBugSurvivingOwnerReadsUntilItsNextRenewal(t *testing.T) {
-	runScenarioWith(t, func(changed *settings) { changed.Lease = time.Minute }, func(s *scenario) {
-		survivor, other := s.startOperator(), s.startOperator()
-		defer survivor.Close()
-		defer other.Close()
-		s.commitAsNewOwner(other, "a")
-		restoreServers := s.copyAllServers()
-		owner := s.requireOpen(survivor, survivorDatabaseName)
-		s.commitValues(owner, "b")
-		s.blockMessages(selectTypes("", &wire.Renew{}))
-		restoreServers()
-		s.commitAsNewOwner(other, "N")
-		knownbug.ExpectFailure(t, "an owner reads lost commits until its next renewal", checkEqual(owner.CheckLease() != nil, true))
-		survivor.client.Close()
-		_ = owner.Close(s.ctx) // Its client has ended.
 	})
 }
 

@@ -33,6 +33,9 @@ func (r *handoverRequest) sendStep(client *cluster.Client, address cluster.LogAd
 // RequestHandover asks the owner of the database of l for its lease. It returns when that is released
 // or has expired, when the request needs repeating, or at deadline. It requires HasSeenOwner.
 func (w *Watcher) RequestHandover(ctx context.Context, l *Lease, deadline time.Time, prefetch PrefetchFunc) error {
+	if !w.isOwnerKnown {
+		return w.AwaitChange(ctx, l, deadline, prefetch)
+	}
 	if w.handover.token == 0 {
 		w.handover.token = l.Client.GenerateToken()
 		// The owner still commits during this read, and the takeover then needs only the later records.

@@ -9,6 +9,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// errUnknownLease is ErrLocked without a known owner; see wire.LockList.RemainingUnknownLease.
+var errUnknownLease = fmt.Errorf("%w, or may be: its nodes have restarted, and await the end of any earlier lease", ErrLocked)
+
 // LockedError is ErrLocked with the lock of the owner.
 type LockedError struct{ wire.Lock }
 
@@ -23,7 +26,7 @@ func (e *LockedError) Error() string {
 // Unwrap returns ErrLocked.
 func (*LockedError) Unwrap() error { return ErrLocked }
 
-// FindOwner returns what would refuse an open of the database called name now, or nil. It has no side effects.
+// FindOwner returns the owner that would refuse an open of the database called name now, or nil. It has no side effects.
 func (m *Manager) FindOwner(ctx context.Context, name string) (*LockedError, error) {
 	l, watcher := m.NewLease(name, false), m.NewWatcher()
 	err := m.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
@@ -32,6 +35,9 @@ func (m *Manager) FindOwner(ctx context.Context, name string) (*LockedError, err
 	})
 	if locked, isLocked := errors.AsType[*LockedError](err); isLocked {
 		return locked, nil
+	}
+	if errors.Is(err, errUnknownLease) {
+		return nil, nil
 	}
 	return nil, err
 }

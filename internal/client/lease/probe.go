@@ -17,7 +17,8 @@ func (l *Lease) ProbeLock(view *cluster.View) *fanout.Collector {
 			return err
 		}
 		isReserved := state.Reservation.Epoch > 0 && l.getHandoverToken() == 0
-		if isReserved || state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
+		mayHaveOwner := state.RemainingUnknownLease > 0 && !l.state.Load().knowsLogEnd
+		if isReserved || mayHaveOwner || state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
 			return wire.StatusLeaseHeld
 		}
 		return nil

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Watcher struct {
 	// responses has the states from the latest refused round of probes, and holders those
 	// that reported a lease. holders is empty if the latest attempt failed for another reason.
 	responses, holders []fanout.Response
+	// isOwnerKnown is false if holders only assume a lease that they may have forgotten.
+	isOwnerKnown bool
 	// expiry is when a majority of responses grants a new epoch, unless the owner renews.
 	expiry time.Time
 	// delay doubles with each pause.
@@ -78,12 +81,12 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 		if !isState {
 			continue
 		}
-		if state.RemainingLease == 0 {
+		if state.RemainingLease > 0 {
+			holder = commitlog.MergeLocks(holder, state.Lock)
+		} else {
 			reservation = commitlog.MergeLocks(reservation, state.Reservation)
-			continue
 		}
-		holder = commitlog.MergeLocks(holder, state.Lock)
-		holders, remainingLeases = append(holders, response), append(remainingLeases, state.RemainingLease)
+		holders, remainingLeases = append(holders, response), append(remainingLeases, max(state.RemainingLease, state.RemainingUnknownLease))
 		observation := observeOwner(&response.Reply, state)
 		observation.firstTime = response.Reply.Clock.Time
 		if previous := w.observations[response.Node]; previous.bootID == observation.bootID && previous.token == observation.token {
@@ -98,12 +101,15 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 		// No expiry predicts the end of a handover, so the open repeats its probes.
 		return cluster.MarkPermanent(&LockedError{reservation})
 	}
-	if holder.Epoch == 0 {
+	if !probes.HasFailure(wire.StatusLeaseHeld) {
 		return cause
 	}
 	slices.Sort(remainingLeases)
 	w.responses, w.holders = slices.Concat(probes.Successes, holders), holders
 	w.expiry = time.Now().Add(remainingLeases[max(majority-len(probes.Successes), 1)-1])
+	if w.isOwnerKnown = holder.Epoch > 0; !w.isOwnerKnown {
+		return cluster.MarkPermanent(fmt.Errorf("%w for another %v", errUnknownLease, time.Until(w.expiry).Round(time.Millisecond)))
+	}
 	return cluster.MarkPermanent(&LockedError{holder})
 }
 
@@ -182,5 +188,5 @@ func (l *Lease) isLeaseUnchanged(ctx context.Context, previous *fanout.Response)
 		return false
 	}
 	states := ListStates(poll.Successes, []fanout.Response{*previous})
-	return states[0].RemainingLease > 0 && observeOwner(&poll.Successes[0].Reply, states[0]) == observeOwner(&previous.Reply, states[1])
+	return max(states[0].RemainingLease, states[0].RemainingUnknownLease) > 0 && observeOwner(&poll.Successes[0].Reply, states[0]) == observeOwner(&previous.Reply, states[1])
 }

@@ -66,6 +66,9 @@ func (l *Lease) InheritUntil(expiry time.Duration) {
 // rests on the added time, so the holder may still take a higher epoch.
 func (l *Lease) ExtendUntil(expiry time.Duration) { l.expiry = max(l.expiry, expiry) }
 
+// IsHeldBy reports whether this process has granted or renewed the lease for token.
+func (l *Lease) IsHeldBy(token uint64) bool { return l.IsGranted() && l.holderToken == token }
+
 // CheckAcquire returns nil if request may replace lock.
 func (l *Lease) CheckAcquire(lock wire.Lock, request *wire.Acquire, now time.Duration) error {
 	isSameOwner := request.Owner.Token == lock.Owner.Token

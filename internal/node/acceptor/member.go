@@ -20,6 +20,8 @@ type Member struct {
 	catchUpTime, latestTime time.Duration
 	// assumedExpiry ends the full lease that is assumed for every unreleased lock after a catch-up from too few voters.
 	assumedExpiry time.Duration
+	// unknownExpiry ends the leases that restored disks may have forgotten. They can be on any name, also a released or an unknown one.
+	unknownExpiry time.Duration
 }
 
 // FinishCatchUp records that the member has all that its group acknowledged before generation.
@@ -29,6 +31,24 @@ func (m *Member) FinishCatchUp(generation uint64, now time.Duration) {
 
 // AssumeLeases sets the expiry of the leases that NewLease returns.
 func (m *Member) AssumeLeases(expiry time.Duration) { m.assumedExpiry = expiry }
+
+// AssumeUnknownLeases makes CheckUnknownLeases fail at least until expiry.
+func (m *Member) AssumeUnknownLeases(expiry time.Duration) {
+	m.unknownExpiry = max(m.unknownExpiry, expiry)
+}
+
+// GetRemainingUnknownLease returns how long CheckUnknownLeases still fails.
+func (m *Member) GetRemainingUnknownLease(now time.Duration) time.Duration {
+	return max(m.unknownExpiry-now, 0)
+}
+
+// CheckUnknownLeases refuses a new owner of name while an owner that the member has forgotten may still read.
+func (m *Member) CheckUnknownLeases(name string, now time.Duration) error {
+	if remaining := m.GetRemainingUnknownLease(now); remaining > 0 {
+		return fmt.Errorf("%w: the group of %q has restarted, and a lease from before that can last another %v", wire.StatusLeaseHeld, name, remaining)
+	}
+	return nil
+}
 
 // NewLease returns the lease of a database about which the process has had no request.
 func (m *Member) NewLease() Lease { return Lease{expiry: m.assumedExpiry} }

@@ -63,6 +63,8 @@ type LockState struct {
 	Floors Floors
 	// Reservation, unless its epoch is 0, names a party to a running handover. The member then refuses an Acquire without a HandoverToken.
 	Reservation Lock
+	// RemainingUnknownLease is that of a LockList. Only the answer to a Probe has it.
+	RemainingUnknownLease time.Duration
 }
 
 // CodeFields implements codec.Value.
@@ -77,6 +79,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.LastEpoch)
 	if c.HasVersion(version4) {
 		l.Reservation.CodeFields(c)
+		codec.CodeInteger(c, &l.RemainingUnknownLease)
 	}
 }
 
@@ -266,6 +269,8 @@ type LockList struct {
 	// Generation is that of the group in the member's map.
 	Generation uint64
 	Floors     Floors
+	// RemainingUnknownLease is the time for which the member still refuses every new owner, after a restart of its group.
+	RemainingUnknownLease time.Duration
 }
 
 // FindState returns the member's state of name, with its floors. The list must have all pages.
@@ -287,6 +292,9 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &l.Generation)
 	l.Floors.CodeFields(c)
 	codec.CodeBool(c, &l.WasVoter)
+	if c.HasVersion(version4) {
+		codec.CodeInteger(c, &l.RemainingUnknownLease)
+	}
 }
 
 // GetType implements Message.
