@@ -41,6 +41,9 @@ type change struct {
 	commands []*command
 	reports  status.Reports
 	failures failures
+	// clusterVersion is the highest one that every server supports.
+	clusterVersion     uint32
+	generateTimelineID func() uint64
 	// isMapObsolete says that only a RestoreMap may change base.
 	isMapObsolete bool
 	// audit is the report of the latest audit, or nil.
@@ -82,7 +85,7 @@ func (c *change) buildMap() *placement.Map {
 		return cmp.Or(restored, c.base)
 	}
 	editor := placement.NewEditor(c.base)
-	editor.RaiseClusterVersion()
+	c.raiseClusterVersion(editor)
 	for _, row := range c.failures.rows {
 		editor.SetNode(row)
 	}
@@ -141,7 +144,7 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 		if row.Predecessor = (placement.Registration{}); command.processes.confirmsLatestProcess(&row) {
 			row.Predecessor = row.GetRegistration()
 		}
-		row.BootVersion = c.base.Version + 1
+		row.BootVersion = c.base.GetNextVersion()
 		row.Starts = addStart(&row, command.start, heartbeat.MinIncarnation)
 	}
 	editor.SetNode(registerNode(row, heartbeat))

@@ -103,7 +103,7 @@ func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbe
 
 // setOldDisk records that the process bootID has an old disk. The caller raises the generations of the node's groups.
 func (c *change) setOldDisk(editor *placement.Editor, row placement.Node, bootID uint64) {
-	row.OldDisk = placement.OldDisk{BootID: bootID, Version: c.base.Version + 1}
+	row.OldDisk = placement.OldDisk{BootID: bootID, Version: c.base.GetNextVersion()}
 	editor.SetNode(row)
 	c.logger.Warn("a node's disk is older than what the node has reported", "node", row.ID.GetName())
 }
@@ -120,7 +120,7 @@ func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOl
 	}
 	for _, id := range request.Nodes {
 		row := *editor.GetMap().GetNode(id)
-		row.OldDisk.AcceptedVersion = c.base.Version + 1
+		row.OldDisk.AcceptedVersion = c.base.GetNextVersion()
 		editor.SetNode(row)
 	}
 	lossCount := editor.GetMap().CountLosses() + 1

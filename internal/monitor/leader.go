@@ -27,6 +27,8 @@ type leader struct {
 	commands []*command
 	updates  *updateCache
 	window   updateWindow
+	// areMonitorsUpgraded is Options.AreMonitorsUpgraded.
+	areMonitorsUpgraded func() bool
 	// isMapObsolete is set once a node has reported a version above current.
 	isMapObsolete bool
 	needsPlan     bool
@@ -46,7 +48,7 @@ func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Opt
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()), disks: newDiskRegistry(diskRecords),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
-		auditSignal: make(chan struct{}, 1), restoredNodes: map[placement.NodeID]bool{},
+		areMonitorsUpgraded: options.AreMonitorsUpgraded, auditSignal: make(chan struct{}, 1), restoredNodes: map[placement.NodeID]bool{},
 	}
 }
 
@@ -139,7 +141,7 @@ func (l *leader) startChange(now time.Time) *change {
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
 		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit, lossSearch: l.lossSearch,
-		restoredNodes: maps.Clone(l.restoredNodes),
+		restoredNodes: maps.Clone(l.restoredNodes), clusterVersion: l.getSupportedClusterVersion(),
 	}
 	clear(l.restoredNodes)
 	l.commands, l.needsPlan, l.planTime, l.lossSearch = nil, false, now, lossSearch{}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -37,6 +39,10 @@ type Options struct {
 	InitialMap *placement.Map
 	Timeouts   Timeouts
 	Logger     *slog.Logger
+	// Seed determines the IDs of timelines. It must differ between processes, restarts included. 0 selects the system's generator.
+	Seed uint64
+	// AreMonitorsUpgraded reports whether all monitors support placement.LatestClusterVersion. It must not block. Nil means that they do.
+	AreMonitorsUpgraded func() bool
 }
 
 // Monitor is a transport.Handler that serves requests while Run runs and Options.Store says that it leads.
@@ -44,6 +50,8 @@ type Monitor struct {
 	options Options
 	// wake tells Run that there is a command or progress.
 	wake chan struct{}
+	// timelineCount is the number of calls of generateTimelineID.
+	timelineCount atomic.Uint64
 
 	mutex sync.Mutex
 	// leader is nil unless this monitor leads.
@@ -71,6 +79,14 @@ func (m *Monitor) Run(ctx context.Context) {
 		}
 		waitForTimeout(ctx, servertiming.TickInterval, nil)
 	}
+}
+
+// generateTimelineID returns a random ID for a timeline or a recovery attempt. It is never 0.
+func (m *Monitor) generateTimelineID() uint64 {
+	if m.options.Seed == 0 {
+		return rand.Uint64() | 1
+	}
+	return rand.NewPCG(m.options.Seed, m.timelineCount.Add(1)).Uint64() | 1
 }
 
 // waitForTimeout returns after timeout, when ctx ends, or when wake receives.
@@ -164,6 +180,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	if change == nil {
 		return nil
 	}
+	change.generateTimelineID = m.generateTimelineID
 	next := change.buildMap()
 	var err error
 	if next != change.base || len(change.commands) > 0 || change.isMapObsolete {

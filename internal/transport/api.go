@@ -136,6 +136,8 @@ type Peer struct {
 	// Name distinguishes the holders of one role, so that each can be revoked alone. It grants
 	// nothing. A node has none, and neither has a certificate of release 0.1.0.
 	Name string
+	// ProtocolVersion is that of the connection. It is 0 for a Peer without one, which stands for wire.MaxProtocolVersion.
+	ProtocolVersion wire.ProtocolVersion
 }
 
 // Responder answers one request. Its methods never wait for the client and may

@@ -101,6 +101,7 @@ func (l *link) acceptClass() (Peer, TrafficClass, error) {
 	if err != nil {
 		return Peer{}, 0, err
 	}
+	peer.ProtocolVersion = l.version
 	class, err := l.readClass()
 	if class >= ClassCount {
 		err = fmt.Errorf("peer sent traffic class %d, expected less than %d", class, ClassCount)

@@ -34,6 +34,7 @@ func TestHandlerReceivesIdentityOfCertificate(t *testing.T) {
 		{Role: transport.RoleMonitor},
 	} {
 		require.NoError(t, f.callServer(f.createClientWithTLS(f.createTLS(expected)), endpoint))
+		expected.ProtocolVersion = wire.MaxProtocolVersion
 		if actual := <-peers; actual != expected {
 			t.Errorf("peer %+v, expected %+v", actual, expected)
 		}

@@ -14,6 +14,8 @@ import (
 // View is a cluster map with this client's state for each node.
 type View struct {
 	*placement.Map
+	// Tracker has the client's history position, which can be later than that of Map. Views share it until the client changes to a conflicting history.
+	Tracker *placement.HistoryTracker
 	// peers and endpoints are indexed like Map.Nodes. Views share their peers.
 	peers     []*Peer
 	endpoints []transport.Endpoint
@@ -81,8 +83,10 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	if clusterMap == nil {
 		return fmt.Errorf("%w: version 0", placement.ErrInvalidUpdate)
 	}
-	if clusterMap == previous.Map {
-		return nil
+	if previous.Map != nil {
+		if err := previous.Tracker.AdoptHistory(&clusterMap.History); err != nil || clusterMap.Version == previous.Version {
+			return err
+		}
 	}
 	c.publishViewLocked(previous, clusterMap)
 	return nil
@@ -91,6 +95,9 @@ func (c *Client) installMap(reply *wire.Reply) error {
 // publishViewLocked supersedes previous with a view of clusterMap.
 func (c *Client) publishViewLocked(previous *View, clusterMap *placement.Map) {
 	view := &View{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
+	if view.Tracker = previous.Tracker; view.Tracker == nil {
+		view.Tracker = placement.NewHistoryTracker(clusterMap.History)
+	}
 	view.GetHosts = sync.OnceValue(func() placement.HostTable { return placement.NewHostTable(clusterMap.Nodes) })
 	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
 	copy(view.endpoints, previous.endpoints)

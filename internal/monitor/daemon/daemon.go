@@ -20,6 +20,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
 	"github.com/pumice-fleetworks/picket/internal/platform/release"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -41,6 +42,8 @@ type daemon struct {
 	formationToken atomic.Uint64
 	member         atomic.Pointer[member]
 	heartbeats     heartbeatTable
+	// areMonitorsUpgraded says that the latest report of every other monitor has placement.LatestClusterVersion.
+	areMonitorsUpgraded atomic.Bool
 	// hasReplacedDamagedStore limits that repair to one for each process, in case its cause is not the disk's content.
 	hasReplacedDamagedStore bool
 
@@ -127,7 +130,7 @@ func (d *daemon) runMember(ctx context.Context, network transport.Network) error
 	store.VerifyCopy(ctx)
 	timeouts := d.settings.FailureTimeouts
 	running := &member{store: store, monitor: monitor.New(monitor.Options{
-		Store: store, Network: network, InitialMap: initialMap, Logger: d.logger,
+		Store: store, Network: network, InitialMap: initialMap, Logger: d.logger, AreMonitorsUpgraded: d.areMonitorsUpgraded.Load,
 		Timeouts: monitor.Timeouts{
 			Down: time.Duration(timeouts.DownTimeout), Promote: time.Duration(timeouts.PromoteTimeout), Lost: time.Duration(timeouts.LostTimeout),
 		},
@@ -183,7 +186,7 @@ func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	report := running.monitor.GetReport()
 	report.Version, report.FormationToken = release.GetVersion(), d.formationToken.Load()
 	report.StoreID, report.IsDamaged, report.LacksQuorum = running.store.GetID(), running.store.IsDamaged(), !running.store.HasLeader()
-	report.HeardNodes = d.heartbeats.listHeardNodes(time.Now())
+	report.HeardNodes, report.MaxClusterVersion = d.heartbeats.listHeardNodes(time.Now()), placement.LatestClusterVersion
 	var err error
 	report.HasMap, err = running.store.HasMap(ctx)
 	return &report, err

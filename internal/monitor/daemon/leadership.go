@@ -106,8 +106,12 @@ func (d *daemon) supervisePeers(ctx context.Context, network transport.Network, 
 	var termTime, usableTime time.Time
 	for clock.Sleep(ctx, servertiming.MonitorContactInterval) == nil {
 		reports := d.fetchReports(ctx, network)
+		peers := slices.Delete(slices.Clone(reports), selfIndex, selfIndex+1)
+		d.areMonitorsUpgraded.Store(!slices.ContainsFunc(peers, func(peer *wire.MonitorReport) bool {
+			return peer == nil || peer.MaxClusterVersion < placement.LatestClusterVersion
+		}))
 		if self, err := d.createReport(running); err == nil {
-			if err := d.checkStore(self, running.store.HasLeader(), slices.Delete(slices.Clone(reports), selfIndex, selfIndex+1)); err != nil {
+			if err := d.checkStore(self, running.store.HasLeader(), peers); err != nil {
 				return err
 			}
 		}

@@ -131,6 +131,8 @@ type Map struct {
 	Nodes []Node
 	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
 	Groups []*Group
+	// History is that of the monitors at some time when they had this version, so its tick is at least Version.
+	History History
 	// RestoreCount is the number of restores of the whole cluster that this client has detected. It is never encoded.
 	RestoreCount uint32
 }
@@ -161,6 +163,13 @@ type Update struct {
 	Groups        []Group
 	// Settings is zero unless Version is above Since.
 	Settings Settings
+	// History has the timelines from tick Since on. It is zero in an update of release 0.2.1; see GetHistory.
+	History History
+}
+
+// GetHistory returns u.History, or the position of an earlier release's update on timeline 0.
+func (u *Update) GetHistory() *History {
+	return &History{max(u.History.Tick, u.Version), u.History.Timelines}
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -170,12 +179,13 @@ func (u *Update) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &u.Nodes)
 		codec.CodeValues(c, &u.Groups)
 		u.Settings.CodeFields(c)
+		u.History.CodeFields(c)
 	})
 }
 
 // CreateUpdate returns the update that takes version since to m.
 func (m *Map) CreateUpdate(since uint64) Update {
-	update := Update{Since: since, Version: m.Version, Layout: m.Layout, LeaseDuration: m.LeaseDuration}
+	update := Update{Since: since, Version: m.Version, Layout: m.Layout, LeaseDuration: m.LeaseDuration, History: m.History.GetSuffix(since)}
 	if since >= m.Version {
 		return update
 	}
@@ -197,7 +207,19 @@ func (m *Map) CreateUpdate(since uint64) Update {
 var ErrInvalidUpdate = errors.New("invalid cluster map update")
 
 // ApplyUpdate returns the newer of m, which may be nil, and the map that update describes.
-func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
+// It wraps ErrHistoryConflict if the two are of different histories.
+func (m *Map) ApplyUpdate(update *Update) (_ *Map, err error) {
+	history := update.GetHistory()
+	if m != nil && update.Layout == m.Layout {
+		if history, err = m.History.MergeHistory(history); err != nil {
+			return nil, err
+		}
+		if update.Version == m.Version && history.Tick > m.History.Tick {
+			next := *m
+			next.History = *history
+			return &next, nil
+		}
+	}
 	if update.Version <= m.GetVersion() {
 		return m, nil
 	}
@@ -207,7 +229,7 @@ func (m *Map) ApplyUpdate(update *Update) (*Map, error) {
 	if m != nil && update.Layout != m.Layout {
 		return nil, fmt.Errorf("%w: it has the layout %+v of another cluster, expected %+v", ErrInvalidUpdate, update.Layout, m.Layout)
 	}
-	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings}
+	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings, History: *history}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
 		next.RestoreCount = m.RestoreCount

@@ -25,7 +25,7 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 			layout.StripeBlockCount, layout.ShardCount, leaseDuration)
 	}
 	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration, Groups: make([]*Group, layout.GroupCount)}
-	m.Settings.ClusterVersion = LatestClusterVersion
+	m.Settings.ClusterVersion, m.History.Tick = LatestClusterVersion, InitialVersion
 	targets := make([]NodeID, len(nodes))
 	for index, node := range nodes {
 		targets[index] = NodeID(index + 1)

@@ -18,7 +18,8 @@ func (e *Editor) GetMap() *Map { return e.current }
 func (e *Editor) startChange() uint64 {
 	if e.current == e.base {
 		next := *e.current
-		next.Version++
+		next.Version = e.base.GetNextVersion()
+		next.History.Tick = next.Version
 		next.Nodes, next.Groups = slices.Clone(next.Nodes), slices.Clone(next.Groups)
 		e.current = &next
 	}
@@ -59,6 +60,7 @@ func (e *Editor) RaiseGenerations(nodes map[NodeID]bool) {
 func (m *Map) Reissue(version uint64) *Map {
 	next := *m
 	next.Version, next.Nodes, next.Groups = version, slices.Clone(m.Nodes), slices.Clone(m.Groups)
+	next.History.Tick = version
 	for index := range next.Nodes {
 		next.Nodes[index].Version = version
 	}

@@ -7,8 +7,17 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
-// LatestClusterVersion is the highest cluster version that this release knows. The leading monitor raises a lower one to it.
-const LatestClusterVersion = 2
+const (
+	// HistoryVersion is the cluster version of release 0.3.0. From it on, each leader starts a timeline.
+	HistoryVersion = 3
+	// LatestClusterVersion is the highest one that this release knows. The leading monitor raises a lower one to it once every server does.
+	LatestClusterVersion = HistoryVersion
+	// PreviousClusterVersion is known to every server that can connect to this release.
+	PreviousClusterVersion = 2
+)
+
+// HasTimelines reports whether the cluster has reached HistoryVersion.
+func (m *Map) HasTimelines() bool { return m.Settings.ClusterVersion >= HistoryVersion }
 
 // ErrUnknownClusterVersion reports a map that a later release has written.
 var ErrUnknownClusterVersion = errors.New("unknown cluster version")
@@ -41,10 +50,10 @@ func (e *Editor) SetSettings(settings Settings) {
 	e.current.Settings = settings
 }
 
-// RaiseClusterVersion sets the cluster version to LatestClusterVersion if it is lower.
-func (e *Editor) RaiseClusterVersion() {
-	if settings := e.current.Settings; settings.ClusterVersion < LatestClusterVersion {
-		settings.ClusterVersion = LatestClusterVersion
+// RaiseClusterVersion sets the cluster version to version if it is lower.
+func (e *Editor) RaiseClusterVersion(version uint32) {
+	if settings := e.current.Settings; settings.ClusterVersion < version {
+		settings.ClusterVersion = version
 		e.SetSettings(settings)
 	}
 }

@@ -21,7 +21,7 @@ func TestFormat1MapDecodesAndIsRaisedToLatestClusterVersion(t *testing.T) {
 	require.Equal(t, []*Group{{Generation: 6, Members: []Member{{3, 1}, {2, 1}, {1, 6}}, Leaving: 2, ChangeGeneration: 6, SourceCount: 2}}, m.Groups)
 
 	editor := NewEditor(m)
-	editor.RaiseClusterVersion()
+	editor.RaiseClusterVersion(LatestClusterVersion)
 	raised, err := m.ApplyEncodedUpdate(editor.GetMap().EncodeUpdate(m.Version))
 	require.NoError(t, err)
 	require.Equal(t, editor.GetMap(), raised)

@@ -36,6 +36,10 @@ type MonitorReport struct {
 	HeardNodes []placement.NodeID
 	// Zone is that of the monitor's configuration.
 	Zone string
+	// MaxClusterVersion is the program's placement.LatestClusterVersion, or 0 for release 0.2.1.
+	MaxClusterVersion uint32
+	// ConflictingNodes lists the nodes that send the leader heartbeats from another history.
+	ConflictingNodes []placement.NodeID
 }
 
 // CodeFields implements codec.Value.
@@ -51,6 +55,8 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &m.LacksQuorum)
 	if c.HasVersion(version4) {
 		codec.CodeString(c, &m.Zone)
+		codec.CodeInteger(c, &m.MaxClusterVersion)
+		codec.CodeSlice(c, &m.ConflictingNodes, codec.CodeInteger)
 	}
 }
 

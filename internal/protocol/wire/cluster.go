@@ -125,6 +125,20 @@ type NodeReport struct {
 	AwaitsEarlierDisk bool
 	// MinDiskIncarnation then is above the incarnations of the earlier disks, and not above any of this one.
 	MinDiskIncarnation uint64
+	// MaxClusterVersion is the program's placement.LatestClusterVersion, or 0 for release 0.2.1.
+	MaxClusterVersion uint32
+	// Position is the history position that decides the node's registration; see GetPosition.
+	Position placement.HistoryPosition
+	// RecoveryID is the last recovery attempt in which the disk has taken part, or 0.
+	RecoveryID uint64
+}
+
+// GetPosition returns n.Position, or the position of a node of release 0.2.1 on timeline 0.
+func (n *NodeReport) GetPosition() placement.HistoryPosition {
+	if n.MaxClusterVersion < placement.HistoryVersion {
+		return placement.HistoryPosition{Tick: n.MapVersion}
+	}
+	return n.Position
 }
 
 // CodeFields implements codec.Value.
@@ -145,6 +159,11 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &n.SupportsLossSearch)
 	codec.CodeBool(c, &n.AwaitsEarlierDisk)
 	codec.CodeInteger(c, &n.MinDiskIncarnation)
+	if c.HasVersion(version4) {
+		codec.CodeInteger(c, &n.MaxClusterVersion)
+		n.Position.CodeFields(c)
+		codec.CodeFixed64(c, &n.RecoveryID)
+	}
 }
 
 // GetType implements Message.
