@@ -12,31 +12,6 @@ import (
 	"github.com/mattn/go-sqlite3"
 )
 
-const releaseKeyword = "RELEASE"
-
-// skipSeparators returns query from its first token that is neither a space, a comment nor a semicolon.
-func skipSeparators(query string) string {
-	for {
-		query = strings.TrimLeftFunc(query, func(r rune) bool { return unicode.IsSpace(r) || r == ';' || r == '\uFEFF' })
-		switch {
-		case strings.HasPrefix(query, "--"):
-			_, query, _ = strings.Cut(query, "\n")
-		case strings.HasPrefix(query, "/*"):
-			_, query, _ = strings.Cut(query[len("/*"):], "*/")
-		case strings.HasPrefix(query, "\x00"): // SQLite reads no further.
-			return ""
-		default:
-			return query
-		}
-	}
-}
-
-// startsWithRelease is exact for a valid statement, because no other one starts with those letters.
-func startsWithRelease(query string) bool {
-	query = skipSeparators(query)
-	return len(query) >= len(releaseKeyword) && strings.EqualFold(query[:len(releaseKeyword)], releaseKeyword)
-}
-
 // needsGuard is false only if runGuarded would have no effect on any statement of query.
 // A semicolon within a literal or a comment can make it true, which costs only time.
 func (c *Conn) needsGuard(query string) bool {
@@ -68,14 +43,19 @@ func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments
 			return nil, nil, fmt.Errorf("not enough args to execute query: want %d got %d", end-start, len(arguments)-start)
 		}
 		selected := selectArguments(arguments, start, end)
-		tailOffset := int(getField(current.SQLiteStmt, tailOffsetField).Int()) // It is 0 without a tail.
-		if tailOffset == 0 || skipSeparators(query[tailOffset:]) == "" {
+		length, isFound := c.handle.GetStatementLength(query)
+		if !isFound && skipSeparators(query) != "" {
+			_ = current.Close() // It has not run.
+			return nil, nil, fmt.Errorf("picket: no prepared statement has the text at offset %d of the query", offset)
+		}
+		tail := strings.TrimLeftFunc(query[length:], unicode.IsSpace) // As in mattn/go-sqlite3. SQLite knows fewer spaces.
+		if skipSeparators(tail) == "" {
 			return current, selected, nil
 		}
 		if _, err := current.executeAndClose(ctx, selected); err != nil {
 			return nil, nil, err
 		}
-		start, offset, query = end, offset+tailOffset, query[tailOffset:]
+		start, offset, query = end, offset+len(query)-len(tail), strings.TrimSpace(tail)
 	}
 }
 

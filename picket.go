@@ -63,7 +63,7 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 	if err != nil {
 		return nil, fmt.Errorf("picket: data source name %q: %w", dataSourceName, err)
 	}
-	return &connector{driver: d, request: request, uri: uri}, cmp.Or(validateFields(), linked.RegisterVFS())
+	return &connector{driver: d, request: request, uri: uri}, linked.RegisterVFS()
 }
 
 type connector struct {
@@ -108,14 +108,14 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 
 // openConnection takes over the reference to database.
 func (c *connector) openConnection(database *sqlitevfs.Database) (driver.Conn, error) {
-	connection, err := c.driver.SQLite.Open(c.uri)
+	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, c.uri)
 	if err != nil {
 		if sqliteError, isSQLite := errors.AsType[sqlite3.Error](err); isSQLite && sqliteError.Code == sqlite3.ErrIoErr {
 			err = errors.Join(err, database.GetLastError())
 		}
 		return nil, errors.Join(err, database.Release())
 	}
-	return &Conn{SQLiteConn: connection.(*sqlite3.SQLiteConn), database: database}, nil
+	return &Conn{SQLiteConn: connection, handle: handle, database: database}, nil
 }
 
 // addResultCode makes cause also match a sqlite3.Error with extendedCode.
@@ -130,13 +130,14 @@ func addResultCode(cause error, extendedCode int) error {
 // repeats one whose outcome is unknown.
 type Conn struct {
 	*sqlite3.SQLiteConn
+	handle   linked.Handle       // Zero after Close.
 	database *sqlitevfs.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
 	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
 	hasFailedTransaction bool
 	// streamedWrites has the open rows of writes that have started within a transaction.
-	streamedWrites []*streamedRows
+	streamedWrites []*guardedRows
 	// statements has the open results of Prepare and PrepareContext as keys.
 	statements sync.Map
 }
@@ -232,7 +233,7 @@ func (c *Conn) Close() error {
 	if database == nil {
 		return nil
 	}
-	c.database = nil
+	c.database, c.handle = nil, linked.Handle{}
 	closeErr := errors.Join(c.closeStatements(), c.SQLiteConn.Close())
 	if err := database.Release(); err != nil {
 		return errors.Join(closeErr, addResultCode(err, int(sqlite3.ErrIoErr)))

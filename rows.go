@@ -2,165 +2,111 @@ package picket
 
 import (
 	"cmp"
-	"context"
 	"database/sql/driver"
 	"errors"
 	"io"
 	"reflect"
 	"slices"
-	"unsafe"
 
 	"github.com/mattn/go-sqlite3"
-
-	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
-)
-
-// These locate what mattn/go-sqlite3 does not expose.
-var (
-	statementField, _        = reflect.TypeFor[sqlite3.SQLiteRows]().FieldByName("s")
-	contextField, _          = reflect.TypeFor[sqlite3.SQLiteRows]().FieldByName("ctx")
-	statementHandleField, _  = reflect.TypeFor[sqlite3.SQLiteStmt]().FieldByName("s")
-	tailOffsetField, _       = reflect.TypeFor[sqlite3.SQLiteStmt]().FieldByName("tailOffset")
-	closesWithRowsField, _   = reflect.TypeFor[sqlite3.SQLiteStmt]().FieldByName("cls")
-	connectionHandleField, _ = reflect.TypeFor[sqlite3.SQLiteConn]().FieldByName("db")
 )
 
 var errRowsAborted = addResultCode(errors.New("picket: a later write has ended these rows of a transaction that was rolled back"), int(sqlite3.ErrAbort))
 
-func validateFields() error {
-	isPointer := func(field reflect.StructField) bool { return field.Type != nil && field.Type.Kind() == reflect.Pointer }
-	if statementField.Type != reflect.TypeFor[*sqlite3.SQLiteStmt]() || contextField.Type != reflect.TypeFor[context.Context]() ||
-		tailOffsetField.Type != reflect.TypeFor[int]() || closesWithRowsField.Type != reflect.TypeFor[bool]() ||
-		!isPointer(statementHandleField) || !isPointer(connectionHandleField) {
-		return errors.New("picket: SQLiteRows, SQLiteStmt or SQLiteConn lacks a field, expected the version of mattn/go-sqlite3 in Picket's go.mod")
+// guardedRows has the rows of a write, or of a statement that the driver has prepared for one query.
+type guardedRows struct {
+	*sqlite3.SQLiteRows
+	connection *Conn
+	// ownStatement is closed with the rows. It may be nil.
+	ownStatement *statement
+	// bufferedRows have been read from SQLiteRows, and not yet returned.
+	bufferedRows [][]driver.Value
+	// endError is io.EOF or errRowsAborted once the statement has ended. Another step would run a write again.
+	endError error
+	// abortedColumns describes the columns after abortWrite has closed SQLiteRows.
+	abortedColumns []columnType
+}
+
+type columnType struct {
+	databaseTypeName string
+	scanType         reflect.Type
+}
+
+func (r *guardedRows) Next(destination []driver.Value) error {
+	if len(r.bufferedRows) == 0 {
+		return r.readRow(destination)
+	}
+	copy(destination, r.bufferedRows[0])
+	r.bufferedRows[0], r.bufferedRows = nil, r.bufferedRows[1:]
+	return nil
+}
+
+func (r *guardedRows) readRow(destination []driver.Value) error {
+	if r.endError != nil {
+		return r.endError
+	}
+	err := r.SQLiteRows.Next(destination)
+	if errors.Is(err, io.EOF) {
+		r.endError = err
+	}
+	return err
+}
+
+// bufferRows reads up to maxRowCount rows. It closes r after an error.
+func (r *guardedRows) bufferRows(maxRowCount int) error {
+	for len(r.bufferedRows) < maxRowCount {
+		row := make([]driver.Value, len(r.Columns()))
+		if err := r.readRow(row); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			_ = r.Close() // err must keep its type, which callers assert.
+			return err
+		}
+		r.bufferedRows = append(r.bufferedRows, row)
 	}
 	return nil
 }
 
-func getField[T any](owner *T, field reflect.StructField) reflect.Value {
-	return reflect.ValueOf(owner).Elem().FieldByIndex(field.Index)
-}
-
-// getStatement returns nil for closed rows, and for those of an empty query.
-func getStatement(rows *sqlite3.SQLiteRows) *sqlite3.SQLiteStmt {
-	return (*sqlite3.SQLiteStmt)(getField(rows, statementField).UnsafePointer())
-}
-
-func isWrite(rows *sqlite3.SQLiteRows) bool {
-	source := getStatement(rows)
-	return source != nil && !source.Readonly()
-}
-
-// detachContext returns the context of rows. Its end then only interrupts a step, and no longer replaces the result of one that has committed.
-func detachContext(rows *sqlite3.SQLiteRows) context.Context {
-	field := (*context.Context)(getField(rows, contextField).Addr().UnsafePointer())
-	ctx := *field
-	*field = context.WithoutCancel(ctx)
-	return ctx
-}
-
-// streamedRows has the rows of a write within a transaction. A rollback leaves that write active, and SQLite
-// commits no other until it ends.
-type streamedRows struct {
-	*sqlite3.SQLiteRows
-	connection *Conn
-	isAborted  bool
-}
-
-func (r *streamedRows) Next(destination []driver.Value) error {
-	if r.isAborted {
-		return errRowsAborted // A step would run the write again.
+func (r *guardedRows) ColumnTypeDatabaseTypeName(index int) string {
+	if r.abortedColumns != nil {
+		return r.abortedColumns[index].databaseTypeName
 	}
-	return r.SQLiteRows.Next(destination)
+	return r.SQLiteRows.ColumnTypeDatabaseTypeName(index)
 }
 
-func (r *streamedRows) Close() error {
-	r.connection.streamedWrites = slices.DeleteFunc(r.connection.streamedWrites, func(other *streamedRows) bool { return other == r })
+func (r *guardedRows) ColumnTypeScanType(index int) reflect.Type {
+	if r.abortedColumns != nil {
+		return r.abortedColumns[index].scanType
+	}
+	return r.SQLiteRows.ColumnTypeScanType(index)
+}
+
+func (r *guardedRows) Close() (err error) {
+	r.connection.streamedWrites = slices.DeleteFunc(r.connection.streamedWrites, func(other *guardedRows) bool { return other == r })
+	if r.ownStatement != nil {
+		defer func() { err = cmp.Or(err, r.ownStatement.Close()) }() // A callback can panic.
+	}
 	return r.SQLiteRows.Close()
 }
 
-// abortStreamedWrites requires autocommit mode. An active write prevents a commit, so the transactions of those were rolled back.
-func (c *Conn) abortStreamedWrites() {
-	var handles []unsafe.Pointer // The rows of a prepared statement share its handle.
-	for _, rows := range c.streamedWrites {
-		if handle := getField(getStatement(rows.SQLiteRows), statementHandleField).UnsafePointer(); linked.IsBusy(handle) {
-			rows.isAborted, handles = true, append(handles, handle)
-		}
+// abortWrite resets the statement of r, unless that has ended.
+func (r *guardedRows) abortWrite() {
+	if r.endError != nil {
+		return
 	}
-	for _, handle := range handles {
-		linked.ResetStatement(handle)
+	columns := make([]columnType, len(r.Columns()))
+	for index := range columns {
+		columns[index] = columnType{r.ColumnTypeDatabaseTypeName(index), r.ColumnTypeScanType(index)}
+	}
+	r.abortedColumns, r.bufferedRows, r.endError = columns, nil, errRowsAborted
+	_ = r.SQLiteRows.Close() // The write has been rolled back.
+}
+
+// abortStreamedWrites requires autocommit mode. An active write prevents a commit, so the transactions of those were rolled back.
+// They remain active, and SQLite would commit no other write until they end.
+func (c *Conn) abortStreamedWrites() {
+	for _, rows := range c.streamedWrites {
+		rows.abortWrite()
 	}
 	c.streamedWrites = nil
-}
-
-// bufferedRows has the rows of a write that is committed. SQLiteRows still describes its columns.
-type bufferedRows struct {
-	*sqlite3.SQLiteRows
-	remainingRows [][]driver.Value
-}
-
-func (r *bufferedRows) Next(destination []driver.Value) error {
-	if len(r.remainingRows) == 0 {
-		return io.EOF
-	}
-	copy(destination, r.remainingRows[0])
-	r.remainingRows[0], r.remainingRows = nil, r.remainingRows[1:]
-	return nil
-}
-
-// finishWrite takes the results of a query, and runs a write outside a transaction to its end. SQLite would
-// otherwise commit it in Rows.Close, whose error database/sql drops if a context has ended.
-func (c *Conn) finishWrite(result driver.Rows, err error) (driver.Rows, error) {
-	rows, isSQLite := result.(*sqlite3.SQLiteRows)
-	if err != nil || !isSQLite || !isWrite(rows) {
-		return result, err
-	}
-	if !c.AutoCommit() {
-		streamed := &streamedRows{SQLiteRows: rows, connection: c}
-		c.streamedWrites = append(c.streamedWrites, streamed)
-		return streamed, nil
-	}
-	ctx, buffered := detachContext(rows), &bufferedRows{SQLiteRows: rows}
-	for {
-		row := make([]driver.Value, len(rows.Columns()))
-		if err := rows.Next(row); errors.Is(err, io.EOF) {
-			return buffered, nil
-		} else if err != nil {
-			_ = rows.Close() // err must keep its type, which callers assert.
-			if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrInterrupt {
-				err = cmp.Or(ctx.Err(), err)
-			}
-			return nil, err
-		}
-		buffered.remainingRows = append(buffered.remainingRows, row)
-	}
-}
-
-// QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
-func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (_ driver.Rows, err error) {
-	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
-	if !c.needsGuard(query) {
-		return c.finishWrite(c.SQLiteConn.QueryContext(ctx, query, arguments))
-	}
-	last, arguments, err := c.runLeadingStatements(ctx, query, arguments)
-	if err != nil {
-		return nil, err
-	}
-	*(*bool)(getField(last.SQLiteStmt, closesWithRowsField).Addr().UnsafePointer()) = true
-	var rows driver.Rows
-	defer func() { // A callback can panic.
-		if rows == nil {
-			_ = last.Close()
-		}
-	}()
-	rows, err = last.QueryContext(ctx, arguments)
-	return rows, err
-}
-
-func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (rows driver.Rows, err error) {
-	err = s.runGuarded(func() error {
-		rows, err = s.connection.finishWrite(s.SQLiteStmt.QueryContext(ctx, arguments))
-		return err
-	})
-	return rows, err
 }

@@ -7,8 +7,6 @@ import (
 	"fmt"
 
 	"github.com/mattn/go-sqlite3"
-
-	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
 // statement is a prepared statement that its connection closes at the latest. SQLite defers the close of a
@@ -62,18 +60,14 @@ func (s *statement) runGuarded(run func() error) error {
 	if len(c.streamedWrites) > 0 && !s.Readonly() && c.AutoCommit() {
 		c.abortStreamedWrites()
 	}
-	mayCommit := s.isRelease && c.isWriting()
+	mayCommit := s.isRelease && c.handle.IsWriting()
 	err := run()
-	if err != nil && mayCommit && !c.isWriting() {
+	if err != nil && mayCommit && !c.handle.IsWriting() {
 		// SQLite has rolled back. After a failed commit, it still turns autocommit off and keeps the savepoints.
 		c.hasFailedTransaction = true
 		_ = c.endFailedTransaction() // err must keep its type. The next statement repeats the attempt.
 	}
 	return err
-}
-
-func (c *Conn) isWriting() bool {
-	return linked.IsWriting(getField(c.SQLiteConn, connectionHandleField).UnsafePointer())
 }
 
 // endFailedTransaction fails if an authorizer or an interrupt prevents the ROLLBACK.

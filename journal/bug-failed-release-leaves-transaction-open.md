@@ -52,7 +52,7 @@ A rollback hook could exempt the first two where the host does not use it. `ROLL
 ## Cost
 
 In Go, a `ROLLBACK` or `ROLLBACK TO` after that error now fails, because no transaction is active, and a repetition must start with its `SAVEPOINT`.
-A query with a `RELEASE` bypasses the statement cache, and each query is searched for semicolons; neither was measured. The driver reads four more fields of mattn/go-sqlite3 by reflection.
+A query with a `RELEASE` bypasses the statement cache, and each query is searched for semicolons; neither was measured.
 
 ## Tests
 

@@ -124,11 +124,16 @@ func TestWALRestartDuringCheckpointLosesNoUpdate(t *testing.T) {
 }
 
 // compileC links a C program with the system's SQLite.
-func compileC(t *testing.T, sourcePath string) string {
+func requireSQLiteHeader(t *testing.T) {
 	t.Helper()
 	if err := harness.NewCommand(t, "cc", "-E", "-include", "sqlite3.h", "-xc", "/dev/null").Run(); err != nil {
 		harness.SkipUnlessCI(t, "the test needs sqlite3.h (libsqlite3-dev): %v", err)
 	}
+}
+
+func compileC(t *testing.T, sourcePath string) string {
+	t.Helper()
+	requireSQLiteHeader(t)
 	programPath := filepath.Join(t.TempDir(), "program")
 	runCommand(t, harness.NewCommand(t, "cc", "-O2", "-Wall", "-Werror", "-o", programPath, sourcePath, "-lsqlite3"))
 	return programPath

@@ -10,7 +10,6 @@ package linked
 #define SET_FIELD(result, name, parameters) .name = sqlite3_##name,
 
 ABI_ROUTINES(DECLARE_FUNCTION)
-int sqlite3_reset(sqlite3_stmt *);
 
 static int register_linked_vfs(void) {
     abi_routines routines = {ABI_ROUTINES(SET_FIELD)};
@@ -22,7 +21,6 @@ import "C"
 import (
 	"fmt"
 	"sync"
-	"unsafe"
 
 	"github.com/mattn/go-sqlite3"
 
@@ -36,18 +34,3 @@ var RegisterVFS = sync.OnceValue(func() error {
 	}
 	return nil
 })
-
-// IsWriting reports whether connection, an open sqlite3, has a write transaction on any of its databases.
-func IsWriting(connection unsafe.Pointer) bool {
-	return C.sqlite3_txn_state((*C.sqlite3)(connection), nil) == C.ABI_TXN_WRITE
-}
-
-// IsBusy reports whether statement, a sqlite3_stmt or nil, has started and not ended.
-func IsBusy(statement unsafe.Pointer) bool {
-	return C.sqlite3_stmt_busy((*C.sqlite3_stmt)(statement)) != 0
-}
-
-// ResetStatement ends statement, a sqlite3_stmt or nil, and ignores its result.
-func ResetStatement(statement unsafe.Pointer) {
-	C.sqlite3_reset((*C.sqlite3_stmt)(statement))
-}

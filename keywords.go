@@ -1,0 +1,69 @@
+package picket
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const releaseKeyword = "RELEASE"
+
+// skipSeparators returns query from its first token that is neither a space, a comment nor a semicolon.
+func skipSeparators(query string) string {
+	for {
+		query = strings.TrimLeftFunc(query, func(r rune) bool { return unicode.IsSpace(r) || r == ';' || r == '\uFEFF' })
+		switch {
+		case strings.HasPrefix(query, "--"):
+			_, query, _ = strings.Cut(query, "\n")
+		case strings.HasPrefix(query, "/*"):
+			_, query, _ = strings.Cut(query[len("/*"):], "*/")
+		case strings.HasPrefix(query, "\x00"): // SQLite reads no further.
+			return ""
+		default:
+			return query
+		}
+	}
+}
+
+// startsWithRelease is exact for a valid statement, because no other one starts with those letters.
+func startsWithRelease(query string) bool {
+	query = skipSeparators(query)
+	return len(query) >= len(releaseKeyword) && strings.EqualFold(query[:len(releaseKeyword)], releaseKeyword)
+}
+
+// queryKind is what the text of a valid query proves about sqlite3_stmt_readonly.
+type queryKind int
+
+const (
+	unknownQuery queryKind = iota // This includes any query that may have several statements.
+	readQuery
+	writeQuery
+)
+
+func classifyQuery(query string) queryKind {
+	if _, tail, _ := strings.Cut(query, ";"); strings.TrimSpace(tail) != "" {
+		return unknownQuery
+	}
+	kind := unknownQuery
+	for word := range strings.FieldsFuncSeq(skipSeparators(query), isWordSeparator) {
+		switch isAfterWith := kind == readQuery; {
+		case isAfterWith && isWriteKeyword(word): // It may also be a function, or part of a literal.
+			return unknownQuery
+		case isAfterWith || strings.EqualFold(word, "WITH"):
+			kind = readQuery
+		case strings.EqualFold(word, "SELECT"):
+			return readQuery
+		case isWriteKeyword(word):
+			return writeQuery
+		default:
+			return unknownQuery
+		}
+	}
+	return kind
+}
+
+func isWordSeparator(r rune) bool { return r != '_' && !unicode.IsLetter(r) }
+
+func isWriteKeyword(word string) bool {
+	return slices.ContainsFunc([]string{"INSERT", "UPDATE", "DELETE", "REPLACE"}, func(keyword string) bool { return strings.EqualFold(word, keyword) })
+}

@@ -1,0 +1,118 @@
+package picket
+
+import (
+	"cmp"
+	"context"
+	"database/sql/driver"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/mattn/go-sqlite3"
+)
+
+// interruptInterval is the time between two interrupts of one write. SQLite ignores one that precedes the first step.
+const interruptInterval = 10 * time.Millisecond
+
+// QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
+func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (rows driver.Rows, err error) {
+	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
+	// Only SQLiteConn.QueryContext uses the statement cache, but it does not say whether the statement writes.
+	if kind := classifyQuery(query); kind != unknownQuery && !c.needsGuard(query) {
+		if kind == readQuery {
+			return c.SQLiteConn.QueryContext(ctx, query, arguments)
+		}
+		return c.queryWrite(ctx, func(ctx context.Context) (driver.Rows, error) {
+			return c.SQLiteConn.QueryContext(ctx, query, arguments)
+		})
+	}
+	last, lastArguments, err := c.runLeadingStatements(ctx, query, arguments)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { // A callback can panic.
+		if rows == nil {
+			_ = last.Close()
+		}
+	}()
+	result, err := last.QueryContext(ctx, lastArguments)
+	if err != nil {
+		return nil, err
+	}
+	guarded := c.guardRows(result)
+	guarded.ownStatement = last
+	return guarded, nil
+}
+
+func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (rows driver.Rows, err error) {
+	startQuery := func(ctx context.Context) (driver.Rows, error) { return s.SQLiteStmt.QueryContext(ctx, arguments) }
+	err = s.runGuarded(func() error {
+		if s.Readonly() {
+			rows, err = startQuery(ctx)
+		} else {
+			rows, err = s.connection.queryWrite(ctx, startQuery)
+		}
+		return err
+	})
+	return rows, err
+}
+
+func (c *Conn) guardRows(rows driver.Rows) *guardedRows {
+	if guarded, isGuarded := rows.(*guardedRows); isGuarded {
+		return guarded
+	}
+	return &guardedRows{SQLiteRows: rows.(*sqlite3.SQLiteRows), connection: c}
+}
+
+// queryWrite calls startQuery, which executes a write. Outside a transaction, it runs that write to its end. SQLite would
+// otherwise commit it in Rows.Close, whose error database/sql drops if a context has ended.
+func (c *Conn) queryWrite(ctx context.Context, startQuery func(context.Context) (driver.Rows, error)) (driver.Rows, error) {
+	stepContext, maxRowCount := ctx, 1 // The first row shows whether the write remains active.
+	if c.AutoCommit() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		// mattn/go-sqlite3 would return the error of ctx even from a step that has committed.
+		stepContext, maxRowCount = context.Background(), math.MaxInt
+		defer c.interruptOnCancel(ctx)()
+	}
+	var rows *guardedRows
+	result, err := startQuery(stepContext)
+	if err == nil {
+		rows = c.guardRows(result)
+		err = rows.bufferRows(maxRowCount)
+	}
+	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code == sqlite3.ErrInterrupt {
+		err = cmp.Or(ctx.Err(), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if rows.endError == nil {
+		c.streamedWrites = append(c.streamedWrites, rows)
+	}
+	return rows, nil
+}
+
+// interruptOnCancel interrupts the statements of c from the end of ctx until the call of stopInterrupts.
+func (c *Conn) interruptOnCancel(ctx context.Context) (stopInterrupts func()) {
+	if ctx.Done() == nil {
+		return func() {}
+	}
+	stopRequests := make(chan struct{})
+	preventStart := context.AfterFunc(ctx, func() {
+		for {
+			c.handle.Interrupt()
+			select {
+			case <-stopRequests:
+				return
+			case <-time.After(interruptInterval):
+			}
+		}
+	})
+	return func() {
+		if !preventStart() {
+			stopRequests <- struct{}{}
+		}
+	}
+}
