@@ -34,22 +34,13 @@ func explainHealth(cluster *status.Cluster) string {
 	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
 		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
 	case groups.Degraded > 0 && groups.Degraded == groups.Unsearched:
-		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits, except to upgrade it from 0.2.0", groups.Degraded, groups.Total)
+		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits, except to upgrade it", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:
 		return fmt.Sprintf("%d of %d groups lack a member or a copy; every database is available", groups.Degraded, groups.Total)
 	case cluster.Health == status.Degraded:
 		return "all data has three copies, but the monitors need attention"
 	}
 	return "all data has three copies"
-}
-
-// describeFirstOpenRemedy returns the end of the line for a node with status.Node.BlocksFirstOpens.
-func describeFirstOpenRemedy(node *status.Node) string {
-	if !node.IsReachable {
-		return "; start it, on an empty directory if its disk is gone, or finish its drain"
-	}
-	return fmt.Sprintf(", which has started on an empty directory; start it on its earlier disk, or run `picket node abandon %s --force` if that is gone",
-		node.ID.GetName())
 }
 
 // labeledCount is one item of a list such as "4 up, 1 down".
@@ -97,8 +88,8 @@ func formatSummary(cluster *status.Cluster) string {
 			addLine("Waiting", "%d groups wait for the disk of %s at %s", node.AwaitedByCount, describeNode(node.ID), node.Address)
 		}
 		if node.BlocksFirstOpens {
-			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s%s",
-				groups.Unsearched, describeNode(node.ID), node.Address, describeFirstOpenRemedy(&node))
+			addLine("Waiting", "the first opens since a loss in %d groups need %s at %s; start it, or see `picket node abandon --help`",
+				groups.Unsearched, describeNode(node.ID), node.Address)
 		}
 		if node.IsReachable && node.HasMissedAudit {
 			addLine("Warning", "the leading monitor cannot reach %s at %s", describeNode(node.ID), node.Address)

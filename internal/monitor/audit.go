@@ -43,7 +43,7 @@ func (m *Monitor) waitUntilAuditIsDue(ctx context.Context, l *leader, interval t
 		waitForTimeout(ctx, interval/moveAuditDivisor, l.auditSignal)
 		m.mutex.Lock()
 		timeout := interval
-		if l.audit != nil && len(l.audit.Findings) > 0 || l.canSearchLostCommits() {
+		if l.audit != nil && len(l.audit.Findings) > 0 {
 			timeout /= findingAuditDivisor
 		}
 		isDue = len(l.auditRequests) > 0 || l.isMoveAwaitingAudit || time.Since(start) >= timeout
@@ -77,7 +77,6 @@ func (m *Monitor) runAudit(ctx context.Context, l *leader) (interval time.Durati
 		ignoreReply := transport.CompletionFunc(func(*wire.Reply, error) {})
 		m.options.Network.Send(transport.GetNodeEndpoint(current.GetNode(repair.Node)), transport.ClassBulk, &repair.Request, ignoreReply)
 	}
-	m.searchLostCommits(ctx, l)
 	return max(servertiming.MinAuditInterval,
 		time.Duration(len(current.Nodes))*servertiming.AuditIntervalPerNode+time.Duration(result.EntryCount)*servertiming.AuditIntervalPerEntry)
 }

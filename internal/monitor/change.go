@@ -48,8 +48,9 @@ type change struct {
 	isMapObsolete bool
 	// audit is the report of the latest audit, or nil.
 	audit *wire.AuditReport
-	// lossSearch is zero unless a search has ended since the previous change.
-	lossSearch lossSearch
+	// recoveryEdit may be nil.
+	recoveryEdit    *mapEdit
+	suspendsPlanner bool
 	// restoredNodes have old disks, which only a returning witness has noticed. The value says that all have stopped voting.
 	restoredNodes map[placement.NodeID]bool
 	// isMoveAwaitingAudit is set by buildMap if only a further audit can finish a move.
@@ -101,16 +102,17 @@ func (c *change) buildMap() *placement.Map {
 			}
 		case *wire.DrainNode:
 			command.err = drainNode(editor, request)
-		case *wire.AcceptOldDisks:
-			command.err = c.acceptOldDisks(editor, request)
-		case *wire.AbandonDisks:
-			command.result = c.abandonDisks(editor, request)
 		}
 	}
 	c.recordRestoredNodes(editor, bootedNodes)
-	c.updateLossState(editor)
 	editor.RaiseGenerations(bootedNodes)
-	placement.Plan(editor, c)
+	// A recovery must see the registrations of its own version.
+	if c.recoveryEdit != nil {
+		c.recoveryEdit.err = c.recoveryEdit.apply(editor)
+	}
+	if !c.suspendsPlanner {
+		placement.Plan(editor, c)
+	}
 	return editor.GetMap()
 }
 
@@ -185,15 +187,6 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 	row.State = placement.NodeDraining
 	editor.SetNode(row)
 	return nil
-}
-
-func (c *change) abandonDisks(editor *placement.Editor, request *wire.AbandonDisks) *wire.GroupList {
-	if !request.IsForced {
-		return &wire.GroupList{Groups: placement.AbandonDisks(placement.NewEditor(editor.GetMap()), c, request.Nodes)}
-	}
-	groups := placement.AbandonDisks(editor, c, request.Nodes)
-	c.logger.Warn("an operator abandoned disks; commits may be lost", "nodes", request.Nodes, "groups", groups)
-	return &wire.GroupList{Groups: groups}
 }
 
 // executeRestore returns the map of the last valid RestoreMap command, or nil.

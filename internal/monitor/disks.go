@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -106,30 +105,4 @@ func (c *change) setOldDisk(editor *placement.Editor, row placement.Node, bootID
 	row.OldDisk = placement.OldDisk{BootID: bootID, Version: c.base.GetNextVersion()}
 	editor.SetNode(row)
 	c.logger.Warn("a node's disk is older than what the node has reported", "node", row.ID.GetName())
-}
-
-// acceptOldDisks executes request, which gives the groups of its nodes a new generation.
-func (c *change) acceptOldDisks(editor *placement.Editor, request *wire.AcceptOldDisks) error {
-	for _, id := range request.Nodes {
-		if row := editor.GetMap().GetNode(id); row == nil || row.OldDisk.Version == 0 {
-			return fmt.Errorf("%w: %s has not reported an old disk; start it first, and see `picket status`", wire.StatusInvalid, id.GetName())
-		}
-	}
-	if !request.IsForced {
-		return nil
-	}
-	for _, id := range request.Nodes {
-		row := *editor.GetMap().GetNode(id)
-		row.OldDisk.AcceptedVersion = c.base.GetNextVersion()
-		editor.SetNode(row)
-	}
-	lossCount := editor.GetMap().CountLosses() + 1
-	for _, row := range editor.GetMap().Groups {
-		if group := *row; slices.ContainsFunc(group.Members, func(member placement.Member) bool { return slices.Contains(request.Nodes, member.Node) }) {
-			group.RecordLoss(lossCount)
-			editor.SetGroup(group)
-		}
-	}
-	c.logger.Warn("an operator accepted old disks; commits may be lost", "nodes", placement.JoinNodeNames(request.Nodes))
-	return nil
 }

@@ -58,7 +58,7 @@ func validateRequest(peer *transport.Peer, request wire.Message) error {
 			return fmt.Errorf("%w: expected disk records of node IDs up to %d", wire.StatusInvalid, placement.MaxNodeID)
 		}
 		return nil
-	case *wire.DrainNode, *wire.AbandonDisks, *wire.AcceptOldDisks, *wire.RestoreMap:
+	case *wire.DrainNode, *wire.Recover, *wire.RestoreMap:
 		if peer.Role != transport.RoleAdmin {
 			return fmt.Errorf("%w: this command needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
 		}
@@ -85,6 +85,8 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 			return nil, errMapObsolete
 		}
 		return leader.updates.getUpdate(leader.current, request.Since)
+	case *wire.Recover:
+		return leader.recoveries.pollJob(request)
 	case *wire.AuditCopies:
 		if leader.isMapObsolete {
 			return nil, errMapObsolete

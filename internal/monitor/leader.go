@@ -39,7 +39,7 @@ type leader struct {
 	auditRequests       []*command
 	auditSignal         chan struct{}
 	isMoveAwaitingAudit bool
-	lossSearch          lossSearch
+	recoveries          recoveryQueue
 	// restoredNodes is change.restoredNodes for the next version.
 	restoredNodes map[placement.NodeID]bool
 }
@@ -48,6 +48,7 @@ func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Opt
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()), disks: newDiskRegistry(diskRecords),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
+		recoveries:          recoveryQueue{signal: make(chan struct{}, 1)},
 		areMonitorsUpgraded: options.AreMonitorsUpgraded, auditSignal: make(chan struct{}, 1), restoredNodes: map[placement.NodeID]bool{},
 	}
 }
@@ -140,10 +141,11 @@ func (l *leader) startChange(now time.Time) *change {
 	}
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
-		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit, lossSearch: l.lossSearch,
+		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit,
+		recoveryEdit: l.recoveries.edit, suspendsPlanner: l.recoveries.suspendsPlanner,
 		restoredNodes: maps.Clone(l.restoredNodes), clusterVersion: l.getSupportedClusterVersion(),
 	}
 	clear(l.restoredNodes)
-	l.commands, l.needsPlan, l.planTime, l.lossSearch = nil, false, now, lossSearch{}
+	l.commands, l.needsPlan, l.planTime, l.recoveries.edit = nil, false, now, nil
 	return next
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -119,6 +118,7 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	ctx, stopAudits := context.WithCancel(ctx)
 	var audits sync.WaitGroup
 	audits.Go(func() { m.runAudits(ctx, leader) })
+	audits.Go(func() { m.runRecoveries(ctx, leader) })
 	defer audits.Wait()
 	defer stopAudits()
 	for checkTime := time.Now(); ctx.Err() == nil && m.options.Store.GetLeaderTerm() == term; {
@@ -173,9 +173,6 @@ func (m *Monitor) resignLeadership() {
 func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	m.mutex.Lock()
 	change := leader.startChange(time.Now())
-	if change != nil && len(change.commands) > 0 {
-		change.lossSearch.positions = maps.Clone(leader.disks.positions)
-	}
 	m.mutex.Unlock()
 	if change == nil {
 		return nil
@@ -205,6 +202,9 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 		}
 	}
 	m.mutex.Unlock()
+	if change.recoveryEdit != nil {
+		change.recoveryEdit.stored <- next
+	}
 	logChanges(m.options.Logger, change.base, next)
 	for _, command := range change.commands {
 		command.sendReply(next.Version, command.result, command.err)

@@ -267,7 +267,7 @@ func TestRequestsAreChecked(t *testing.T) {
 			f.expectStatus(peer, &wire.GetMap{}, wire.StatusOK)
 		}
 		for _, peer := range []transport.Peer{client, getNodePeer(1), {Role: transport.RoleMonitor}} {
-			for _, request := range []wire.Message{&wire.DrainNode{Node: 1}, &wire.AbandonDisks{}, &wire.RestoreMap{}} {
+			for _, request := range []wire.Message{&wire.DrainNode{Node: 1}, &wire.Recover{}, &wire.RestoreMap{}} {
 				f.expectStatus(peer, request, wire.StatusDenied)
 			}
 		}

@@ -16,7 +16,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		return fmt.Errorf("%w: %T needs a certificate that is not read-only", wire.StatusDenied, request)
 	}
 	if _, isShardList := request.(*wire.ListShards); isShardList && peer.Role == transport.RoleMonitor {
-		return nil
+		return nil // Release 0.2.1 searches for lost commits.
 	}
 	switch request := request.(type) {
 	case *wire.WriteShard:
@@ -27,7 +27,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		if peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs a node certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}
-	case *wire.GetInventory, *wire.RepairGroup:
+	case *wire.GetInventory, *wire.RepairGroup, *wire.SurveyDisk, *wire.MergeLogs, *wire.StoreRequirements:
 		if peer.Role != transport.RoleMonitor {
 			return fmt.Errorf("%w: %T needs a monitor certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}

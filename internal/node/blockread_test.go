@@ -36,6 +36,7 @@ func TestOnlyTheReadClassBatchesPointReads(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { require.NoError(t, locks.Close()) }()
 		n := &Node{ctx: t.Context(), locks: locks, shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
+		n.isRegistered.Store(true)
 		startMiss := func(class transport.TrafficClass) *classResponder {
 			responder := &classResponder{class: class}
 			n.startBlockRead(&call{node: n, responder: responder}, &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, BlockCount: 1, MinVersion: 1})

@@ -31,20 +31,25 @@ func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) err
 		// The members that did not answer first may have an intact copy, or show that it was never committed.
 		generation, knowsLeases, err = n.copySources(clusterMap, row, true)
 	}
-	if err == nil {
-		err = n.beginIncarnation(generation)
-	}
 	if err != nil {
 		return err
 	}
-	sequence, err := n.setCatchUpGeneration(row.Index, generation)
+	return n.finishCatchUp(clusterMap, row.Index, generation, knowsLeases)
+}
+
+// finishCatchUp makes the node a voter, once it has all that the group has acknowledged before generation.
+func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupIndex, generation uint64, knowsLeases bool) error {
+	if err := n.beginIncarnation(generation); err != nil {
+		return err
+	}
+	sequence, err := n.setCatchUpGeneration(index, generation)
 	if err == nil {
 		err = n.locks.WaitDurable(sequence)
 	}
 	if err != nil {
 		return err
 	}
-	g := &n.groups[row.Index]
+	g := &n.groups[index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !knowsLeases {

@@ -42,7 +42,7 @@ func (n *Node) handleMonitorUpdate(update *placement.Update) error {
 		if err != nil || clusterMap == nil {
 			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
 		}
-		if err := cmp.Or(checkRetirement(clusterMap.GetNode(n.options.ID)), n.checkDiskAgainstLosses(clusterMap)); err != nil {
+		if err := cmp.Or(n.checkLegacyLosses(clusterMap), n.checkRecoveryID(&clusterMap.History)); err != nil {
 			return err
 		}
 		if err := n.openShards(clusterMap.Layout); err != nil {
@@ -106,7 +106,10 @@ func (n *Node) installMap(update *placement.Update) error {
 		return err
 	}
 	self := clusterMap.GetNode(n.options.ID)
-	if err := n.prepareRegistration(self); err != nil {
+	if clusterMap.History.HasRecoverySince(n.clusterMap.Load().History.GetPosition()) {
+		err = n.checkRecoveryID(&clusterMap.History)
+	}
+	if err := cmp.Or(err, n.prepareRegistration(self)); err != nil {
 		n.options.OnFatalError(err)
 		return err
 	}

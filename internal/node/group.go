@@ -25,6 +25,8 @@ type group struct {
 	isBusy           bool
 	isAntiEntropyDue bool
 	awaitedNodes     []placement.NodeID
+	// merge is nil until a recovery affects the group.
+	merge *logMerge
 	// incompleteLogs are the databases that the next anti-entropy pass copies although they may have owners.
 	incompleteLogs []wire.NameHash
 }

@@ -55,7 +55,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		return
 	}
 	if clusterMap := n.clusterMap.Load(); clusterMap != nil {
-		if err := validateRequest(clusterMap.Layout, request); err != nil {
+		if err := cmp.Or(checkClientVersion(clusterMap, peer), validateRequest(clusterMap.Layout, request)); err != nil {
 			c.queueReply(nil, err)
 			return
 		}
@@ -155,6 +155,12 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return n.shards.ReadChanges(request)
 	case *wire.GetInventory:
 		return n.getInventory(request)
+	case *wire.SurveyDisk:
+		return n.surveyDisk(request)
+	case *wire.MergeLogs:
+		return nil, n.mergeLogs(request)
+	case *wire.StoreRequirements:
+		return nil, n.storeRequirements(request)
 	case *wire.RepairGroup:
 		return nil, n.startRepair(request)
 	case *wire.ReportCorruption:

@@ -30,7 +30,6 @@ func (n *Node) runHeartbeats() {
 		if len(n.options.MonitorChanges) > 0 {
 			monitors, monitorIndex, silentIndex, followerTime = <-n.options.MonitorChanges, 0, -1, time.Time{}
 		}
-		n.endReplacementIfDue()
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		request.Zone, request.Weight = n.options.Zone, n.options.Weight
@@ -132,18 +131,13 @@ func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 		reply, isFirstMap := <-updates, n.clusterMap.Load() == nil
 		// The check of the disk precedes the map that registers this process.
 		n.handleDiskRecords(reply.Disks)
-		err := n.recheckDiskAgainstLosses(&reply.Update)
-		if err == nil {
-			err = n.handleMonitorUpdate(&reply.Update)
-		}
-		if err != nil {
+		if err := n.handleMonitorUpdate(&reply.Update); err != nil {
 			n.options.OnFatalError(err)
 			return false
 		}
 		if isFirstMap {
 			n.handleDiskRecords(reply.Disks)
 		}
-		n.endReplacementIfDue()
 	}
 	return true
 }

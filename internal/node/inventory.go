@@ -16,25 +16,28 @@ const inventoryPageSize = 1 << 20
 
 // getInventory returns once all that it lists is durable.
 func (n *Node) getInventory(request *wire.GetInventory) (*wire.Inventory, error) {
-	if n.lossCheck.awaitsEarlierDisk.Load() && !n.isRegistered.Load() && n.clusterMap.Load().HasUnsearchedGroup() {
-		return nil, fmt.Errorf("%w: the monitors do not know yet that it has started on an empty directory", wire.StatusNotReady)
-	}
-	clusterMap, page, pageSize := n.clusterMap.Load(), &wire.Inventory{IsLastPage: true}, 0
+	clusterMap, page := n.clusterMap.Load(), &wire.Inventory{}
 	var lastSequence wal.Sequence
-	var encoding []byte
-	for _, index := range n.listStoredGroups(clusterMap) {
-		if index < request.FirstGroup {
-			continue
-		}
-		if pageSize >= inventoryPageSize {
-			page.IsLastPage = false
-			break
-		}
+	page.IsLastPage = n.fillGroupPage(request.FirstGroup, func(index placement.GroupIndex) codec.Value {
 		list, sequence := n.getGroupInventory(clusterMap, index, request.ListsCopies)
-		encoding = codec.AppendValue(encoding[:0], &list)
-		page.Groups, pageSize, lastSequence = append(page.Groups, list), pageSize+len(encoding), max(lastSequence, sequence)
-	}
+		page.Groups, lastSequence = append(page.Groups, list), max(lastSequence, sequence)
+		return &list
+	})
 	return page, n.locks.WaitDurable(lastSequence)
+}
+
+// fillGroupPage calls addGroup for the stored groups from firstGroup on, until the results fill a page.
+func (n *Node) fillGroupPage(firstGroup placement.GroupIndex, addGroup func(placement.GroupIndex) codec.Value) (isLastPage bool) {
+	var encoding []byte
+	for _, index := range n.listStoredGroups(n.clusterMap.Load()) {
+		if len(encoding) >= inventoryPageSize {
+			return false
+		}
+		if index >= firstGroup {
+			encoding = codec.AppendValue(encoding, addGroup(index))
+		}
+	}
+	return true
 }
 
 // listStoredGroups returns the groups of which the node is a member or still has data, in ascending order.

@@ -41,6 +41,8 @@ type logCopier struct {
 	// isCatchUp is false in anti-entropy.
 	isCatchUp      bool
 	fullDiskAction fullDiskAction
+	// acceptsBlank is wire.ListLocks.AcceptsBlank.
+	acceptsBlank bool
 	// hasSkippedCopy is set once skipCopy has applied.
 	hasSkippedCopy atomic.Bool
 }
@@ -75,7 +77,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	if err := c.copyDatabases(states); err != nil {
 		return false, err
 	}
-	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, catchup.SkipLostRanks(row, floors))
+	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, floors)
 }
 
 // excludePurgedStates ignores the home states for which isPurged is true. Only a member that does not vote can have any.
@@ -145,7 +147,10 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	err := c.runMutator(0, func(g *group) (wal.Sequence, error) {
 		// No claim may find the lock object before it has its epoch.
 		database = c.node.locks.CreateDatabase(state.Name, c.groupIndex)
-		return c.mergeLockLocked(g, database, state)
+		if _, err := c.mergeLockLocked(g, database, state); err != nil {
+			return 0, err
+		}
+		return database.RaiseRequiredLSN(state.RequiredLSN)
 	})
 	if err != nil {
 		return err
@@ -210,7 +215,7 @@ func (c *logCopier) reportDiscardedCommit(name string, union *commitlog.Union) {
 
 func (c *logCopier) createSource(endpoint transport.Endpoint, name string) commitlog.Source {
 	return func(ctx context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-		request.Route = c.getRoute(name)
+		request.Route, request.AcceptsBlank = c.getRoute(name), c.acceptsBlank
 		return fetchFromSource[*wire.LogPage](ctx, c.node, endpoint, &request)
 	}
 }
@@ -266,7 +271,7 @@ func (c *logCopier) copyChunks(ctx context.Context, database *logstore.Database,
 	latencies := make([]time.Duration, len(c.sources))
 	copyEach := func(store func(wire.ChunkID, []byte) error) error {
 		for ; len(chunks) > 0; chunks = chunks[1:] {
-			if err := c.copyChunk(ctx, &wire.ReadChunk{Route: c.getRoute(database.GetName()), ID: chunks[0]}, latencies, store); err != nil {
+			if err := c.copyChunk(ctx, &wire.ReadChunk{Route: c.getRoute(database.GetName()), ID: chunks[0], AcceptsBlank: c.acceptsBlank}, latencies, store); err != nil {
 				return err
 			}
 		}

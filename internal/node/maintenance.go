@@ -30,9 +30,6 @@ func (n *Node) runMaintenance() {
 			continue
 		}
 		clusterMap := n.clusterMap.Load()
-		if n.hasUnrecordedLoss(clusterMap) {
-			n.startTask(n.recordLoss)
-		}
 		for _, row := range clusterMap.Groups {
 			if row.Generation > visitedVersion {
 				n.startMaintenance(row.Index, false)
@@ -70,6 +67,9 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	}
 	if g.CatchUpGeneration < clusterMap.GetNode(n.options.ID).OldDisk.Version {
 		g.CatchUpGeneration = 0 // The disk was found to be old after that catch-up.
+	}
+	if work := n.planMergeLocked(clusterMap, row); work != nil {
+		return work
 	}
 	if g.NeedsCatchUp(row, n.options.ID) {
 		// The catch-up after a removal can wait indefinitely for a lost disk. The voters restore the copies of their logs meanwhile.
@@ -119,7 +119,7 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 func (n *Node) dropGroup(index placement.GroupIndex) error {
 	g := &n.groups[index]
 	g.mutex.Lock()
-	g.CatchUpGeneration, g.leases, g.awaitedNodes = 0, nil, nil
+	g.CatchUpGeneration, g.leases, g.awaitedNodes, g.merge = 0, nil, nil, nil
 	g.mutex.Unlock()
 	return n.locks.DropGroup(index)
 }

@@ -45,10 +45,6 @@ func (n *Node) runMapBackups() {
 			return
 		}
 		clusterMap := n.clusterMap.Load()
-		if n.lossCheck.isBackupDelayed.Store(true); n.mayBeRefused(clusterMap) {
-			continue
-		}
-		n.lossCheck.isBackupDelayed.Store(false)
 		if err := replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}

@@ -83,7 +83,7 @@ type Node struct {
 	counters       counters
 	recordRate     rateMeter
 	diskCheck      diskCheck
-	lossCheck      lossCheck
+	recovery       recoveryAttempt
 	witness        witness
 	pointReads     pointReadBatch
 	// stalls is options.FileSystem.

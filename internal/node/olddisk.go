@@ -15,7 +15,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// maxStartSeconds keeps an incarnation within the range of its loss.
+// maxStartSeconds keeps an incarnation below the range that release 0.2.1 used after a loss.
 const maxStartSeconds = 1 << 36
 
 var errOldDisk = errors.New("its disk is older than what it has reported")
@@ -88,10 +88,9 @@ func (n *Node) getOldDisk(clusterMap *placement.Map) placement.OldDisk {
 	return self.OldDisk
 }
 
-// hasOldCopy reports whether the disk has gone back in time since it last caught up in the group, and no operator has accepted that.
+// hasOldCopy reports whether the disk has gone back in time since it last caught up in the group.
 func (n *Node) hasOldCopy(clusterMap *placement.Map, index placement.GroupIndex) bool {
-	oldDisk := n.getOldDisk(clusterMap)
-	return oldDisk.AcceptedVersion == 0 && n.locks.GetCatchUpGeneration(index) < oldDisk.Version
+	return n.locks.GetCatchUpGeneration(index) < n.getOldDisk(clusterMap).Version
 }
 
 // beginIncarnation puts the disk's position above all that the node has reported, before it votes at generation. That
@@ -99,21 +98,13 @@ func (n *Node) hasOldCopy(clusterMap *placement.Map, index placement.GroupIndex)
 func (n *Node) beginIncarnation(generation uint64) error {
 	n.diskCheck.incarnationLock <- struct{}{}
 	defer func() { <-n.diskCheck.incarnationLock }()
-	return n.beginIncarnationLocked(generation)
-}
-
-func (n *Node) beginIncarnationLocked(generation uint64) error {
 	reported := n.diskCheck.raiseReported(wire.DiskPosition{})
 	n.checkDisk(reported)
 	clusterMap, actual := n.clusterMap.Load(), n.getDiskRecord().Position
-	if err := n.checkLossCount(clusterMap.GetNode(n.options.ID), n.getCheckedLossCount(clusterMap)); err != nil {
-		n.options.OnFatalError(err)
-		return err
-	}
 	if generation < n.getOldDisk(clusterMap).Version {
 		return fmt.Errorf("%w, which generation %d does not record yet", errOldDisk, generation)
 	}
-	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) && !n.hasUnrecordedLoss(clusterMap) {
+	if n.diskCheck.hasIncarnation.Load() && !actual.IsBehind(reported) {
 		return nil
 	}
 	n.logOldShardLog(actual, reported)
@@ -130,16 +121,13 @@ func (n *Node) beginIncarnationLocked(generation uint64) error {
 		}
 	}
 	n.diskCheck.hasIncarnation.Store(true)
-	if n.lossCheck.isBackupDelayed.Load() {
-		channels.Notify(n.mapBackupRequest)
-	}
 	return nil
 }
 
 // getMinIncarnation returns wire.Heartbeat.MinIncarnation. Restored monitors reuse map versions, so the start time in seconds
 // puts it above the incarnations of a lost history. A wrong clock only makes that evidence incomplete.
 func (n *Node) getMinIncarnation(clusterMap *placement.Map) uint64 {
-	return placement.GetLossRank(n.getRecordableLossCount(clusterMap)) + max(clusterMap.Version, uint64(min(max(n.startTime.Unix(), 0), maxStartSeconds)))
+	return max(clusterMap.Version, uint64(min(max(n.startTime.Unix(), 0), maxStartSeconds)))
 }
 
 func (n *Node) logOldShardLog(actual, reported wire.DiskPosition) {
@@ -172,7 +160,7 @@ func (n *Node) getDiskEvidence() wire.DiskEvidence {
 
 // excludeOldSources checks the disks of this node and of the sources in collector against what they have witnessed of each
 // other. Monitors that were restored with a disk may have registered its node before any witness could tell them.
-func (n *Node) excludeOldSources(clusterMap *placement.Map, collector *fanout.Collector) {
+func (n *Node) excludeOldSources(collector *fanout.Collector) {
 	witnessed := wire.DiskTable{}
 	witnessed.AddRecords(n.witness.getRecords()...)
 	for _, response := range collector.Successes {
@@ -181,20 +169,11 @@ func (n *Node) excludeOldSources(clusterMap *placement.Map, collector *fanout.Co
 	n.checkDisk(witnessed[n.options.ID])
 	collector.Successes = slices.DeleteFunc(collector.Successes, func(response fanout.Response) bool {
 		isBehind := func(record wire.DiskRecord) bool { return record.Position.IsCommitLogBehind(witnessed[response.Node]) }
-		// A source that knows of its old disk answers only after an operator has accepted it.
-		isAccepted := clusterMap.GetNode(response.Node).OldDisk.BootID == response.Reply.Clock.BootID
-		if isAccepted || !slices.ContainsFunc(response.Reply.Body.(*wire.LockList).Disks.Unverified, isBehind) {
+		if !slices.ContainsFunc(response.Reply.Body.(*wire.LockList).Disks.Unverified, isBehind) {
 			return false
 		}
 		response.Err = fmt.Errorf("%w: %w", wire.StatusNotReady, errOldDisk)
 		collector.Failures = append(collector.Failures, response)
 		return true
-	})
-}
-
-// followsAcceptance reports whether an operator has accepted the old disk of a member since this node last caught up in the group.
-func (n *Node) followsAcceptance(clusterMap *placement.Map, row *placement.Group) bool {
-	return slices.ContainsFunc(row.Members, func(member placement.Member) bool {
-		return clusterMap.GetNode(member.Node).OldDisk.AcceptedVersion > n.locks.GetCatchUpGeneration(row.Index)
 	})
 }

@@ -39,8 +39,8 @@ func (v *voter) findOrCreateHomeLease(epoch uint64) (*lease, error) {
 // listDurableLocks is listLocks, but for a request with AwaitsFlush it returns once no power loss can undo the list.
 func (n *Node) listDurableLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.LockList, error) {
 	list, err := n.listLocks(peer, request)
-	if commitLog, _ := n.locks.GetLogs(); err == nil && request.AwaitsFlush {
-		err = commitLog.WaitDurable(commitLog.GetEnd())
+	if err == nil && request.AwaitsFlush {
+		err = n.flushCommitLog()
 	}
 	return list, err
 }
@@ -64,7 +64,7 @@ func (n *Node) listHomeLocks(layout placement.Layout, index placement.GroupIndex
 // an earlier pass has seen unchanged. lists are the durable lists of the other members that have answered.
 func (n *Node) purgeTombstones(clusterMap *placement.Map, index placement.GroupIndex, lists []*wire.LockList) error {
 	row := clusterMap.Groups[index]
-	if row.LossCount > 0 || !isListedByAllMembers(row, lists) {
+	if row.HasLegacyLoss() || !n.recovery.allowsPurges() || !isListedByAllMembers(row, lists) {
 		return nil
 	}
 	own := n.listHomeLocks(clusterMap.Layout, index)

@@ -1,10 +1,10 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
-	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -17,14 +17,14 @@ const lockPageSize = 1000
 // readDatabase calls read with the database of route, or with nil if the node has none. An
 // owner gets an answer only from a voter that passes checkVoter, even if it is a node.
 // A node that catches up, which names no generation, gets one from any source.
-func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter func(voter) error, read func(*logstore.Database) error) error {
+func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, acceptsBlank bool, checkVoter func(voter) error, read func(*logstore.Database) error) error {
 	index, err := n.resolveGroup(route)
 	if err != nil {
 		return err
 	}
 	checkAccess := func() error {
 		if peer.Role == transport.RoleNode && route.Generation == 0 {
-			return n.checkSource(index)
+			return n.checkCopySource(index, acceptsBlank)
 		}
 		v, err := n.lockVoter(route)
 		if err != nil {
@@ -44,6 +44,14 @@ func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, checkVoter 
 	return readErr
 }
 
+// checkCopySource is checkSource for the request of another node; see wire.ListLocks.AcceptsBlank.
+func (n *Node) checkCopySource(index placement.GroupIndex, acceptsBlank bool) error {
+	if err := n.checkSource(index); !acceptsBlank || !errors.Is(err, wire.StatusBlank) {
+		return err
+	}
+	return nil
+}
+
 func (v *voter) checkLogRead(route *wire.Route) error {
 	if v.isHome {
 		return nil
@@ -54,7 +62,7 @@ func (v *voter) checkLogRead(route *wire.Route) error {
 func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPage, error) {
 	page := &wire.LogPage{IsLastPage: true}
 	checkVoter := func(v voter) error { return v.checkLogRead(&request.Route) }
-	err := n.readDatabase(peer, &request.Route, checkVoter, func(database *logstore.Database) (err error) {
+	err := n.readDatabase(peer, &request.Route, request.AcceptsBlank, checkVoter, func(database *logstore.Database) (err error) {
 		if database != nil {
 			page, err = database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads, request.LSNs...)
 		}
@@ -66,7 +74,7 @@ func (n *Node) readLog(peer *transport.Peer, request *wire.ReadLog) (*wire.LogPa
 func (n *Node) readChunk(peer *transport.Peer, request *wire.ReadChunk) (*wire.Chunk, error) {
 	chunk := &wire.Chunk{}
 	// A chunk's ID proves its content, so the request needs no clock reading.
-	err := n.readDatabase(peer, &request.Route, func(voter) error { return nil }, func(database *logstore.Database) (err error) {
+	err := n.readDatabase(peer, &request.Route, request.AcceptsBlank, func(voter) error { return nil }, func(database *logstore.Database) (err error) {
 		if database == nil {
 			return fmt.Errorf("%w: database %q", wire.StatusNotFound, request.Name)
 		}
@@ -90,16 +98,15 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	g := &n.groups[request.Group]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err := n.checkSource(request.Group); err != nil {
+	if err := n.checkCopySource(request.Group, request.AcceptsBlank && peer.Role == transport.RoleNode); err != nil {
 		return nil, err
 	}
 	list := &wire.LockList{IsLastPage: true, IsVoter: g.IsVoter(n.clusterMap.Load().Groups[request.Group], n.options.ID)}
 	if !list.IsVoter && peer.Role != transport.RoleNode {
 		return nil, fmt.Errorf("%w: it has not caught up in group %d", wire.StatusNotReady, request.Group)
 	}
-	// An accepted disk answers catch-ups whose map does not have the loss yet.
 	row := n.clusterMap.Load().Groups[request.Group]
-	list.Generation, list.Floors = row.Generation, catchup.SkipLostRanks(row, n.locks.GetFloors(request.Group))
+	list.Generation, list.Floors = row.Generation, n.locks.GetFloors(request.Group)
 	if peer.Role == transport.RoleNode {
 		list.Disks, list.WasVoter = n.getDiskEvidence(), g.WasVoter(row, n.options.ID)
 	}

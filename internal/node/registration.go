@@ -15,6 +15,9 @@ import (
 // ErrReplaced is the fatal error of a process whose registration has ended.
 var ErrReplaced = errors.New("the monitors have replaced this process")
 
+// ErrLostHistory is the fatal error of a process whose disk may have commits that the cluster has given up.
+var ErrLostHistory = errors.New("the data directory may have lost commits, which would replace newer ones")
+
 // awaitsPredecessor reports whether the process of self may be running, and has had no time to show that to the monitors.
 // A process that a watermark names has ended, because it has released the memory or written the file.
 func (n *Node) awaitsPredecessor(self *placement.Node) bool {
@@ -28,14 +31,10 @@ func (n *Node) awaitsPredecessor(self *placement.Node) bool {
 func (n *Node) prepareRegistration(self *placement.Node) error {
 	switch {
 	case self == nil:
-	case self.IsRetired():
-		return checkRetirement(self)
 	case n.isRegistered.Load():
 		if self.GetRegistration() != n.options.WatermarkMemory.getWatermark().Registration {
 			return fmt.Errorf("%w: map version %d has registered process %016x as %s, at %s", ErrReplaced, self.BootVersion, self.BootID, self.ID.GetName(), self.Address)
 		}
-	case n.checkReplacement(self) != nil:
-		return n.checkReplacement(self)
 	case self.BootID != n.bootID:
 		n.extendWatermark(self)
 		channels.Notify(n.heartbeatRequest)

@@ -55,7 +55,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	clusterMap := n.clusterMap.Load()
 	report := wire.NodeReport{
 		Node: n.options.ID, BootID: n.bootID, MapVersion: cmp.Or(clusterMap, n.mapBackup).GetVersion(), Uptime: time.Since(n.startTime),
-		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(), SupportsLossSearch: true,
+		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
 		MaxClusterVersion: placement.LatestClusterVersion,
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "received_requests", Value: n.counters.receivedRequests.Load()},
@@ -70,11 +70,6 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 			wire.Counter{Name: "rejected_deadline_expired", Value: n.counters.rejectedDeadlineExpired.Load()},
 			wire.Counter{Name: "diverged_logs", Value: n.counters.divergedLogs.Load()},
 		),
-	}
-	if report.AwaitsEarlierDisk = n.lossCheck.awaitsEarlierDisk.Load(); report.AwaitsEarlierDisk {
-		// A new incarnation exceeds the reported one, so the disk is read second.
-		reported := n.diskCheck.raiseReported(wire.DiskPosition{})
-		report.MinDiskIncarnation = cmp.Or(n.getIncarnation(), reported[0].Incarnation+1)
 	}
 	var err error
 	if report.DiskCapacity, report.DiskAvailable, err = n.options.FileSystem.GetSpace(); err != nil {

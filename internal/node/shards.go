@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
@@ -9,6 +10,7 @@ import (
 )
 
 const (
+	shardDirectory = "shards"
 	// maxRecoveryWait is how long a start waits for the replay of the shard log, before it serves commits without its shards.
 	maxRecoveryWait = time.Second
 	// maxRecoveryRetryDelay bounds the pause between two replays on a full disk.
@@ -64,7 +66,7 @@ func (n *Node) runRepairs(recovered <-chan struct{}) {
 // listsShards reports whether the reply to request would present shards that are not recovered yet as absent.
 func listsShards(request wire.Message) bool {
 	switch request := request.(type) {
-	case *wire.ListShards, *wire.ListVersions:
+	case *wire.ListShards, *wire.ListVersions, *wire.SurveyDisk:
 		return true
 	case *wire.GetInventory:
 		return request.ListsCopies
@@ -81,4 +83,12 @@ func (n *Node) getMemoryShare(clusterMap *placement.Map) int64 {
 		}
 	}
 	return n.options.MemorySize / nodeCount
+}
+
+// checkShardReads fails until the registration, because the monitors may still refuse the disk.
+func (n *Node) checkShardReads() error {
+	if !n.isRegistered.Load() {
+		return fmt.Errorf("%w: the monitors have not registered its process yet", wire.StatusNotReady)
+	}
+	return nil
 }

@@ -25,11 +25,10 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	collector := n.listRemoteLocks(clusterMap, request, candidates)
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
-	quorum.FollowsAcceptance = n.followsAcceptance(clusterMap, row)
 	quorum.HasProvenCopy = !n.isVoter(row.Index) && n.hasProvenCopy(clusterMap, row)
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
-		n.excludeOldSources(clusterMap, collector)
+		n.excludeOldSources(collector)
 		answers = classifyResponses(collector, quorum.IsFirstCatchUp())
 	}
 	selected := quorum.SelectSources(answers)

@@ -14,10 +14,6 @@ func (n *Node) listVersions(request *wire.ListVersions) (*wire.VersionList, erro
 	if !n.hints.IsLoaded() {
 		return nil, fmt.Errorf("%w: it has not read its hints yet", wire.StatusNotReady)
 	}
-	if n.lossCheck.awaitsEarlierDisk.Load() {
-		return nil, fmt.Errorf("%w: it has started on an empty directory, and a damaged database may need its earlier disk; start it on that disk, "+
-			"delete the databases that `picket db check` lists, or run `picket node abandon %s`", wire.StatusBlank, n.options.ID.GetName())
-	}
 	list := &wire.VersionList{}
 	for _, index := range n.locks.ListGroups() {
 		if database := n.locks.GetDatabase(request.Name, index); database != nil {

@@ -111,7 +111,6 @@ func (n *Node) beginWatermark(self *placement.Node) {
 	commitLog.SetMirror(&memory.commitLog)
 	chunkLog.SetMirror(&memory.chunkLog)
 	n.hasWatermark.Store(true)
-	n.lossCheck.registeredLossCount.Store(n.clusterMap.Load().CountLosses())
 	n.options.Logger.Info("the monitors have registered this process", "is_disk_proven", firstVersion < self.BootVersion)
 }
 

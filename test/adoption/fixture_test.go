@@ -74,8 +74,15 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	}
 }
 
-// startFixture replaces the data directories of a new cluster with those of the fixture at path.
 func startFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManifest) {
+	t.Helper()
+	cluster, manifest := extractFixture(t, path)
+	cluster.Start()
+	return cluster, manifest
+}
+
+// extractFixture replaces the data directories of a new cluster with those of the fixture at path.
+func extractFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManifest) {
 	t.Helper()
 	directory := t.TempDir()
 	runTar(t, "--extract", "--file", path, "--directory", directory)
@@ -90,7 +97,6 @@ func startFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManifest
 	// The first certificate identifies the cluster, also after it has expired.
 	authorityPath := cluster.LoadClientConfig().AuthorityFile
 	writeFile(t, authorityPath, readFile(t, filepath.Join(directory, filepath.Base(authorityPath)))+readFile(t, authorityPath))
-	cluster.Start()
 	return cluster, manifest
 }
 
@@ -142,18 +148,26 @@ func TestWriteFixture(t *testing.T) {
 		require.NotEmpty(t, paths, "files with the extension %s", extension)
 	}
 
-	authorityPath := cluster.LoadClientConfig().AuthorityFile
-	arguments := []string{
-		"--create", "--owner=0", "--group=0", "--file", filepath.Join("testdata", *fixtureRelease+".tar.xz"),
-		"--directory", filepath.Dir(authorityPath), filepath.Base(authorityPath), "--directory", cluster.Directory, manifestName,
-	}
 	for _, server := range listServers(cluster) {
 		if server.Name != stoppedNode {
 			server.Kill()
 		}
+	}
+	archiveFixture(t, cluster, &manifest, filepath.Join("testdata", *fixtureRelease+".tar.xz"))
+}
+
+// archiveFixture writes the fixture of a stopped cluster to path.
+func archiveFixture(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest, path string) {
+	t.Helper()
+	authorityPath := cluster.LoadClientConfig().AuthorityFile
+	arguments := []string{
+		"--create", "--owner=0", "--group=0", "--file", path,
+		"--directory", filepath.Dir(authorityPath), filepath.Base(authorityPath), "--directory", cluster.Directory, manifestName,
+	}
+	for _, server := range listServers(cluster) {
 		arguments = append(arguments, server.Name)
 	}
-	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll("testdata", 0o755)))
+	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll(filepath.Dir(path), 0o755)))
 	// Most of a log segment is preallocated zeros.
 	harness.MustRunCommand(t, harness.NewCommand(t, "find", cluster.Directory, "-type", "f", "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"))
 	runTar(t, arguments...)

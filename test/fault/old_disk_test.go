@@ -139,8 +139,7 @@ func TestOperatorAcceptsOldDisks(t *testing.T) {
 	t.Parallel()
 	cluster := startSingleGroupCluster(t)
 	accept := []string{"node", "accept-old-disk", "node-0", "node-1", "node-2", "node-3", "node-4"}
-	_, err := cluster.RunPicket(accept...)
-	require.ErrorContains(t, err, "node-0 has not reported an old disk")
+	require.Contains(t, string(cluster.MustRunPicket("node", "accept-old-disk", "node-0", "--force")), "Nothing has changed")
 	data := createDataset(t, cluster, "orders", 10)
 	restoreDirectories := copyDirectories(t, cluster, cluster.ListNodes(), "")
 	createDataset(t, cluster, "later", 1)
@@ -152,7 +151,7 @@ func TestOperatorAcceptsOldDisks(t *testing.T) {
 	for index, node := range cluster.ListNodes() {
 		waitForText(t, fmt.Sprintf("%s (ID %d) is older", node.Name, index+1), func() ([]byte, error) { return cluster.RunPicket("status") })
 	}
-	_, err = cluster.RunPicket(accept...)
+	_, err := cluster.RunPicket(accept...)
 	require.ErrorContains(t, err, "add --force")
 	_, err = cluster.RunPicket("status")
 	require.ErrorContains(t, err, "UNAVAILABLE")
@@ -188,7 +187,8 @@ func TestOldShardsAreRepaired(t *testing.T) {
 	}
 }
 
-// The first replica has the only copy of a checkpoint. It is down at the loss, and then starts without its volume.
+// The first replica has the only copy of a checkpoint. The command refuses to run while it is down,
+// and lists the damage after it has started without its volume.
 func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
 	t.Parallel()
 	cluster := startSingleGroupCluster(t)
@@ -209,26 +209,27 @@ func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
 	time.Sleep(recognitionWindow)
 	applyToServers(members[:4], (*harness.Server).Kill)
 	restoreDirectories()
-	accept := []string{"node", "accept-old-disk", "--force"}
+	accept := []string{"node", "accept-old-disk"}
 	for _, node := range restored {
 		startServer(t, node)
 		accept = append(accept, node.Name)
 	}
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		_, err := cluster.RunPicket(accept...)
-		return err
-	})
+	runCommand := func(flags ...string) func() ([]byte, error) {
+		return func() ([]byte, error) {
+			output, err := cluster.RunPicket(slices.Concat(accept, flags)...)
+			return fmt.Append(output, err), nil
+		}
+	}
+	waitForText(t, "no answer from "+holder.Name+";", runCommand("--force"))
 	require.NoError(t, os.Rename(holder.GetPath(""), holder.GetPath(".volume")))
-	cluster.Start()
-	waitForText(t, "1 databases have data of which no reachable node has a copy", func() ([]byte, error) {
-		output, err := cluster.RunPicket("status")
-		return fmt.Append(output, err), nil
-	})
+	startServer(t, holder)
+	waitForText(t, `"orders"`, runCommand())
 
 	holder.Kill()
 	holder.Wipe()
 	require.NoError(t, os.Rename(holder.GetPath(".volume"), holder.GetPath("")))
-	cluster.Start()
+	startServer(t, holder)
+	waitForText(t, "lack a record or a shard: 0", runCommand("--force"))
 	waitUntilHealthy(t, cluster)
 	data.verifyRows()
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,7 +132,8 @@ func TestOperatorAbandonsDisksThatAreGone(t *testing.T) {
 	})
 	expectFailure(t, cluster, 3, "16 groups wait for the disk of node-1 (ID 2)", "status")
 	expectFailure(t, cluster, 1, "permission denied", "node", "abandon", "2", "3", "--force", "--config", cluster.ClientConfigPath)
-	waitForAbandonPreview(t, cluster)
+	expectFailure(t, cluster, 1, "16 groups are affected", "node", "abandon", "2", "3")
+	expectFailure(t, cluster, 3, "16 groups wait for the disk of node-1 (ID 2)", "status")
 	cluster.MustRunPicket("node", "abandon", "node-1", "node-2", "--force")
 	waitForStatus(t, cluster, isHealthy)
 	waitForThreeCopies(t, cluster)
@@ -253,8 +253,12 @@ func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeI
 		abandonArguments = append(abandonArguments, id.GetName())
 	}
 	expectFailure(t, cluster, 1, "not ready", "cluster", "up", "--detach", "--dir", cluster.Directory, "--timeout", "1s")
+	// The command is refused until the nodes have started.
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		_, _ = cluster.RunPicket(abandonArguments...)      // It affects only the groups that the heartbeats have reported so far.
+		_, err := cluster.RunPicket(abandonArguments...)
+		return err
+	})
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		output, _ := cluster.RunPicket("status", "--json") // The exit status depends on the health.
 		var current status.Cluster
 		if err := json.Unmarshal(output, &current); err != nil || current.DamagedDatabaseCount == 0 ||
@@ -264,16 +268,4 @@ func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeI
 		return nil
 	})
 	expectFailure(t, cluster, 3, "UNAVAILABLE: 1 databases have data of which no reachable node has a copy", "status")
-}
-
-// waitForAbandonPreview waits until the heartbeats have told the leader that every group waits.
-func waitForAbandonPreview(t *testing.T, cluster *harness.Cluster) {
-	t.Helper()
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		_, err := cluster.RunPicket("node", "abandon", "2", "3")
-		if !strings.Contains(fmt.Sprint(err), "16 groups wait for these disks. Continuing without them can LOSE") {
-			return fmt.Errorf("expected a warning about 16 groups, but: %w", err)
-		}
-		return nil
-	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,35 +9,95 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// A has voted throughout, and of the four named nodes only B has reported before the command.
-func TestEarlyAbandonCountsOnlyIntactDisks(t *testing.T) {
-	for name, test := range map[string]struct {
-		isWiped             bool
-		expectedSourceCount uint8
-	}{"empty disk": {true, 1}, "intact disk that is named by mistake": {false, 2}} {
+// A has voted throughout, and of the four named nodes only B runs at first.
+func TestAbandonNeedsARunningMajority(t *testing.T) {
+	for name, emptyMembers := range map[string]string{"empty disk": "BCDE", "intact disk that is named by mistake": "CDE"} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.databases = nil
 				s.commitInNewProcess("x")
 				time.Sleep(checkpointDelay)
-				request := &wire.AbandonDisks{IsForced: true}
-				s.applyToMembers("BCDE", func(host *nodeHost) {
-					if request.Nodes = append(request.Nodes, host.id); host != s.getMember('B') || test.isWiped {
-						host.replaceDisk(nil)
-					} else {
-						host.cutPower()
-					}
-				})
+				s.applyToMembers("BCDE", (*nodeHost).cutPower)
+				s.applyToMembers(emptyMembers, func(host *nodeHost) { host.replaceDisk(nil) })
 				s.observer.forgetHistory()
 				s.getMember('B').startProcess()
 				time.Sleep(time.Minute)
-				s.requireEqual("groups that wait for B", s.requireStatus().GetNode(s.getMember('B').id).AwaitedByCount, 0)
-				s.requireMonitorCommand("abandon the disks", request)
-				s.requireEqual("required sources", s.monitors.getMap().Groups[0].SourceCount, test.expectedSourceCount)
-				s.applyToMembers("CDE", (*nodeHost).startProcess)
+				s.requireRefusedRecovery(s.createAbandonRequest("BCDE"), "has no running majority; start at least 1 of")
+				s.restartOnEmptyDisks("C")
+				s.requireEqual("absent nodes", len(s.requireRecovery(s.createAbandonRequest("BCDE")).AbsentNodes), 2)
+				s.requireStoredValue('x')
+				s.applyToMembers("DE", (*nodeHost).startProcess)
 				s.waitForHealth(status.Healthy)
 				s.requireStoredValue('x')
 			})
 		})
 	}
+}
+
+// A command also counts the empty disks that it does not name.
+func TestSeparateAbandonCommandsAddUp(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.restartOnEmptyDisks("ABCE")
+		s.requireRecovery(s.createAbandonRequest("ABC"))
+		s.requireEqual("the second command is needed", s.requireRecovery(s.createAbandonRequest("E")).IsNeeded, false)
+		s.applyToMembers(memberLetters, func(host *nodeHost) { s.requireSuccess("vote", s.checkVote(host)) })
+	})
+}
+
+// Each of the two remaining disks has commits that the other lacks.
+func TestRuleRecoveryStoresTheUnionOfTheLogs(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		unblockCatchUps, owner := s.blockCatchUps(), s.openOn(memberLetters)
+		for index, missedMembers := range []string{"AB", "BE", "AB", "BE"} {
+			unblock := s.blockMessages(selectTypes(missedMembers, &wire.Append{}))
+			owner.requireCommit(index, "on one remaining disk")
+			unblock()
+		}
+		owner.client.killProcess()
+		s.restartOnEmptyDisks("BCD")
+		unblockCatchUps()
+		s.requirePredictedDamage(s.createAbandonRequest("BCD"))
+		s.requireRecovery(s.createAbandonRequest("BCD"))
+		s.blockCatchUps()
+		s.verifyOn("BCD", owner)
+	})
+}
+
+func TestAbandonListsADatabaseWithoutReplicas(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.restartOnEmptyDisks("ABC")
+		s.requirePredictedDamage(s.createAbandonRequest("ABC"), s.model.name)
+		s.requireEqual("A votes after the preview", s.isVoter('A'), false)
+		s.requireEqual("damage", fmt.Sprint(s.requireRecovery(s.createAbandonRequest("ABC")).DamagedNames), "[db]")
+		s.waitForDamage()
+	})
+}
+
+// After the power loss, nothing proves that the disks of A and B are current.
+func TestAbandonEndsTheWaitForOneOfThreeNodes(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		s.applyToMembers("ABC", (*nodeHost).cutPower)
+		s.applyToMembers("AB", (*nodeHost).startProcess)
+		time.Sleep(time.Minute)
+		s.requireEqual("A votes", s.isVoter('A'), false)
+		s.requireRecovery(s.createAbandonRequest("C"))
+		s.requireStoredValue('x')
+	})
+}
+
+func TestAbandonGivesUpNoDiskWhileEveryGroupServes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.requireHealth()
+		s.applyToMembers("DE", (*nodeHost).cutPower)
+		s.requireEqual("the recovery is needed", s.requireRecovery(s.createAbandonRequest("DE")).IsNeeded, false)
+		owner.requireCommit(0, "after the command")
+		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('D')), 0)
+	})
 }

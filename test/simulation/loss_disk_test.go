@@ -6,7 +6,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // countRefusedStarts lets the supervisor run host for a minute.
@@ -90,96 +89,74 @@ func TestDiskFromBeforeALossIsRefused(t *testing.T) {
 	}
 }
 
-// The process of A runs throughout the loss.
-func TestRunningNodeRecordsALoss(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		holder := s.getMember('A')
-		earlierDisk, _ := holder.snapshotDisk()
-		restoreDisks := s.copyDisks("B")
-		s.commitInNewProcess("x")
-		s.databases = nil
-		s.acceptRestoredDisks("B", restoreDisks)
-		s.waitForHealth(status.Healthy)
-		holder.cutPower()
-		holder.replaceDisk(earlierDisk)
-		s.requireRefusedStarts(holder)
-	})
-}
-
-// The search has waited for A, so no owner has reused an LSN on any of its disks.
-func TestNodeThatWasDownAtALossStartsOnAnyDisk(t *testing.T) {
-	for name, isRestored := range map[string]bool{"current disk": false, "old disk": true} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				holder, restoreHolder := s.getMember('A'), s.copyDisks("A")
-				_, restoreDisks := s.commitBeforeLoss("BCDE")
-				if holder.cutPower(); isRestored {
-					restoreHolder()
-				}
-				s.acceptRestoredDisks("BCDE", restoreDisks)
-				time.Sleep(time.Minute)
-				s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
-				s.requireEqual("the node is up", s.monitors.getMap().GetNode(holder.id).IsUp, true)
-			})
-		})
-	}
-}
-
-// Only the disks of A and B have traces of the lost commits, and both have been in use after the loss.
-func TestDiskThatLeavesDuringTheSearchIsRefused(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		s.createStripes()
-		unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-		s.loseLastCommits()
-		s.waitForDamage()
-		removedDisk, _ := holder.snapshotDisk()
-		s.databases = nil
-		s.wipeDisks([]*nodeHost{holder, s.getMember('B')})
-		unblock()
-		s.waitForHealth(status.Healthy)
-		s.commitInNewProcess("N")
-
-		holder.cutPower()
-		currentDisk, _ := holder.snapshotDisk()
-		holder.replaceDisk(removedDisk)
-		s.requireRefusedStarts(holder)
-		for _, remedy := range []*memdisk.FileSystem{currentDisk, nil} {
-			holder.replaceDisk(remedy)
-			s.requireEqual("refused starts after the remedy", s.countRefusedStarts(holder), 0)
-			s.waitForHealth(status.Healthy)
-			s.requireStoredValue('N')
-		}
-	})
-}
-
-// The nodes catch up in some groups, and the other groups need their disks. The monitors cannot search E.
-func TestEmptyStartsDuringTheSearchLeaveTheDisksUsable(t *testing.T) {
-	runScenarioWith(t, useManyGroups, func(s *scenario) {
-		s.databases = nil
-		s.commitInNewProcess("x")
-		unblock := s.blockLossSearch()
-		s.acceptRestoredDisks("A", s.copyDisksBeforeRestart("A"))
-		time.Sleep(time.Minute)
-		s.applyToMembers("ABC", (*nodeHost).cutPower)
-		restoreDisks := s.copyDisks("ABC")
-		s.wipeDisks([]*nodeHost{s.getMember('A'), s.getMember('B'), s.getMember('C')})
-		unblock()
-		time.Sleep(time.Minute)
-		s.requireEqual("groups are unsearched", s.requireStatus().Groups.Unsearched > 0, true)
-
-		restoreDisks()
-		s.applyToMembers("ABC", func(host *nodeHost) { s.requireEqual("refused starts", s.countRefusedStarts(host), 0) })
-		s.acceptRecognizedDisks()
-		s.waitForHealth(status.Healthy)
-		s.requireStoredValue('x')
-	})
-}
-
 // copyDisksBeforeRestart returns the function that puts back copies of the disks, which their nodes then recognize as old.
 func (s *scenario) copyDisksBeforeRestart(members string) (restoreDisks func()) {
 	restoreDisks = s.copyDisks(members)
 	s.restartMembers(members)
 	return restoreDisks
+}
+
+// The process of A runs throughout the recovery.
+func TestSnapshotOfARunningNodeIsRefusedAfterALoss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		holder := s.getMember('A')
+		earlierDisk, _ := holder.snapshotDisk()
+		s.acceptHarmlessLoss()
+		holder.replaceDisk(earlierDisk)
+		s.requireRefusedStarts(holder)
+	})
+}
+
+// Only A has the lost commits, and its shards stay above the versions of the new history.
+func TestNodeThatWasAbsentAtALossStartsOnlyOnAnEmptyDisk(t *testing.T) {
+	for name, isDrained := range map[string]bool{"member": false, "drained": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) { changed.NodeCount = 6 }, func(s *scenario) {
+				s.requireHealth()
+				holder, restoreHolder := s.getMember('A'), s.copyDisks("A")
+				_, restoreDisks := s.commitBeforeLoss("BCDE")
+				holder.cutPower()
+				s.startRestoredDisks("BCDE", restoreDisks)
+				s.requireRefusedRecovery(s.createAcceptRequest(memberLetters), "no answer from "+holder.id.GetName())
+				s.requireRefusedRecovery(s.createAbandonRequest("BCDE"), "no answer from "+holder.id.GetName())
+				if s.requireRecovery(s.createAbandonRequest("A")); isDrained {
+					s.drainMember('A')
+				}
+				s.commitInNewProcess("N")
+				s.requireRefusedStarts(holder)
+				restoreHolder()
+				s.requireRefusedStarts(holder)
+				holder.replaceDisk(nil)
+				s.requireEqual("refused starts on an empty disk", s.countRefusedStarts(holder), 0)
+				s.waitForHealth(status.Healthy)
+				s.requireStoredValue('N')
+			})
+		})
+	}
+}
+
+// The nodes catch up in some groups, and the other groups need their disks.
+func TestEmptyStartsAfterALossLeaveTheDisksUsable(t *testing.T) {
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		s.acceptHarmlessLoss()
+		s.applyToMembers("ABC", (*nodeHost).cutPower)
+		restoreDisks := s.copyDisks("ABC")
+		s.restartOnEmptyDisks("ABC")
+		time.Sleep(time.Minute)
+
+		restoreDisks()
+		s.applyToMembers("ABC", func(host *nodeHost) { s.requireEqual("refused starts", s.countRefusedStarts(host), 0) })
+		s.acceptOldDisks("ABC")
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('x')
+	})
+}
+
+// acceptHarmlessLoss commits a recovery that removes no commit.
+func (s *scenario) acceptHarmlessLoss() {
+	s.acceptRestoredDisks("BC", s.copyDisksBeforeRestart("BC"))
+	time.Sleep(time.Minute)
 }

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
-	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -35,106 +33,73 @@ func (s *scenario) stopOnlyHolder(members string) (disk *memdisk.FileSystem, res
 	return disk, restoreDisks
 }
 
-// startEmptyAfterLoss accepts the restored disks of members while A is down, and then starts A on an empty directory. It returns the disk of A.
-func (s *scenario) startEmptyAfterLoss(members string) *memdisk.FileSystem {
-	disk, restoreDisks := s.stopOnlyHolder(members)
-	s.acceptRestoredDisks(members, restoreDisks)
-	s.wipeDisks([]*nodeHost{s.getMember('A')})
-	time.Sleep(time.Minute)
-	return disk
-}
-
-func (s *scenario) openOtherDatabase() error {
-	databases := s.startOperator()
-	defer databases.Close()
-	database, err := databases.volumes.Open(s.ctx, "other", quorum.OpenOptions{})
-	if err != nil {
-		return err
-	}
-	return database.Close(s.ctx)
-}
-
-func TestOnlyCopyOfACheckpointReturnsAfterEmptyStarts(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder, disk := s.getMember('A'), s.startEmptyAfterLoss("BCD")
-		for _, stopProcess := range []func(){holder.killProcess, holder.cutPower, func() { holder.replaceDisk(nil) }} {
-			stopProcess()
-			holder.startProcess()
-			time.Sleep(time.Minute)
-			s.waitForDamage()
-			s.requireError("open before the disk is searched", s.openOtherDatabase(), quorum.ErrDiskAwaited)
-		}
-		holder.replaceDisk(disk)
-		s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
-		s.waitForHealth(status.Healthy)
-		s.requireStoredValue('N')
-		s.requireSuccess("open after the search", s.openOtherDatabase())
-	})
-}
-
-func TestOnlyCopyOfACheckpointReturnsAfterAnEmptyStartBeforeTheLoss(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		disk, restoreDisks := s.stopOnlyHolder("BCD")
-		restoreDisks()
-		s.wipeDisks([]*nodeHost{holder})
-		s.acceptRestoredDisks("BCD", func() {})
-		time.Sleep(time.Minute)
-		s.waitForDamage()
-		s.requireError("open before the disk is searched", s.openOtherDatabase(), quorum.ErrDiskAwaited)
-		holder.replaceDisk(disk)
-		s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
-		s.waitForHealth(status.Healthy)
-		s.requireStoredValue('N')
-	})
-}
-
-// A has caught up on its new disk long before the loss, which then damages a database.
-func TestCompletedReplacementDelaysNoOpenAfterALoss(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.wipeDisks([]*nodeHost{s.getMember('A')})
-		s.waitForHealth(status.Healthy)
-		s.createOtherDatabase()
-		s.createStripes()
-		s.loseLastCommits()
-		s.waitForDamage()
-		s.databases = nil
-		s.requireSuccess("open", s.openOtherDatabase())
-	})
-}
-
-// Owners may then reuse the LSNs on that disk.
-func TestAwaitedDiskIsRefusedOnceItIsGivenUp(t *testing.T) {
-	for name, test := range map[string]struct {
-		restoredMembers string
-		giveUpDisk      func(*scenario)
-	}{
-		"no damage": {"BCDE", func(*scenario) {}},
-		"abandon": {"BCD", func(s *scenario) {
-			request := &wire.AbandonDisks{Nodes: []placement.NodeID{s.getMember('A').id}}
-			s.requireMonitorCommand("count the groups", request)
-			s.requireError("open after the preview", s.openOtherDatabase(), quorum.ErrDiskAwaited)
-			request.IsForced = true
-			s.requireMonitorCommand("abandon the disk", request)
-		}},
-		"delete": {"BCD", func(s *scenario) {
-			databases := s.startOperator()
-			defer databases.Close()
-			s.requireSuccess("delete", databases.DeleteDatabase(s.ctx, s.model.name, false))
-			s.waitForHealth(status.Healthy)
-			s.commitInNewProcess("M")
-			s.requireStoredValue('M')
-		}},
-	} {
+// A starts without its volume, on an empty directory or on one that is left from an earlier such start.
+// No command gives up the disk with the only copy before it has named that node or listed the damage.
+func TestOnlyCopyReturnsAfterAStartOnAnotherDirectory(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"empty directory": true, "old directory": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				holder, disk := s.getMember('A'), s.startEmptyAfterLoss(test.restoredMembers)
-				test.giveUpDisk(s)
-				s.requireSuccess("open", s.openOtherDatabase())
-				time.Sleep(witnessDelay)
-				holder.replaceDisk(disk)
-				s.requireRefusedStarts(holder)
+				holder := s.getMember('A')
+				var rootDisk *memdisk.FileSystem
+				if !isEmpty {
+					rootDisk = s.startWithoutVolume(holder)
+				}
+				volumeDisk, restoreDisks := s.stopOnlyHolder("BCD")
+				s.startRestoredDisks("BCD", restoreDisks)
+				request := s.createAcceptRequest("BCD")
+				s.requireRefusedRecovery(request, "no answer from "+holder.id.GetName())
+				holder.replaceDisk(rootDisk)
+				s.requireEqual("refused starts without the volume", s.countRefusedStarts(holder), 0)
+				s.requirePredictedDamage(request, s.model.name)
+
+				holder.replaceDisk(volumeDisk)
+				s.requireEqual("refused starts with the volume", s.countRefusedStarts(holder), 0)
+				s.requirePredictedDamage(request)
+				s.requireRecovery(request)
+				s.waitForHealth(status.Healthy)
+				s.requireStoredValue('N')
 			})
 		})
 	}
+}
+
+// The recovery has seen the disk with the only copy, and repair has not copied it yet.
+func TestStartOnAnotherDirectoryAfterALossKeepsTheOnlyCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.getMember('A')
+		rootDisk := s.startWithoutVolume(holder)
+		_, restoreDisks := s.stopOnlyHolder("BCD")
+		unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		s.acceptRestoredDisks("ABCD", restoreDisks)
+		holder.cutPower()
+		volumeDisk, _ := holder.snapshotDisk()
+		unblock()
+		holder.replaceDisk(rootDisk)
+		s.requireRefusedStarts(holder)
+		holder.replaceDisk(nil)
+		s.requireEqual("refused starts on an empty directory", s.countRefusedStarts(holder), 0)
+		s.waitForDamage()
+		s.requireOpenResult("other", nil)
+
+		holder.replaceDisk(volumeDisk)
+		s.requireEqual("refused starts with the volume", s.countRefusedStarts(holder), 0)
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('N')
+	})
+}
+
+// startWithoutVolume lets host catch up on an empty disk, which it returns, and then on its own again.
+func (s *scenario) startWithoutVolume(host *nodeHost) *memdisk.FileSystem {
+	s.requireHealth()
+	host.cutPower()
+	volumeDisk, _ := host.snapshotDisk()
+	s.wipeDisks([]*nodeHost{host})
+	s.waitForHealth(status.Healthy)
+	host.cutPower()
+	rootDisk, _ := host.snapshotDisk()
+	host.replaceDisk(volumeDisk)
+	host.startProcess()
+	time.Sleep(registrationDelay)
+	s.waitForHealth(status.Healthy)
+	return rootDisk
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
@@ -60,104 +59,33 @@ func (s *scenario) corruptManifests(disk *memdisk.FileSystem) {
 	}
 }
 
-// replaceDisksDuringSearch empties A and B, which have the only traces of lost commits, and returns the earlier disk of A.
-func (s *scenario) replaceDisksDuringSearch() *memdisk.FileSystem {
-	s.createStripes()
-	unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-	s.loseLastCommits()
-	s.waitForDamage()
-	removedDisk, _ := s.getMember('A').snapshotDisk()
-	s.databases = nil
-	s.wipeDisks([]*nodeHost{s.getMember('A'), s.getMember('B')})
-	unblock()
-	s.waitForHealth(status.Healthy)
-	return removedDisk
-}
-
-func TestKnownBugReplacedDiskWithoutManifestsReturns(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder, removedDisk := s.getMember('A'), s.replaceDisksDuringSearch()
-		s.commitPastLostLSNs()
-		s.corruptManifests(removedDisk)
-		holder.replaceDisk(removedDisk)
-		s.countRefusedStarts(holder)
-		knownbug.ExpectFailure(t, "a disk that was replaced during the search returns without its manifests", s.checkValueOnA())
-	})
-}
-
-// The replacement has lost power before its backup of the map has the monitors' decision.
-func TestReplacementWithoutManifestsStarts(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		s.createStripes()
-		s.blockMessages(selectTypes("", &wire.ReadChanges{}))
-		s.loseLastCommits()
-		s.waitForDamage()
-		s.databases = nil
-		s.wipeDisks([]*nodeHost{holder})
-		time.Sleep(time.Minute)
-		s.requireEqual("minimum incarnation before the command", s.monitors.getMap().GetNode(holder.id).MinDiskIncarnation, uint64(0))
-		s.requireMonitorCommand("abandon the disk", &wire.AbandonDisks{Nodes: []placement.NodeID{holder.id}, IsForced: true})
-		holder.cutPower()
-		s.requireEqual("the monitors have stored the replacement", s.monitors.getMap().GetNode(holder.id).MinDiskIncarnation > 0, true)
-		currentDisk, _ := holder.snapshotDisk()
-		s.corruptManifests(currentDisk)
-		holder.replaceDisk(currentDisk)
-		s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
-	})
-}
-
-// acceptLossOnB records a loss that removes no commit.
-func (s *scenario) acceptLossOnB() {
-	s.acceptRestoredDisks("B", s.copyDisksBeforeRestart("B"))
-	time.Sleep(time.Minute)
-}
-
-// undoSecondLoss lets A vote after a second loss, and restores all servers but E to the present.
-// It then records a third loss. A is stopped at that one, and has its present disk.
-func (s *scenario) undoSecondLoss() {
-	holder, absent := s.getMember('A'), s.getMember('E')
-	restoreServers, restoreHolder := s.copyServers("BCD"), s.copyDisks("A")
-	holder.startProcess()
-	s.acceptLossOnB()
-	lostVersion := s.monitors.getMap().Version
-	absent.cutPower()
-	restoreHolder()
-	restoreServers()
-	s.raiseMapVersion(lostVersion)
-	s.requireEqual("refused starts of E", s.countRefusedStarts(absent), 0)
-	s.acceptRecognizedDisks()
-	s.requireEqual("undone loss", s.monitors.getMap().GetNode(holder.id).UndoneLossCount, uint32(2))
-}
-
-func TestKnownBugUndoneLossAdmitsDiskFromBeforeAnEarlierLoss(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		earlierDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
-		s.acceptRestoredDisks(memberLetters, restoreDisks)
-		s.waitForHealth(status.Healthy)
-		s.commitPastLostLSNs()
-		s.undoSecondLoss()
-		holder.replaceDisk(earlierDisk)
-		var violation error
-		if s.countRefusedStarts(holder) == 0 {
-			s.acceptRecognizedDisks()
-			time.Sleep(time.Minute)
-			violation = s.checkValueOnA()
-		}
-		knownbug.ExpectFailure(t, "an undone loss admits a disk from before an earlier loss", violation)
-	})
-}
-
-// A has been down from before the first loss to the snapshot, so its disk from before that loss is its current one.
-func TestNodeThatWasDownAtTheEarlierLossStartsAfterAnUndoneLoss(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		s.getMember('A').cutPower()
-		s.acceptLossOnB()
-		s.undoSecondLoss()
-		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('A')), 0)
-	})
+// A and B have the only traces of the lost commits. Their disks are replaced, and that of A returns without its manifests.
+func TestReplacedDiskWithoutManifestsBringsNoLostCommitsBack(t *testing.T) {
+	for name, isSurveyed := range map[string]bool{"replaced before the recovery": false, "replaced after the recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				holder := s.getMember('A')
+				s.createStripes()
+				unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+				if s.rollBackLastCommits(); isSurveyed {
+					s.acceptOldDisks("CDE")
+				}
+				removedDisk, _ := holder.snapshotDisk()
+				s.databases = nil
+				if s.abandonDisks("AB"); isSurveyed {
+					s.requireDeletedDamage()
+				}
+				unblock()
+				s.waitForHealth(status.Healthy)
+				s.commitPastLostLSNs()
+				s.corruptManifests(removedDisk)
+				holder.replaceDisk(removedDisk)
+				s.requireEqual("the disk is refused", s.countRefusedStarts(holder) > 0, !isSurveyed)
+				s.requireSuccess("value on A", s.checkValueOnA())
+				s.requireStoredValue('N')
+			})
+		})
+	}
 }
 
 // The restored monitors have registered A on a disk from before the loss, and A hears nothing of the restore of the map.

@@ -112,37 +112,8 @@ func TestRestoredMonitorsAdmitNoDiskFromBeforeALoss(t *testing.T) {
 		startMonitors()
 		s.applyToMembers("BCDE", (*nodeHost).startProcess)
 		s.requireRefusedStarts(holder)
-		s.requireEqual("losses in the map", s.monitors.getMap().CountLosses(), uint32(1))
+		s.requireEqual("the map has a loss", s.monitors.getMap().GetLossVersion() > 0, true)
 		s.requireStoredValue('N')
-	})
-}
-
-// A is down at the loss, and the database stays damaged, so no owner reuses an LSN of its disk.
-func TestEmptyStartAfterALossLeavesTheCurrentDiskUsable(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		s.createStripes()
-		s.blockRepair()
-		restoreDisks, unblock := s.copyDisks("CDE"), s.blockMessages(selectTypes("", &wire.ListLocks{}))
-		owner := s.openOn("CDE")
-		for value := range byte(30) {
-			s.requireSuccess("commit after the snapshots", owner.fillBlocks(0, 8, value))
-		}
-		s.requireSuccess("close", owner.closeSession())
-		s.databases = nil
-		holder.cutPower()
-		currentDisk, _ := holder.snapshotDisk()
-		s.acceptRestoredDisks("CDE", func() {
-			restoreDisks()
-			unblock()
-		})
-		s.wipeDisks([]*nodeHost{holder})
-		time.Sleep(time.Minute)
-		s.waitForDamage()
-
-		holder.cutPower()
-		holder.replaceDisk(currentDisk)
-		s.requireEqual("refused starts", s.countRefusedStarts(holder), 0)
 	})
 }
 
@@ -164,8 +135,8 @@ func TestRefusedStartsLeaveAcceptedDisksUsable(t *testing.T) {
 		s.applyToMembers(memberLetters, (*nodeHost).startProcess)
 		time.Sleep(time.Minute)
 		s.requireEqual("A is up", s.monitors.getMap().GetNode(s.getMember('A').id).IsUp, true)
+		s.acceptOldDisks(memberLetters)
 		s.applyToMembers(memberLetters, (*nodeHost).killProcess)
-		s.acceptRecognizedDisks()
 		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('A')), 0)
 	})
 }

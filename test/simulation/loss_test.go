@@ -63,12 +63,16 @@ func (s *scenario) requireFirstByte(reader *volume.Volume, expected byte) {
 
 // acceptRestoredDisks calls restoreDisks, and then follows docs/operations.md.
 func (s *scenario) acceptRestoredDisks(members string, restoreDisks func()) {
+	s.startRestoredDisks(members, restoreDisks)
+	s.acceptOldDisks(members)
+}
+
+func (s *scenario) startRestoredDisks(members string, restoreDisks func()) {
 	time.Sleep(witnessDelay)
 	restoreDisks()
 	s.observer.forgetHistory()
 	s.applyToMembers(members, (*nodeHost).startProcess)
 	time.Sleep(registrationDelay)
-	s.acceptOldDisks(members)
 }
 
 func (s *scenario) waitForDamage() {
@@ -134,7 +138,7 @@ func TestOwnerAndReaderFromBeforeALossSeeIt(t *testing.T) {
 				if hasNewOwner {
 					expected = 'N'
 					successor := s.requireOpen(later, "orders")
-					s.requireEqual("the new epoch exceeds every earlier one", successor.GetStatus().Epoch > placement.GetLossRank(1), true)
+					s.requireEqual("the new epoch exceeds the earlier one", successor.GetStatus().Epoch > owner.GetStatus().Epoch, true)
 					s.requireSuccess("commit of the new owner", commitBlock(successor, expected))
 					s.requireSuccess("close", successor.Close(s.ctx))
 				}
@@ -147,15 +151,20 @@ func TestOwnerAndReaderFromBeforeALossSeeIt(t *testing.T) {
 	}
 }
 
-// loseLastCommits leaves shards on A and B that are ahead of the log.
 func (s *scenario) loseLastCommits() {
+	s.rollBackLastCommits()
+	s.acceptOldDisks("CDE")
+}
+
+// rollBackLastCommits restarts C, D and E on old disks, and leaves shards on A and B that are ahead of the log.
+func (s *scenario) rollBackLastCommits() {
 	restoreDisks, unblock := s.copyDisks("CDE"), s.blockMessages(selectTypes("", &wire.ListLocks{}))
 	owner := s.openOn("CDE")
 	for value := range byte(30) {
 		s.requireSuccess("commit after the snapshots", owner.fillBlocks(0, 8, value))
 	}
 	s.requireSuccess("close", owner.closeSession())
-	s.acceptRestoredDisks("CDE", func() {
+	s.startRestoredDisks("CDE", func() {
 		restoreDisks()
 		unblock()
 	})
@@ -178,46 +187,6 @@ func TestShardsAheadOfTheLogAreDamage(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The silent node could hold the only trace of lost commits. Only the first open after the loss needs it.
-func TestFirstOpenAfterALossNeedsEveryNodeThatIsUp(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		restoreDisks := s.copyDisks(memberLetters)
-		s.model, s.databases = s.addDatabase("lost"), nil
-		s.createStripes()
-		s.databases = nil
-		s.blockLossSearch()
-		s.acceptRestoredDisks(memberLetters, restoreDisks)
-		s.waitForHealth(status.Degraded)
-		databases := s.startOperator()
-		defer databases.Close()
-		unblock := s.blockMessages(selectTypes("E", &wire.ListVersions{}))
-		_, err := databases.volumes.Open(s.ctx, "db", quorum.OpenOptions{})
-		s.requireError("first open beside a silent node", err, quorum.ErrUnavailable)
-		unblock()
-		s.requireSuccess("close", s.requireOpen(databases, "db").Close(s.ctx))
-		s.blockMessages(selectTypes("", &wire.ListVersions{}))
-		s.requireSuccess("close", s.requireOpen(databases, "db").Close(s.ctx))
-	})
-}
-
-// A and B have the lost commits, and stop after the operator's command.
-func TestFirstOpenAfterALossWaitsForStoppedNodes(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		s.blockRepair()
-		s.loseLastCommits()
-		s.waitForDamage()
-		s.applyToMembers("AB", (*nodeHost).killProcess)
-		time.Sleep(10 * time.Second)
-		databases := s.startOperator()
-		defer databases.Close()
-		_, err := databases.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
-		s.requireError("open", err, quorum.ErrUnavailable)
-		s.requireEqual("the error names the search", strings.Contains(err.Error(), "search all nodes"), true)
-	})
 }
 
 // No owner ever opens a snapshot, so its epoch never records a verification.
@@ -297,25 +266,18 @@ func TestShardsOfALostCloneAreDamage(t *testing.T) {
 	})
 }
 
-// The loss has not touched the database, whose owner would move its log to a group that has had one.
-func TestTakeoverAfterALossElsewhereNeedsNoSearch(t *testing.T) {
+// The loss has not touched the database, whose owner moves its log to a group that has had one.
+func TestOwnerContinuesAfterALossElsewhere(t *testing.T) {
 	for name, opensBeforeLoss := range map[string]bool{"earlier owner": true, "later owner": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, useManyGroups, func(s *scenario) {
-				lostNodes := placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount])
-				isLost := func(member placement.Member) bool { return slices.Contains(lostNodes, member.Node) }
-				for index := 0; len(slices.DeleteFunc(slices.Clone(s.monitors.getMap().Groups[s.Layout.GetLockGroup(s.model.name)].Members), isLost)) < 4; index++ {
-					s.databases = nil
-					s.model = s.addDatabase(fmt.Sprint("db-", index))
-				}
+				s.moveModelAwayFromLostNodes()
 				s.clientOptions.ChooseLogGroup = func(string, placement.GroupIndex) placement.GroupIndex { return 0 }
 				var owner *session
 				if opensBeforeLoss {
 					owner = s.openOn(memberLetters)
 				}
-				s.wipeDisks([]*nodeHost{s.getMember('A'), s.getMember('B'), s.getMember('C')})
-				time.Sleep(registrationDelay)
-				s.requireMonitorCommand("abandon the disks", &wire.AbandonDisks{Nodes: lostNodes, IsForced: true})
+				s.abandonDisks("ABC")
 				s.requireHealth()
 				time.Sleep(s.Lease) // A renewal brings the earlier owner the new map.
 				if !opensBeforeLoss {
@@ -324,11 +286,20 @@ func TestTakeoverAfterALossElsewhereNeedsNoSearch(t *testing.T) {
 				s.blockCheckpoints()
 				owner.requireCommit(1, "move")
 				owner.requireCommit(1, "after the move")
-				s.requireEqual("the log has moved", owner.volume.GetStatus().LogGroup == 0, !opensBeforeLoss)
+				s.requireEqual("the log has moved", owner.volume.GetStatus().LogGroup == 0, true)
 				owner.client.killProcess()
-				s.blockMessages(selectTypes("", &wire.ListVersions{}))
 				s.verifyOn(memberLetters, owner)
 			})
 		})
+	}
+}
+
+// moveModelAwayFromLostNodes renames the model until its home group has at most one of A, B and C.
+func (s *scenario) moveModelAwayFromLostNodes() {
+	lostNodes := placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount])
+	isLost := func(member placement.Member) bool { return slices.Contains(lostNodes, member.Node) }
+	for index := 0; len(slices.DeleteFunc(slices.Clone(s.monitors.getMap().Groups[s.Layout.GetLockGroup(s.model.name)].Members), isLost)) < 4; index++ {
+		s.databases = nil
+		s.model = s.addDatabase(fmt.Sprint("db-", index))
 	}
 }

@@ -5,49 +5,46 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
-// undoLossesWithoutE restores all servers but E to a time before lossCount losses. E then reports the positions of the undone history.
-func (s *scenario) undoLossesWithoutE(lossCount int) {
-	s.commitBeforeLoss(memberLetters)
-	restoreServers := s.copyServersWithoutE()
-	for range lossCount {
-		s.commitAfterLoss()
-	}
-	absent, lostVersion := s.getMember('E'), s.monitors.getMap().Version
-	absent.cutPower()
-	restoreServers()
-	// A map that is behind that of E would be obsolete.
-	for s.monitors.getMap().Version <= lostVersion {
-		for _, cancels := range []bool{false, true} {
-			s.requireMonitorCommand("change the map", &wire.DrainNode{Node: absent.id, Cancels: cancels})
-		}
-	}
-	time.Sleep(registrationDelay) // The nodes install that map.
-	s.countRefusedStarts(absent)
-	s.requireEqual("losses in the map", s.monitors.getMap().CountLosses(), uint32(0))
-}
-
-func TestAcceptedDisksStartAfterAnUndoneLoss(t *testing.T) {
+// A restore of all servers but E undoes the second loss. At the third, A is down and E has the disk of the undone history.
+func TestUndoneLossAdmitsNoDiskFromBeforeAnotherLoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.undoLossesWithoutE(1)
-		s.applyToMembers("ABCD", (*nodeHost).killProcess)
-		s.acceptRecognizedDisks()
-		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('A')), 0)
+		holder, absent := s.getMember('A'), s.getMember('E')
+		firstDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
+		s.acceptRestoredDisks(memberLetters, restoreDisks)
+		s.waitForHealth(status.Healthy)
+		s.commitPastLostLSNs()
+		restoreServers := s.copyServers("BCD")
+		secondDisk, _ := holder.snapshotDisk()
+		s.acceptHarmlessLoss()
+		s.applyToMembers("AE", (*nodeHost).cutPower)
+		undoneDisk, _ := holder.snapshotDisk()
+		restoreServers()
+		time.Sleep(time.Minute)
+		s.requireEqual("the third recovery is needed", s.requireRecovery(s.createAbandonRequest("AE")).IsNeeded, true)
+
+		for _, disk := range []*memdisk.FileSystem{firstDisk, secondDisk, undoneDisk} {
+			holder.replaceDisk(disk)
+			s.countRefusedStarts(holder)
+			s.requireEqual("A is up", s.monitors.getMap().GetNode(holder.id).IsUp, false)
+			s.requireSuccess("value on A", s.checkValueOnA())
+		}
+		s.wipeDisks([]*nodeHost{holder, absent})
+		s.waitForHealth(status.Healthy)
+		s.requireStoredValue('N')
 	})
 }
 
-func TestDiskFromBeforeALossIsRefusedAfterUndoneLosses(t *testing.T) {
+func TestRestoredDisksStartAfterAnUndoneLoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		s.undoLossesWithoutE(2)
-		s.acceptRecognizedDisks()
-		time.Sleep(time.Minute)
-		earlierDisk, _ := holder.snapshotDisk()
+		s.commitBeforeLoss(memberLetters)
+		restoreServers := s.copyServers("ABCD")
 		s.commitAfterLoss()
-		s.waitForHealth(status.Healthy)
-		holder.replaceDisk(earlierDisk)
-		s.requireRefusedStarts(holder)
+		s.getMember('E').cutPower()
+		restoreServers()
+		s.requireEqual("the map has a loss", s.monitors.getMap().GetLossVersion() > 0, false)
+		s.requireStoredValue('L')
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // commitWithout commits a record that missedMembers lack, and that continues the log in the group at offset.
@@ -20,16 +19,8 @@ func (s *moveScenario) commitWithout(owner *session, missedMembers string, offse
 
 // abandonDisks restarts A, B and C on empty disks, and abandons their data until all members vote.
 func (s *moveScenario) abandonDisks() {
-	request := &wire.AbandonDisks{IsForced: true}
-	var hosts []*nodeHost
-	for _, letter := range "ABC" {
-		hosts, request.Nodes = append(hosts, s.getMember(letter)), append(request.Nodes, s.getMember(letter).id)
-	}
-	s.wipeDisks(hosts)
-	s.requireSuccess("abandon the disks", s.waitUntil(func() error {
-		for _, endpoint := range s.monitors.endpoints {
-			_, _ = transport.Call(s.ctx, s.admin, endpoint, transport.ClassControl, request) // Only the leader accepts it.
-		}
+	s.scenario.abandonDisks("ABC")
+	s.requireSuccess("vote", s.waitUntil(func() error {
 		for offset := range uint32(moveGroupCount) {
 			if _, probes := s.queryMembers(s.model.name, s.getLogGroup(offset), buildProbe); len(probes.Failures) > 0 {
 				return probes.Failures[0].Err

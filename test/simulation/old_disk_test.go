@@ -66,12 +66,6 @@ func (s *scenario) commitAndCrash(members string) *session {
 	return owner
 }
 
-func (s *scenario) acceptOldDisks(members string) {
-	request := &wire.AcceptOldDisks{IsForced: true}
-	s.applyToMembers(members, func(host *nodeHost) { request.Nodes = append(request.Nodes, host.id) })
-	s.requireMonitorCommand("accept the disks of "+members, request)
-}
-
 func (s *scenario) requireMonitorCommand(description string, request wire.Message) {
 	s.requireSuccess(description, s.waitUntil(func() (err error) {
 		for _, endpoint := range s.monitors.endpoints {
@@ -153,9 +147,10 @@ func TestPromiseOldDisksWaitForOperator(t *testing.T) {
 		s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
 
 		unblock := s.blockMessages(selectTypes("E", &wire.ListLocks{}))
-		s.acceptOldDisks(memberLetters)
+		waitForRecovery := s.startRecovery(s.createAcceptRequest(memberLetters))
 		s.requireFailedOpen("ABC", quorum.ErrUnavailable)
 		unblock()
+		s.requireSuccess("recovery", waitForRecovery())
 		s.requireHealth()
 		s.verifyOn("ABC", owner)
 		s.cutPower(s.nodes[:s.NodeCount])()

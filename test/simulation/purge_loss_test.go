@@ -28,21 +28,20 @@ func TestRuleLostLockObjectDeletesNoShard(t *testing.T) {
 				s.deleteOn(memberLetters)
 				time.Sleep(time.Minute)
 				s.model = lost
-				s.requireEqual("replicas of the shards", s.countObjects(), int(s.Layout.ShardCount)*placement.ReplicaCount)
+				s.requireEqual("replicas of the shards, and lock objects with a required LSN", s.countObjects(), int(s.Layout.ShardCount)*placement.ReplicaCount+placement.MaxMemberCount)
 			})
 		})
 	}
 }
 
 // The shards of the lost database have a version that the new one would otherwise reach only later, so they would ignore its batches.
-// No node tells the creator of them.
 func TestRuleNewDatabaseOutranksLostOne(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
-		s.blockMessages(selectTypes("", &wire.ListVersions{}))
 		for _, name := range []string{"first loss", "second loss"} {
 			s.model = s.addDatabase(name)
 			s.acceptOldLocks()
-			s.waitForDamage()
+			s.observer.forgetHistory()
+			s.requireDeletedDamage()
 			s.databases = nil
 			s.model = s.addDatabase(name)
 			s.observer.forgetHistory()
@@ -54,26 +53,8 @@ func TestRuleNewDatabaseOutranksLostOne(t *testing.T) {
 	})
 }
 
-// A client of release 0.2.0 does not skip those epochs by itself.
-func TestRuleMembersRefuseEpochsFromBeforeALoss(t *testing.T) {
-	runPurgeScenario(t, func(s *scenario) {
-		s.acceptOldLocks()
-		s.model = s.addDatabase("unused")
-		rank := placement.GetLossRank(s.monitors.getMap().Groups[0].LossCount)
-		requestEpoch := func(letter rune, epoch uint64) error {
-			return s.callMember(letter, &wire.Acquire{Route: s.getRoute(letter), Epoch: epoch, Owner: wire.Owner{Token: 1}})
-		}
-		// Every majority includes one of these.
-		for _, letter := range "CDE" {
-			s.waitForVote(letter)
-			s.requireError("grant at the rank of the loss", requestEpoch(letter, rank), wire.StatusStaleEpoch)
-		}
-		s.requireSuccess("grant above that rank", requestEpoch('C', rank+1))
-	})
-}
-
-// Only the tombstone can tell A that its shards are obsolete.
-func TestRuleGroupThatLostCommitsKeepsTombstones(t *testing.T) {
+// A must learn that its shards are obsolete, while those of the lost database stay.
+func TestRuleGroupThatLostCommitsErasesDeletedDatabases(t *testing.T) {
 	runPurgeScenario(t, func(s *scenario) {
 		s.acceptOldLocks()
 		s.model = s.addDatabase("later")
@@ -81,7 +62,7 @@ func TestRuleGroupThatLostCommitsKeepsTombstones(t *testing.T) {
 		restoreDisk := s.copyDisks("A")
 		s.deleteOn(memberLetters)
 		time.Sleep(time.Minute)
-		s.requireEqual("B has the tombstone", s.readLog('B').Checkpoint.LSN > 0, true)
+		s.requireEqual("B has the tombstone", s.readLog('B').Checkpoint.LSN > 0, false)
 		restoreDisk()
 		s.getMember('A').startProcess()
 		s.requireSuccess("files with deleted bytes", s.waitUntil(s.checkErasure))
@@ -94,9 +75,7 @@ func (s *scenario) abandonLocks() {
 	s.requireSuccess("fill the stripes", owner.fillBlocks(0, chunkedBlockCount, 'l'))
 	s.raiseFloors()
 	owner.client.killProcess()
-	request := &wire.AbandonDisks{IsForced: true}
 	s.applyToMembers("CDE", func(host *nodeHost) {
-		request.Nodes = append(request.Nodes, host.id)
 		snapshot, _ := host.snapshotDisk()
 		for _, path := range snapshot.ListFiles() {
 			if strings.HasPrefix(path, "locks/") {
@@ -107,7 +86,7 @@ func (s *scenario) abandonLocks() {
 	})
 	s.applyToMembers("CDE", (*nodeHost).startProcess)
 	time.Sleep(registrationDelay)
-	s.requireMonitorCommand("abandon the disks", request)
+	s.requireRecovery(s.createAbandonRequest("CDE"))
 }
 
 // acceptOldLocks restores the disks of C, D and E, which alone have the lock object.

@@ -13,15 +13,6 @@ func listPurgeMutations() []mutation {
 		{"flush before the answer to a purge", harness.Patch{
 			Path: "internal/node/purge.go", Function: "listDurableLocks", Statement: "request.AwaitsFlush = false",
 		}, "TestRulePurgeNeedsDurableTombstones", "open on ABE"},
-		{"limit of denials after a loss", harness.Patch{
-			Path: "internal/protocol/wire/floor.go", Function: "LimitDenials", Statement: "return f",
-		}, "TestRuleLostLockObjectDeletesNoShard", "replicas of the shards"},
-		{"floor after a loss", harness.Patch{
-			Path: "internal/node/catchup/purged.go", Function: "SkipLostRanks", Statement: "return floors",
-		}, "TestRuleMembersRefuseEpochsFromBeforeALoss", "grant at the rank of the loss"},
-		{"rank of a loss", harness.Patch{
-			Path: "internal/protocol/placement/loss.go", Function: "GetLossRank", Statement: "return 0",
-		}, "TestRuleNewDatabaseOutranksLostOne", "wrong bytes"},
 		{"floor of epochs", harness.Patch{
 			Path: "internal/node/acceptor/floor.go", Function: "CheckFloor", Statement: "return nil",
 		}, "TestRulePurgeKeepsOwnerFenced", "after it granted epoch"},

@@ -47,31 +47,17 @@ func TestRuleRemovedNodeReplacesNoMemberAfterAnAbandon(t *testing.T) {
 		s.getMember('E').killProcess()
 		s.applyToMembers("CD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("CD", func(request *wire.AbandonDisks) {
-			request.Nodes = append(request.Nodes, s.getMember('E').id)
-			unblock = s.blockMessages(selectTypes("B", &wire.ListLocks{}))
-			s.getMember('E').startProcess()
-		})
-		time.Sleep(recoveryTimeout)
+		s.restartOnEmptyDisks("CD")
+		unblock = s.blockMessages(selectTypes("B", &wire.ListLocks{}))
+		s.getMember('E').startProcess()
+		time.Sleep(registrationDelay)
+		waitForRecovery := s.startRecovery(s.createAbandonRequest("CDE"))
+		time.Sleep(time.Minute)
 		s.requireEqual("C votes", s.checkVote(s.getMember('C')) == nil, false)
 		unblock()
+		s.requireSuccess("recovery", waitForRecovery())
 		s.verifyOn(memberLetters, owner)
 	})
-}
-
-// abandonDisksBeside empties the disks of members, and calls change after their nodes have reported and before the command.
-func (s *scenario) abandonDisksBeside(members string, change func(*wire.AbandonDisks)) {
-	request := &wire.AbandonDisks{IsForced: true}
-	s.applyToMembers(members, func(host *nodeHost) {
-		request.Nodes = append(request.Nodes, host.id)
-		host.replaceDisk(nil)
-	})
-	s.applyToMembers(members, (*nodeHost).startProcess)
-	time.Sleep(recoveryTimeout)
-	unblock := s.blockCatchUps()
-	defer unblock()
-	change(request)
-	s.requireMonitorCommand("abandon the disks", request)
 }
 
 // Only the removed node has the commits after three disks are lost.
@@ -80,7 +66,7 @@ func TestPromiseAbandonKeepsTheCommitsOfARemovedNode(t *testing.T) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		s.applyToMembers("BCD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("BCD", func(*wire.AbandonDisks) {})
+		s.abandonDisks("BCD")
 		s.verifyOn(memberLetters, owner)
 	})
 }
@@ -90,7 +76,8 @@ func TestPromiseAbandonWaitsForAStoppedRemovedNode(t *testing.T) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		s.applyToMembers("CDE", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {})
+		s.restartOnEmptyDisks("CD")
+		s.requireRefusedRecovery(s.createAbandonRequest("CD"), "no answer from "+s.getMember('E').id.GetName())
 		time.Sleep(recoveryTimeout)
 		s.getMember('E').startProcess()
 		s.verifyOn(memberLetters, owner)
@@ -112,9 +99,10 @@ func TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode(t *testing.T) {
 		s.requireSuccess("remove F", s.waitUntil(func() error { return checkEqual(s.isMember(successor.id), false) }))
 		s.applyToMembers("CD", (*nodeHost).killProcess)
 		unblock()
-		s.abandonDisksBeside("CD", func(*wire.AbandonDisks) {
-			knownbug.ExpectFailure(t, "the loss of a host stops a group that removes an unfinished successor", s.checkVote(s.getMember('C')))
-		})
+		s.restartOnEmptyDisks("CD")
+		time.Sleep(recoveryTimeout)
+		knownbug.ExpectFailure(t, "the loss of a host stops a group that removes an unfinished successor", s.checkVote(s.getMember('C')))
+		s.requireRecovery(s.createAbandonRequest("CD"))
 		s.verifyOn(memberLetters, owner)
 	})
 }
@@ -240,9 +228,6 @@ func TestRuleSuccessorThatHasVotedTrustsNoFormerVoter(t *testing.T) {
 
 func listResizeMutations() []mutation {
 	return []mutation{
-		{"further source after an abandon", harness.Patch{
-			Path: "internal/node/catchup/quorum.go", Function: "countNeededSources", Statement: "return int(q.Row.SourceCount)",
-		}, "TestRuleRemovedNodeReplacesNoMemberAfterAnAbandon", "C votes"},
 		{"first catch-up of an added member", harness.Patch{
 			Path: "internal/node/catchup/quorum.go", Function: "IsFirstCatchUp", Statement: "return q.isNewMember()",
 		}, "TestRuleAddedMemberThatHasVotedNeedsThreeSources", "E votes"},

@@ -123,7 +123,7 @@ func TestNodeThatMissedARestoreWaitsForTheOtherReports(t *testing.T) {
 		s.commitInNewProcess("N")
 		s.requireRefusedStarts(absent)
 
-		absent.replaceDisk(nil)
+		s.restartOnEmptyDisks("E")
 		s.acceptRecognizedDisks()
 		s.waitForHealth(status.Healthy)
 		s.requireStoredValue('N')

@@ -63,15 +63,7 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func(chec
 	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	// Shards and records that follow a lost commit would otherwise outlive the delete.
-	err = c.client.VerifyLogEnd(ctx, name)
-	hasLostCommits := errors.Is(err, commitlog.ErrBrokenChain)
-	if err != nil && !hasLostCommits {
-		return err
-	}
-	options := quorum.OpenOptions{
-		Creates: state.Last.Exists || isIncomplete(state) || hasLostCommits, DefersCreation: true, AnnouncesDeletion: true, HasLostCommits: hasLostCommits,
-	}
+	options := quorum.OpenOptions{Creates: state.Last.Exists || isIncomplete(state) || state.RequiredLSN > 0, DefersCreation: true, AnnouncesDeletion: true}
 	isOpen := false
 	err = c.runWithVolume(ctx, name, options, func(database *volume.Volume) error {
 		isOpen = true
@@ -80,10 +72,7 @@ func (c *Catalog) deleteName(ctx context.Context, name string, prepare func(chec
 		}
 		return database.Delete(ctx)
 	})
-	// A node awaits its disk for as long as a database is damaged, so a delete must assume that this disk has lost commits.
-	isDiskAwaited := errors.Is(err, quorum.ErrDiskAwaited)
-	options.HasLostCommits = hasLostCommits || isDiskAwaited
-	if isOpen || !isDiskAwaited && !errors.Is(err, commitlog.ErrBrokenChain) {
+	if isOpen || !errors.Is(err, commitlog.ErrBrokenChain) {
 		return err
 	}
 	// The next open commits the deletion itself. No owner can open a broken log, so prepare needs no lease.

@@ -44,17 +44,14 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	if err != nil {
 		return nil, err
 	}
-	damages, err := c.findLostLogEnds(ctx, shardLists)
-	if err != nil {
-		return nil, err
-	}
 	logs, err := c.verifyLogs(ctx, lockStates)
 	if err != nil {
 		return nil, err
 	}
 	finder := shardFinder{client: c.client, layout: clusterMap.Layout, versions: computeRestorableVersions(shardLists), isSearched: map[placement.GroupIndex]bool{}}
+	damages := map[string]Damage{}
 	for index, state := range lockStates {
-		damage := Damage{HasBrokenLog: logs[index].isBroken || damages[state.Name].HasBrokenLog, ConflictingCommits: logs[index].conflictingCommits}
+		damage := Damage{HasBrokenLog: logs[index].isBroken, ConflictingCommits: logs[index].conflictingCommits}
 		if damage.LostShards, err = finder.findLostShards(ctx, &state, logs[index].checkpoint); err != nil {
 			return nil, err
 		}
@@ -78,7 +75,7 @@ func (c *Catalog) verifyLogs(ctx context.Context, states []wire.LockState) ([]ve
 	readers.SetLimit(logCheckConcurrency)
 	for index := range states {
 		state, log := &states[index], &logs[index]
-		if log.checkpoint = &state.Checkpoint; state.Last.LSN <= state.Checkpoint.LSN {
+		if log.checkpoint = &state.Checkpoint; max(state.Last.LSN, state.RequiredLSN) <= state.Checkpoint.LSN {
 			continue
 		}
 		readers.Go(func() error {
@@ -105,30 +102,4 @@ func sortDamages(damagesByLockName map[string]Damage) []Damage {
 		damages = append(damages, damage)
 	}
 	return damages
-}
-
-// findLostLogEnds returns, by lock name, the databases with a shard in shardLists that is ahead of the log. It includes those without a lock object.
-func (c *Catalog) findLostLogEnds(ctx context.Context, shardLists []*wire.ShardList) (map[string]Damage, error) {
-	damages := map[string]Damage{}
-	clusterMap, err := c.client.FetchMap(ctx)
-	if err != nil || clusterMap.CountLosses() == 0 {
-		return damages, err
-	}
-	states, err := c.client.ListLockStates(ctx)
-	if err != nil {
-		return nil, err
-	}
-	statesByName := map[string]wire.LockState{}
-	for _, state := range states {
-		statesByName[state.Name] = state
-	}
-	for _, list := range shardLists {
-		for _, shard := range list.ListStates() {
-			name := placement.GetLockName(shard.Name)
-			if state := statesByName[name]; shard.IsAheadOf(state.Last, isIncomplete(state)) && wire.CanHaveLostCommits(clusterMap, name, state.Last) {
-				damages[name] = Damage{HasBrokenLog: true}
-			}
-		}
-	}
-	return damages, nil
 }

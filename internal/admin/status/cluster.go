@@ -69,9 +69,8 @@ type Cluster struct {
 	// HostCount counts the hosts that have an active node.
 	HostCount int `json:"host_count"`
 	// Map is the map that the status describes.
-	Map               *placement.Map `json:"-"`
-	hosts             placement.HostTable
-	hasVersion2Server bool
+	Map   *placement.Map `json:"-"`
+	hosts placement.HostTable
 	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
 	lacksIntactReplica bool
 }
@@ -95,7 +94,7 @@ type GroupSummary struct {
 	Unverified int `json:"unverified"`
 	// Verifying counts the groups that are degraded only because a holder has Node.UnverifiedSize.
 	Verifying int `json:"verifying"`
-	// Unsearched counts the groups in which the first open of a database since a loss needs every node that has not been drained.
+	// Unsearched counts the groups that wait for the recovery that follows a loss of an earlier release.
 	Unsearched int `json:"unsearched"`
 	// FirstOpenBlocked counts those that are unavailable only because a node has Node.BlocksFirstOpens.
 	FirstOpenBlocked int `json:"first_open_blocked"`
@@ -151,8 +150,7 @@ type Node struct {
 	UnverifiedSize uint64 `json:"unverified_bytes"`
 	// IsUnreachableByPeer says that another node could not compare its shards with this one.
 	IsUnreachableByPeer bool `json:"is_unreachable_by_peer"`
-	// BlocksFirstOpens says that the opens in GroupSummary.Unsearched need the node, and that it does not answer
-	// or has wire.NodeReport.AwaitsEarlierDisk.
+	// BlocksFirstOpens says that the opens in GroupSummary.Unsearched need the node, and that it does not answer.
 	BlocksFirstOpens bool `json:"blocks_first_opens"`
 	// HasMissedAudit says that the node is up, and did not answer the leading monitor.
 	HasMissedAudit bool `json:"has_missed_audit"`

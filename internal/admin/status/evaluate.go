@@ -25,7 +25,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	}
 	cluster.addAudit(audit)
 	cluster.addObservations(reports)
-	cluster.addUnsearchedGroups(reports, audit)
+	cluster.addUnsearchedGroups()
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}
@@ -131,10 +131,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	switch {
 	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
-	case c.isUnsearched(group) && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
+	case group.IsUnsearched() && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
 		c.Groups.Unavailable++
 		c.Groups.FirstOpenBlocked++
-	case hasFinding || isImpaired || isMemberMissing || isColocated || c.isUnsearched(group) || completeCopyCount < placement.ReplicaCount:
+	case hasFinding || isImpaired || isMemberMissing || isColocated || group.IsUnsearched() || completeCopyCount < placement.ReplicaCount:
 		c.Groups.Degraded++
 	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
 		c.Groups.Degraded++

@@ -18,43 +18,15 @@ type scenario struct {
 
 func newScenario(nodeCount int) *scenario {
 	s := &scenario{m: &placement.Map{Version: 9, Groups: []*placement.Group{{}}}, reports: map[placement.NodeID]*wire.NodeReport{}}
-	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{SupportsLossSearch: true}
+	s.group, s.audit = s.m.Groups[0], &wire.AuditReport{}
 	for id := placement.NodeID(1); int(id) <= nodeCount; id++ {
 		s.m.Nodes = append(s.m.Nodes, placement.Node{ID: id, Address: id.GetName(), IsUp: true, IsInitialized: true, BootID: 1})
-		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond, SupportsLossSearch: true}
+		s.reports[id] = &wire.NodeReport{Node: id, BootID: 1, MapVersion: 9, FlushLatency: time.Millisecond}
 		if id <= placement.MaxMemberCount {
 			s.group.Members = append(s.group.Members, placement.Member{Node: id, Joined: 1})
 		}
 	}
 	return s
-}
-
-func TestMayNeedAbsentDisk(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		change   func(*scenario)
-		expected bool
-	}{
-		"no damage":                   {func(*scenario) {}, false},
-		"damage":                      {func(s *scenario) { s.audit.DamagedDatabaseCount = 1 }, true},
-		"a node is down":              {func(s *scenario) { delete(s.reports, 5) }, true},
-		"a node has missed the audit": {func(s *scenario) { s.audit.SilentNodes = []placement.NodeID{5} }, true},
-		"no current replica":          {func(s *scenario) { s.audit.Findings = []wire.Finding{{LacksCurrentReplica: true}} }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(5)
-			s.group.RecordLoss(1)
-			s.reports[1].AwaitsEarlierDisk = true
-			testCase.change(s)
-			reports := Reports{}
-			for _, report := range s.reports {
-				reports.AddReport(report)
-			}
-			cluster := Evaluate(s.m, reports, s.audit)
-			if actual := cluster.MayNeedAbsentDisk(); actual != testCase.expected || cluster.Health != Unavailable {
-				t.Errorf("MayNeedAbsentDisk is %t and the health %s; expected %t and %s", actual, cluster.Health, testCase.expected, Unavailable)
-			}
-		})
-	}
 }
 
 func TestEvaluate(t *testing.T) {
@@ -111,16 +83,11 @@ func TestEvaluate(t *testing.T) {
 			s.reports[3].Counters = []wire.Counter{{Name: "unverified_bytes", Value: 4096}}
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1, Verifying: 1}},
 		{"loss of release 0.2.0", 5, func(s *scenario) { s.group.LossCount = 1 }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unsearched: 1}},
-		{"loss of release 0.2.0 during the upgrade", 5, func(s *scenario) {
-			s.group.LossCount, s.reports[1].SupportsLossSearch = 1, false
-		}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
-		{"loss of release 0.2.0 under a monitor of that release", 5, func(s *scenario) {
-			s.group.LossCount, s.audit.SupportsLossSearch = 1, false
-		}, NodeUp, Healthy, GroupSummary{Healthy: 1}},
-		{"new loss during the upgrade", 5, func(s *scenario) {
-			s.group.RecordLoss(1)
-			s.reports[1].SupportsLossSearch = false
-		}, NodeUp, Degraded, GroupSummary{Degraded: 1, Unsearched: 1}},
+		{"loss of release 0.2.1 beside a stopped node", 5, func(s *scenario) {
+			s.group.LossCount = 1
+			delete(s.reports, 3)
+		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1, Unsearched: 1, FirstOpenBlocked: 1}},
+		{"migrated loss", 5, func(s *scenario) { s.group.LossCount, s.group.IsLossMigrated = 1, true }, NodeUp, Healthy, GroupSummary{Healthy: 1}},
 		{"no audit", 5, func(s *scenario) { s.audit = nil }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unverified: 1}},
 		{"a log lacks a copy", 5, func(s *scenario) { s.audit.Findings = []wire.Finding{{LogCount: 1}} }, NodeUp, Degraded, GroupSummary{Degraded: 1}},
 		{"shards cannot grow", 5, func(s *scenario) {

@@ -29,29 +29,6 @@ func (c *Cluster) addFinding(finding wire.Finding) {
 	}
 }
 
-// isUnsearched ignores a loss of release 0.2.0 while a node or the leading monitor has that release. The search cannot start yet,
-// the clients have not been upgraded, and each step of the upgrade waits for the status.
-func (c *Cluster) isUnsearched(group *placement.Group) bool {
-	return group.NeedsFullSearch() && (group.IsLossRanked || !c.hasVersion2Server)
-}
-
-// addUnsearchedGroups counts the groups with placement.Group.NeedsFullSearch, and marks the nodes that they lack. Nodes must be indexed by ID-1.
-func (c *Cluster) addUnsearchedGroups(reports Reports, audit *wire.AuditReport) {
-	c.hasVersion2Server = audit != nil && !audit.SupportsLossSearch
-	for _, report := range reports {
-		c.hasVersion2Server = c.hasVersion2Server || !report.SupportsLossSearch
-	}
-	for _, group := range c.Map.Groups {
-		if c.isUnsearched(group) {
-			c.Groups.Unsearched++
-		}
-	}
-	for _, id := range c.Map.ListSearchedNodes() {
-		node := &c.Nodes[id-1]
-		node.BlocksFirstOpens = c.Groups.Unsearched > 0 && (!node.IsReachable || reports[id].AwaitsEarlierDisk)
-	}
-}
-
 // addImpairedMembers reports whether a member of group cannot keep its copies current:
 // its disk is full, or a replica cannot reach it. Nodes must be indexed by ID-1.
 func (c *Cluster) addImpairedMembers(group *placement.Group, reports Reports) (isImpaired bool) {
@@ -78,13 +55,18 @@ func (c *Cluster) mayNeedFormerHolders() bool {
 	return c.DamagedDatabaseCount > 0 || c.Groups.Unverified > 0 || c.lacksIntactReplica
 }
 
-// MayNeedAbsentDisk reports whether a disk on which no node runs may have the last copy of some data.
-func (c *Cluster) MayNeedAbsentDisk() bool {
-	// A reachable node blocks first opens only while it awaits such a disk, which is no evidence that the disk is needed.
-	isUnread := func(node Node) bool { return node.HasMissedAudit || node.BlocksFirstOpens && !node.IsReachable }
-	return c.mayNeedFormerHolders() || c.Groups.Unavailable > c.Groups.FirstOpenBlocked || c.Groups.Waiting > 0 || slices.ContainsFunc(c.Nodes, isUnread)
-}
-
 func (c *Cluster) isVerifying() bool {
 	return slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.UnverifiedSize > 0 })
+}
+
+// addUnsearchedGroups counts the groups with placement.Group.IsUnsearched, and marks the nodes that they lack. Nodes must be indexed by ID-1.
+func (c *Cluster) addUnsearchedGroups() {
+	for _, group := range c.Map.Groups {
+		if group.IsUnsearched() {
+			c.Groups.Unsearched++
+		}
+	}
+	for index, row := range c.Map.Nodes {
+		c.Nodes[index].BlocksFirstOpens = c.Groups.Unsearched > 0 && row.IsInitialized && !row.IsGivenUp() && !c.Nodes[index].IsReachable
+	}
 }

@@ -36,7 +36,7 @@ func (l *Lease) Acquire(ctx context.Context, creates bool, watcher *Watcher) (gr
 		if err != nil {
 			return err
 		}
-		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1, placement.GetLossRank(view.Groups[l.HomeGroup].LossCount)+1)
+		epoch := max(ChooseEpoch(probes), l.GetEpoch()+1, watcher.handover.epoch+1)
 		if !creates && l.GetEpoch() == 0 && MergeStates(ListStates(probes.Successes, probes.Failures)).Lock.Epoch == 0 {
 			return cluster.MarkPermanent(ErrNotFound)
 		}

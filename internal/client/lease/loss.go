@@ -1,12 +1,10 @@
 package lease
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -34,18 +32,3 @@ func (l *Lease) checkNoLoss(view *cluster.View) error {
 
 // GetAcquisitionMap returns the map under which Acquire has succeeded. Only a takeover may call it.
 func (l *Lease) GetAcquisitionMap() *placement.Map { return l.lossBase.Load() }
-
-// RaiseEpoch replaces the grant of a takeover that has written nothing yet with one of at least epoch.
-func (l *Lease) RaiseEpoch(ctx context.Context, epoch uint64) (Grant, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.LogRequestTimeout)
-	defer cancel()
-	view := l.Client.GetView()
-	if err := l.checkNoLoss(view); err != nil {
-		return Grant{}, err
-	}
-	grant, err := l.requestEpoch(ctx, view, max(epoch, l.GetEpoch()))
-	if err == nil {
-		l.adoptGrant(grant)
-	}
-	return grant, err
-}

@@ -1,6 +1,7 @@
 package logreader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,7 +28,7 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 	log, isComplete := known, false
 	if home.Checkpoint.LSN > known.GetLast().LSN || !home.Last.Exists {
 		log = Recovery{Checkpoint: home.Checkpoint}
-	} else if known.GetLast().Exists {
+	} else if known.GetLast().Exists && known.GetLast().LSN >= home.RequiredLSN {
 		commits, isComplete = reader.tryReadFromHolder(ctx, probes, known.GetLast())
 	}
 	if !isComplete {
@@ -42,12 +43,19 @@ func FollowLog(ctx context.Context, readerLease *lease.Lease, known Recovery, pr
 			commits, err = reader.readCommits(ctx, probes, log.GetLast())
 		}
 	}
-	if log.Records = append(log.Records, commits...); err != nil {
+	if log.Records = append(log.Records, commits...); errors.Is(err, ErrAbandonedTakeover) {
+		// No takeover can decide the last record of a damaged log.
+		return log, cmp.Or(commitlog.CheckRequiredLSN(log.GetLast().LSN+1, home.RequiredLSN), err)
+	} else if err != nil {
 		return log, err
 	}
 	log.OmittedEpoch = 0
 	if last := &reader.lastEntry.Record; last.LSN > log.GetLast().LSN && len(last.Payload) == 0 {
 		log.OmittedEpoch = last.OriginEpoch
+	}
+	// An omitted record is empty, so it may be the required one.
+	if err := commitlog.CheckRequiredLSN(log.GetLast().LSN+min(log.OmittedEpoch, 1), home.RequiredLSN); err != nil {
+		return Recovery{}, err
 	}
 	log.advanceCheckpoint(home.Checkpoint)
 	if loaded := log.Checkpoint.FindBulkLoad(readerLease.Layout, log.Records...); loaded != nil {
@@ -111,21 +119,16 @@ func FetchCheckpoint(ctx context.Context, readerLease *lease.Lease, progress *Pr
 
 // FindLSNBound returns an upper bound of the LSNs that were committed before the call. It reads no record, so no checkpoint makes it fail.
 func FindLSNBound(ctx context.Context, readerLease *lease.Lease, progress *Progress) (uint64, error) {
-	last, err := FindLastPosition(ctx, readerLease, progress)
-	return last.LSN, err
-}
-
-// FindLastPosition returns the highest position in the groups to which the log leads. It need not be committed.
-func FindLastPosition(ctx context.Context, readerLease *lease.Lease, progress *Progress) (wire.Position, error) {
 	reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
 	// The members' last records can differ at one LSN, so it follows the move of each.
 	for index := 0; err == nil && index < len(reader.listAllStates()); index++ {
 		_, err = reader.fetchResponses(ctx, reader.listAllStates()[index].Last.Next)
 	}
 	if err != nil {
-		return wire.Position{}, err
+		return 0, err
 	}
-	return lease.MergeStates(reader.listAllStates()).Last, nil
+	merged := lease.MergeStates(reader.listAllStates())
+	return max(merged.Last.LSN, merged.RequiredLSN), nil
 }
 
 // GetLast returns the position of the last record, or else of Checkpoint.

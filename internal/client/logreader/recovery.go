@@ -97,7 +97,7 @@ func SealLog(ctx context.Context, ownerLease *lease.Lease, grant lease.Grant, pr
 		switch {
 		case err == nil:
 			recovery.NeedsCheckpoint = recovery.Checkpoint.Next != placement.HomeGroup || !reader.isOnHomeMajority(recovery.Checkpoint)
-			return recovery, nil
+			return recovery, reader.checkRequiredLSN(recovery.GetLast().LSN)
 		case trimErr != nil:
 			return nil, trimErr
 		case !isTrimmed && !errors.Is(err, wire.StatusStaleReading), attemptCount == maxSealAttemptCount, time.Since(start) > timing.OperationTimeout:
@@ -119,4 +119,9 @@ func (r *Reader) rereadHome(ctx context.Context) (*Reader, error) {
 	defer cancel()
 	grant, err := r.lease.ConfirmEpoch(ctx, r.lease.Client.GetView())
 	return r.progress.newReader(r.lease, grant), err
+}
+
+// checkRequiredLSN wraps commitlog.ErrLostCommits if the home group requires more than a log that ends at lastLSN.
+func (r *Reader) checkRequiredLSN(lastLSN uint64) error {
+	return commitlog.CheckRequiredLSN(lastLSN, lease.MergeStates(r.listHomeStates()).RequiredLSN)
 }

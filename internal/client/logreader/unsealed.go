@@ -20,10 +20,15 @@ func ReadLogUpTo(ctx context.Context, readerLease *lease.Lease, progress *Progre
 	var previousGap *commitlog.GapError
 	err = readerLease.Client.RetryOperation(ctx, func(ctx context.Context, _ *cluster.View) error {
 		reader, _, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
-		if err != nil || lease.MergeStates(reader.listHomeStates()).Checkpoint.LSN >= lsn {
+		if home := lease.MergeStates(reader.listHomeStates()); err != nil || home.Checkpoint.LSN >= max(lsn, home.RequiredLSN) {
 			return err
 		}
-		log, err = reader.readLog(ctx, math.MaxUint64)
+		if log, err = reader.readLog(ctx, math.MaxUint64); err == nil {
+			if err := reader.checkRequiredLSN(log.GetLast().LSN); err != nil {
+				log = nil
+				return cluster.MarkPermanent(err)
+			}
+		}
 		if _, trimErr := trims.checkTrim(err); trimErr != nil {
 			return cluster.MarkPermanent(trimErr)
 		}

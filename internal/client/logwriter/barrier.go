@@ -53,7 +53,7 @@ func (w *Writer) ReplaceBrokenLog(grant lease.Grant) *logreader.Recovery {
 	state := lease.MergeStates(lease.ListStates(grant.Responses))
 	// The lost records may have filled any shard, so the deletion starts from a size that empties them all.
 	size := uint64(w.lease.Layout.ShardCount) * uint64(w.lease.Layout.StripeBlockCount) * placement.BlockSize
-	base := wire.Checkpoint{Position: wire.Position{LSN: max(state.Last.LSN, grant.Epoch) + discardedLSNCount, Size: size}, ShardVersions: state.Checkpoint.ShardVersions}
+	base := wire.Checkpoint{Position: wire.Position{LSN: max(state.Last.LSN, state.RequiredLSN, grant.Epoch) + discardedLSNCount, Size: size}, ShardVersions: state.Checkpoint.ShardVersions}
 	base.Origin = state.Checkpoint.Origin
 	w.setCommitted(base.Position, false)
 	return &logreader.Recovery{Checkpoint: base, Records: []wire.Record{w.buildRecord(Commit{}, placement.HomeGroup)}}

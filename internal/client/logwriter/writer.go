@@ -139,10 +139,6 @@ func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 	} else {
 		next = w.streams.selector.chooseGroup(view, w, current, w.commitCount)
 	}
-	// The next open would take the move for one from before the loss, and need every node.
-	if !placement.IsEpochVerified(w.lease.GetEpoch(), view.Groups[next].LossCount) {
-		next = current
-	}
 	return w.lease.Layout.GetLogGroup(w.lease.Name, next)
 }
 

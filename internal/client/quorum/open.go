@@ -26,8 +26,6 @@ type OpenOptions struct {
 	BrokenLogEnd uint64
 	// AnnouncesDeletion makes Client.FindDeleter report the owner.
 	AnnouncesDeletion bool
-	// HasLostCommits makes Open treat the log as one with a gap; see Client.VerifyLogEnd.
-	HasLostCommits bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
 	// Open waits out a dead owner and gives up when it sees a live one renew.
 	LockTimeout *time.Duration

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
-	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -21,10 +20,8 @@ var errUnverifiedHistory = errors.New("the nodes have restarted or had a loss, a
 type historyProof struct {
 	// processMap registers processes of that history. A restore of all servers replaces every process.
 	processMap *placement.Map
-	// lossCount is that of a map from before the read of the log. An owner after a later loss has an epoch in its range.
-	lossCount uint32
-	// isExtended says that processMap is later than that map.
-	isExtended bool
+	// logMap is the map under which the read of the log has started. processMap can be a later one.
+	logMap *placement.Map
 }
 
 func (h *historyProof) hasKnownProcess(responses []fanout.Response) bool {
@@ -38,8 +35,8 @@ func (h *historyProof) hasKnownProcess(responses []fanout.Response) bool {
 func (p *pinnedLog) startProof(logMap *placement.Map) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.proof == nil || p.proof.processMap != logMap || p.proof.isExtended {
-		p.proof = &historyProof{processMap: logMap, lossCount: logMap.CountLosses()}
+	if p.proof == nil || p.proof.processMap != logMap || p.proof.logMap != logMap {
+		p.proof = &historyProof{processMap: logMap, logMap: logMap}
 	}
 }
 
@@ -57,7 +54,7 @@ func (p *pinnedLog) extendProof(proof *historyProof) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.proof == proof && proof.processMap != view.Map {
-			p.proof = &historyProof{processMap: view.Map, lossCount: proof.lossCount, isExtended: true}
+			p.proof = &historyProof{processMap: view.Map, logMap: proof.logMap}
 		}
 		return nil
 	})
@@ -70,8 +67,9 @@ func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log R
 	if err := probes.AwaitSuccesses(ctx, view.GetLockGroup(p.name).CountMajority()); err != nil {
 		return err
 	}
+	// A recovery raises every generation, so the majority has accepted view only if that shows it.
 	isProven := func() bool {
-		return proof.hasKnownProcess(probes.Successes) && lease.MergeStates(lease.ListStates(probes.Successes)).Lock.Epoch < placement.GetLossRank(proof.lossCount+1)
+		return proof.hasKnownProcess(probes.Successes) && !view.HasLossSince(proof.logMap, p.name, log.ListGroups()...)
 	}
 	if isProven() {
 		return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ type readStart struct {
 
 func (s *readStart) runAttempt(ctx context.Context, view *cluster.View) error {
 	err := s.startAtLastRecord(ctx, view)
-	if s.attemptCount++; errors.Is(err, ErrNotFound) {
+	if s.attemptCount++; errors.Is(err, ErrNotFound) || errors.Is(err, commitlog.ErrLostCommits) {
 		return cluster.MarkPermanent(err)
 	} else if err != nil && s.attemptCount > logOnlyAttemptCount && s.tryStartAtCheckpoint(ctx) {
 		return nil

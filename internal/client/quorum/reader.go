@@ -23,14 +23,12 @@ type Reader struct {
 	pinnedLog
 	// lossBase is the map with which discardLostLog compares, or nil.
 	lossBase *placement.Map
-	// verifiedLossCount is the last loss after which the log has proved complete.
-	verifiedLossCount uint32
 }
 
 // OpenReader returns a reader of an existing database.
 func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 	state, err := c.DescribeDatabase(ctx, name)
-	mayBeDiscarded := errors.Is(err, ErrNotFound) && state.Last.LSN > state.Checkpoint.LSN
+	mayBeDiscarded := errors.Is(err, ErrNotFound) && max(state.Last.LSN, state.RequiredLSN) > state.Checkpoint.LSN
 	if err != nil && !mayBeDiscarded {
 		return nil, err
 	}
@@ -68,6 +66,7 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		err := start.runAttempt(ctx, view)
 		if err == nil {
 			r.startProof(view.Map)
+			err = checkLegacyLoss(view.Map, r.name, new(r.getLog()))
 		}
 		// The attempt may use a later view.
 		if start.discardLostLog(r.client.GetView()) {
@@ -75,9 +74,6 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		}
 		return err
 	})
-	if err == nil {
-		err = r.verifyAfterLoss(ctx, new(r.getLog()))
-	}
 	if err != nil {
 		r.EndRead()
 		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)

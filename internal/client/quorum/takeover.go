@@ -23,10 +23,8 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 	}
 	s.lease.StartRenewals()
 	recovery, err := logreader.SealLog(ctx, s.lease, grant, progress)
-	if err == nil && options.HasLostCommits {
-		err = commitlog.ErrBrokenChain
-	} else if err == nil {
-		recovery, err = s.verifySealedLog(ctx, recovery, progress)
+	if err == nil {
+		err = checkLegacyLoss(s.lease.GetAcquisitionMap(), s.lease.Name, recovery)
 	}
 	if err == nil {
 		err = s.writer.SkipPurgedLSNs(ctx, recovery)

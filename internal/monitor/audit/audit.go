@@ -37,24 +37,14 @@ type Repair struct {
 func Run(ctx context.Context, network transport.Network, getMap func() *placement.Map) Result {
 	clusterMap := getMap()
 	reader := &inventoryReader{network: network, getMap: getMap, inventories: inventories{}}
-	shards, silentNodes := listShards(ctx, network, clusterMap)
 	reader.readNodes(ctx, listUpNodes(clusterMap), false)
 	allAudits := createGroupAudits(clusterMap, reader.inventories)
-	addLostLogEnds(clusterMap, allAudits, shards, reader.inventories)
-	for _, node := range silentNodes {
-		if reader.inventories[node] != nil {
-			reader.inventories[node], reader.silentNodes = nil, append(reader.silentNodes, node)
-		}
-	}
 	// audits are those with a finding.
 	var audits []*groupAudit
 	nodes := listUpNodes(getMap())
 	for delay := servertiming.FirstRecheckDelay; ; delay *= servertiming.RecheckDelayFactor {
 		silentCount := len(reader.silentNodes)
 		reader.readNodes(ctx, nodes, true)
-		if delay == servertiming.FirstRecheckDelay && len(reader.silentNodes) == silentCount {
-			addOrphanedLogs(clusterMap, allAudits, reader.inventories)
-		}
 		// A home group answers again for the moved records that only the newly silent nodes have listed.
 		hasNewSilentNode := len(reader.silentNodes) > silentCount
 		current, moved := getMap(), reader.inventories.listMovedLogs()
@@ -76,7 +66,7 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 			break
 		}
 	}
-	report := wire.AuditReport{MapVersion: clusterMap.Version, SilentNodes: reader.silentNodes, SupportsLossSearch: true}
+	report := wire.AuditReport{MapVersion: clusterMap.Version, SilentNodes: reader.silentNodes}
 	isDamaged := map[wire.NameHash]bool{}
 	for _, a := range audits {
 		report.Findings = append(report.Findings, a.finding)

@@ -13,8 +13,6 @@ import (
 type groupAudit struct {
 	shards []shardRequirement
 	logs   []logRequirement
-	// lostLogs are the databases whose log ends before data that other groups have.
-	lostLogs []wire.NameHash
 	// hasMajority says that a majority of voters has listed the group's checkpoints and logs.
 	hasMajority bool
 	// hasAllMajorities says the same of all groups, any of which can hold a part of a log.
@@ -46,7 +44,6 @@ func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, 
 			a.laggingNodes = nil // The member's return or replacement restores the copies.
 		}
 	}
-	a.damagedDatabases = append(a.damagedDatabases, a.lostLogs...)
 	a.finding.HasLostData = len(a.damagedDatabases) > 0
 	return a.finding == wire.Finding{Group: group.Index}
 }

@@ -94,7 +94,7 @@ func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) [
 	tombstoneCounts := map[wire.NameHash]int{}
 	for _, list := range lists {
 		for _, log := range list.Logs {
-			required := logRequirement{database: log.Database, isHome: log.IsHome}
+			required := logRequirement{database: log.Database, isHome: log.IsHome, lsn: max(log.RequiredLSN, requirementsByDatabase[log.Database].lsn)}
 			if !log.IsHome {
 				required.movedTrimLSN = max(log.TrimLSN, requirementsByDatabase[log.Database].movedTrimLSN)
 			}
@@ -118,7 +118,7 @@ func listLogRequirements(group *placement.Group, lists []*wire.GroupInventory) [
 			lsn--
 		}
 		required := requirementsByDatabase[database]
-		required.lsn, required.isDeleted = lsn, isDeleted
+		required.lsn, required.isDeleted = max(required.lsn, lsn), isDeleted
 		requirements = append(requirements, required)
 	}
 	return requirements

@@ -16,9 +16,3 @@ func IsPurged(row *placement.Group, lists []*wire.LockList, state *wire.LockStat
 	}
 	return CountMissingVoters(row, denialCount) == 0
 }
-
-// SkipLostRanks returns floors above which a new database outranks the shards of one whose lock object row has lost.
-func SkipLostRanks(row *placement.Group, floors wire.Floors) wire.Floors {
-	floors.Epoch = max(floors.Epoch, placement.GetLossRank(row.LossCount))
-	return floors
-}

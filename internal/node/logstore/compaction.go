@@ -95,7 +95,7 @@ func (d *Database) compactState(segment uint64, moves []recordMove) ([]recordMov
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if isInSegments(d.stateLocation, segment) {
-		if _, err := d.writeStateLocked(d.lock, d.checkpoint, d.store.commitLog.AppendCopy); err != nil {
+		if _, err := d.writeStateLocked(d.lock, d.checkpoint, d.requiredLSN, d.store.commitLog.AppendCopy); err != nil {
 			return nil, err
 		}
 	}

@@ -24,6 +24,8 @@ type Database struct {
 	maxLSN     uint64
 	lock       wire.Lock
 	checkpoint wire.Checkpoint
+	// requiredLSN is above the checkpoint, or 0.
+	requiredLSN uint64
 	// stateLocation is zero until the lock object is stored.
 	stateLocation wal.Location
 	// records are above the checkpoint, in LSN order.
@@ -58,7 +60,7 @@ func (d *Database) GetState() (lock wire.Lock, checkpoint wire.Checkpoint, last 
 func (d *Database) GetLockState() wire.LockState {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	state := wire.LockState{Name: d.name, Lock: d.lock, Checkpoint: d.checkpoint, Last: d.checkpoint.Position, LastEpoch: math.MaxUint64}
+	state := wire.LockState{Name: d.name, Lock: d.lock, Checkpoint: d.checkpoint, Last: d.checkpoint.Position, LastEpoch: math.MaxUint64, RequiredLSN: d.requiredLSN}
 	if len(d.records) > 0 {
 		last := d.records[len(d.records)-1].getHeader()
 		state.Last, state.LastEpoch = last.Record.Position, last.Epoch
@@ -89,7 +91,7 @@ func (d *Database) SetLock(lock wire.Lock) (wal.Sequence, error) {
 	if err := d.checkNotDroppedLocked(); err != nil || lock == d.lock {
 		return d.sequence, err
 	}
-	return d.mutateStateLocked(lock, d.checkpoint)
+	return d.mutateStateLocked(lock, d.checkpoint, d.requiredLSN)
 }
 
 // SetCheckpoint is a mutator that trims the records and chunks up to checkpoint.
@@ -102,7 +104,7 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 	}
 	checkpoint.ShardVersions = slices.Clone(checkpoint.ShardVersions)
 	recordCount := len(d.records)
-	sequence, err := d.mutateStateLocked(d.lock, checkpoint)
+	sequence, err := d.mutateStateLocked(d.lock, checkpoint, d.requiredLSN)
 	if len(d.records) < recordCount {
 		// A node that has left the log's group would not learn of a later deletion.
 		d.store.commitLog.EraseDeadEntries()
@@ -111,6 +113,16 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 		d.store.commitLog.AddWaiter(sequence, d.trimChunksLocked(checkpoint.LSN))
 	}
 	return sequence, err
+}
+
+// RaiseRequiredLSN is a mutator for wire.LockState.RequiredLSN. It works on a full disk.
+func (d *Database) RaiseRequiredLSN(lsn uint64) (wal.Sequence, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.checkNotDroppedLocked(); err != nil || lsn <= max(d.requiredLSN, d.checkpoint.LSN) {
+		return d.sequence, err
+	}
+	return d.mutateStateLocked(d.lock, d.checkpoint, lsn)
 }
 
 func (d *Database) checkNotDroppedLocked() error {
@@ -125,32 +137,35 @@ func (d *Database) ensureStoredLocked() error {
 	if err := d.checkNotDroppedLocked(); err != nil || d.stateLocation != (wal.Location{}) {
 		return err
 	}
-	_, err := d.mutateStateLocked(d.lock, d.checkpoint)
+	_, err := d.mutateStateLocked(d.lock, d.checkpoint, d.requiredLSN)
 	return err
 }
 
-func (d *Database) mutateStateLocked(lock wire.Lock, checkpoint wire.Checkpoint) (wal.Sequence, error) {
-	sequence, err := d.writeStateLocked(lock, checkpoint, d.store.commitLog.AppendReserved)
+func (d *Database) mutateStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, requiredLSN uint64) (wal.Sequence, error) {
+	sequence, err := d.writeStateLocked(lock, checkpoint, requiredLSN, d.store.commitLog.AppendReserved)
 	if err == nil {
 		d.sequence = sequence
 	}
 	return sequence, err
 }
 
-func (d *Database) writeStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, appendBytes appendFunc) (wal.Sequence, error) {
-	e := entry{kind: kindState, group: d.group, name: d.name, databaseID: d.id, lock: lock, checkpoint: checkpoint}
+func (d *Database) writeStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, requiredLSN uint64, appendBytes appendFunc) (wal.Sequence, error) {
+	if requiredLSN <= checkpoint.LSN {
+		requiredLSN = 0
+	}
+	e := entry{kind: kindState, group: d.group, name: d.name, databaseID: d.id, lock: lock, checkpoint: checkpoint, requiredLSN: requiredLSN}
 	location, sequence, err := d.store.appendEntry(e, appendBytes)
 	if err != nil {
 		return 0, fmt.Errorf("store the lock object of database %q: %w", d.name, err)
 	}
-	d.applyStateLocked(lock, checkpoint, location, d.store.commitLog.Free)
+	d.applyStateLocked(lock, checkpoint, requiredLSN, location, d.store.commitLog.Free)
 	return sequence, nil
 }
 
-func (d *Database) applyStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, location wal.Location, free freeFunc) {
+func (d *Database) applyStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, requiredLSN uint64, location wal.Location, free freeFunc) {
 	// Release 0.2.0 has stored origins of any size, with which no list of the group's locks fits in a message.
 	checkpoint.Origin = checkpoint.Origin[:min(len(checkpoint.Origin), wire.MaxNameSize)]
-	d.lock, d.checkpoint = lock, checkpoint
+	d.lock, d.checkpoint, d.requiredLSN = lock, checkpoint, requiredLSN
 	replaceLocation(&d.stateLocation, location, free)
 	d.trimRecordsLocked(checkpoint.LSN, free)
 }

@@ -51,14 +51,15 @@ type entry struct {
 	group placement.GroupIndex
 	name  string
 	// databaseID tells a database from an earlier one of the same name that DropGroup removed.
-	databaseID uint64
-	lock       wire.Lock
-	checkpoint wire.Checkpoint
-	logEntry   wire.LogEntry
-	generation uint64
-	floors     wire.Floors
-	chunkID    wire.ChunkID
-	chunk      []byte
+	databaseID  uint64
+	lock        wire.Lock
+	checkpoint  wire.Checkpoint
+	requiredLSN uint64
+	logEntry    wire.LogEntry
+	generation  uint64
+	floors      wire.Floors
+	chunkID     wire.ChunkID
+	chunk       []byte
 }
 
 // CodeFields implements codec.Value.
@@ -89,6 +90,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		if flags&addressFlag != 0 {
 			codec.CodeString(c, &e.lock.Owner.Address)
 		}
+		if flags&requiredLSNFlag != 0 {
+			codec.CodeInteger(c, &e.requiredLSN)
+		}
 	case kindRecord, kindLostRecord, kindRecordEpoch:
 		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindCatchUp:
@@ -108,8 +112,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 
 // The flags in the kind of a state say which of the optional fields follow its checkpoint.
 const (
-	originFlag  entryKind = 0x40
-	addressFlag entryKind = 0x20
+	requiredLSNFlag entryKind = 0x80
+	originFlag      entryKind = 0x40
+	addressFlag     entryKind = 0x20
 )
 
 func (e *entry) codeKind(c *codec.Codec) (flags entryKind) {
@@ -120,8 +125,11 @@ func (e *entry) codeKind(c *codec.Codec) (flags entryKind) {
 	if e.lock.Owner.Address != "" {
 		kind |= addressFlag
 	}
+	if e.requiredLSN != 0 {
+		kind |= requiredLSNFlag
+	}
 	codec.CodeInteger(c, &kind)
-	e.kind = kind &^ (originFlag | addressFlag)
+	e.kind = kind &^ (requiredLSNFlag | originFlag | addressFlag)
 	return kind &^ e.kind
 }
 

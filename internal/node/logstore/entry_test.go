@@ -1,7 +1,9 @@
 package logstore
 
 import (
+	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,6 +31,10 @@ func TestEntryEncodingIsFixed(t *testing.T) {
 			kind: kindState, databaseID: 9, checkpoint: wire.Checkpoint{Position: position, ShardVersions: []uint64{300, 0}},
 			lock: wire.Lock{Epoch: 6, Owner: wire.Owner{Token: 0xc3, Host: "h", ProcessID: 77}, IsReleased: true},
 		}, "09 06 c300000000000000 0168 4d 01 ac02 a100000000000000 8020 01 02ac0200", 1, 1},
+		"required LSN": {
+			entry{kind: kindState, databaseID: 9, requiredLSN: 300},
+			"09 00 0000000000000000 00 00 00 00 0000000000000000 00 00 00 ac02", 0x81, 2,
+		},
 		"record": {
 			entry{kind: kindRecord, logEntry: createRecord(position, []byte{0xff})},
 			"06 ac02 a100000000000000 8020 01 b200000000000000 05 01ff", 2, 1,
@@ -54,7 +60,7 @@ func TestEntryEncodingIsFixed(t *testing.T) {
 			test.entry.group, test.entry.name = 4, "db"
 			fields, err := hex.DecodeString(strings.ReplaceAll(test.expected, " ", ""))
 			require.NoError(t, err)
-			expected := append([]byte{2, test.kind, 4, 2, 'd', 'b'}, fields...)
+			expected := slices.Concat(binary.AppendUvarint([]byte{2}, uint64(test.kind)), []byte{4, 2, 'd', 'b'}, fields)
 			require.Equal(t, expected, codec.AppendValue(nil, &test.entry))
 			for expected[0] = test.firstVersion; expected[0] <= formatVersion; expected[0]++ {
 				decoded, err := decodeEntry(expected)

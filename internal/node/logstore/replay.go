@@ -37,7 +37,7 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 	case kindState:
 		database := s.ensureDatabaseLocked(e.name, e.group)
 		database.id, s.lastDatabaseID = e.databaseID, max(s.lastDatabaseID, e.databaseID)
-		database.applyStateLocked(e.lock, e.checkpoint, location, r.addDeadLocation)
+		database.applyStateLocked(e.lock, e.checkpoint, e.requiredLSN, location, r.addDeadLocation)
 	case kindRecord, kindLostRecord:
 		database := s.ensureDatabaseLocked(e.name, e.group)
 		record := newIndexedRecord(e.logEntry.Epoch, &e.logEntry.Record, location)

@@ -24,7 +24,7 @@ func (d *Database) SummarizeLog(listsCopies bool) wire.LogSummary {
 	if len(d.records) > 0 {
 		summary.Last = d.records[len(d.records)-1].getHeader().Record.Position
 	}
-	summary.TrimLSN, summary.LastLSN = d.checkpoint.LSN, summary.Last.LSN
+	summary.TrimLSN, summary.LastLSN, summary.RequiredLSN = d.checkpoint.LSN, summary.Last.LSN, d.requiredLSN
 	if listsCopies {
 		summary.Ranges = listIntactRanges(d.records)
 		for _, id := range d.listChunksLocked() {

@@ -41,5 +41,8 @@ func MergeStates(left, right wire.LockState) wire.LockState {
 	if right.Last.LSN > left.Last.LSN || right.Last.LSN == left.Last.LSN && right.LastEpoch > left.LastEpoch {
 		left.Last, left.LastEpoch = right.Last, right.LastEpoch
 	}
+	if left.RequiredLSN = max(left.RequiredLSN, right.RequiredLSN); left.RequiredLSN <= left.Checkpoint.LSN {
+		left.RequiredLSN = 0
+	}
 	return left
 }

@@ -47,17 +47,19 @@ type Group struct {
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
-	// LossCount numbers the cluster's losses: the commands with which an operator has abandoned disks or accepted old ones. It is the
-	// number of the last one that concerned a member, or 0. After the first, a missing lock object may be lost instead of purged,
-	// so the group keeps its tombstones.
+	// LossCount is the number of the last loss that release 0.2.0 or 0.2.1 has accepted in the group, or 0; see HasLegacyLoss.
 	LossCount uint32
 	// Demotions has an element for each standby that will regain its replica role.
 	Demotions []Demotion
-	// IsLossRanked is false if release 0.2.0 has accepted the last loss, or has copied the row since. Only the status may depend on it.
-	IsLossRanked bool
-	// IsLossSearched says that the monitors have found no trace of commits that the last loss has removed; see NeedsFullSearch.
-	// Release 0.2.0 drops the field, so false must be the safe value.
-	IsLossSearched bool
+	// IsLossRanked and IsLossSearched are set by release 0.2.1. The second says that its search has found no damaged database.
+	IsLossRanked, IsLossSearched bool
+	// IsLossMigrated says that a recovery has followed the loss LossCount.
+	IsLossMigrated bool
+	// LossVersion is the last map version at which a recovery that affects the group began or was committed, or 0.
+	// Every earlier lease with a lock or a log in the group has failed.
+	LossVersion uint64
+	// RecoveredGeneration is the generation at which the last committed one of those recoveries has merged the logs.
+	RecoveredGeneration uint64
 	// HasRemovedSource says that the unfinished change is the removal of the only node in Replaced, which answers every member's catch-up.
 	// Release 0.2.0 drops the field, and can keep a swapped-out node in Replaced when it removes the successor.
 	HasRemovedSource bool
@@ -72,6 +74,9 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		codec.CodeBool(c, &g.IsLossRanked)
 		codec.CodeBool(c, &g.IsLossSearched)
 		codec.CodeBool(c, &g.HasRemovedSource)
+		codec.CodeBool(c, &g.IsLossMigrated)
+		codec.CodeInteger(c, &g.LossVersion)
+		codec.CodeInteger(c, &g.RecoveredGeneration)
 	})
 }
 

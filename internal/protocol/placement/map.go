@@ -37,8 +37,7 @@ const (
 	NodeDraining
 	// NodeLost has been down so long that its groups move. It becomes active if it returns.
 	NodeLost
-	// NodeRetired has been drained, and was down when a search for lost commits needed it. Its disk may have such commits,
-	// so it is no source of repair and never counts as up again. Release 0.2.0 keeps the value, and gives the node no group.
+	// NodeRetired is a drained node whose disk release 0.2.1 has given up after a loss. It is no source of repair, and never counts as up again.
 	NodeRetired
 )
 
@@ -83,13 +82,9 @@ type Node struct {
 	MachineID uint64
 	// Starts has the latest registrations, and those that may prove a restore to an absent node.
 	Starts StartHistory
-	// AbandonedLossCount is the number of losses when an operator last abandoned the node's disk.
-	AbandonedLossCount uint32
-	// ReplacementBootID is the last process whose empty directory has replaced the node's disk in a search for lost commits.
-	// No disk with an incarnation below MinDiskIncarnation may serve again.
+	// Only release 0.2.1 sets these four. Until the first recovery, they tell which of the node's disks that release has given up.
+	AbandonedLossCount, UndoneLossCount   uint32
 	ReplacementBootID, MinDiskIncarnation uint64
-	// UndoneLossCount is the number of a loss that a restore has undone, and in whose range the node's reported position was at the next loss.
-	UndoneLossCount uint32
 	// Zone is the failure domain above the rack, or empty.
 	Zone string
 	// Weight is the node's share of the data, relative to the other nodes. It is 0 until the node has registered, unless configured.

@@ -9,7 +9,7 @@ type OldDisk struct {
 	// Version is the map version that recorded it, and raised the generations of the node's groups.
 	// The node is a catch-up source for a group again once it has caught up at that generation or a later one.
 	Version uint64
-	// AcceptedVersion is the map version at which an operator made the disk a source nevertheless, or 0.
+	// AcceptedVersion is the map version at which release 0.2.1 made the disk a source nevertheless, or 0. Only its nodes read it.
 	AcceptedVersion uint64
 }
 

@@ -119,54 +119,6 @@ func TestStalledNodeReceivesALimitedNumberOfGroups(t *testing.T) {
 	}
 }
 
-type waitingObserver struct {
-	*model
-	awaitedNodes map[NodeID][]NodeID
-}
-
-func (o waitingObserver) GetProgress(_ *Group, member Member) Progress {
-	return Progress{AwaitedNodes: o.awaitedNodes[member.Node]}
-}
-
-func TestAbandonDisks(t *testing.T) {
-	for _, testCase := range []struct {
-		name         string
-		nodeCount    int
-		awaitedNodes map[NodeID][]NodeID
-		abandoned    []NodeID
-		expected     uint8
-	}{
-		{"one of three is gone", 3, map[NodeID][]NodeID{1: {3}}, []NodeID{3}, 1},
-		{"blank members still read the survivor", 3, map[NodeID][]NodeID{1: {2, 3}, 2: {3}, 3: {2}}, []NodeID{2, 3}, 1},
-		{"blank members that start later read the survivor", 3, map[NodeID][]NodeID{1: {2, 3}}, []NodeID{2, 3}, 1},
-		{"an unnamed node is still awaited", 5, map[NodeID][]NodeID{1: {3, 4, 5}}, []NodeID{3, 4}, 2},
-		{"the named node is not the obstacle", 5, map[NodeID][]NodeID{1: {4, 5}}, []NodeID{5}, 3},
-		{"a blank member needs no override", 3, map[NodeID][]NodeID{1: {3}, 3: {}}, []NodeID{3}, 2},
-		{"nobody waits", 3, nil, []NodeID{3}, 2},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			cluster := newModel(t, testCase.nodeCount, 0, 1)
-			for _, id := range testCase.abandoned {
-				cluster.setNode(id, NodeActive, testCase.awaitedNodes[id] != nil)
-			}
-			observer := waitingObserver{cluster, testCase.awaitedNodes}
-			editor := NewEditor(cluster.current)
-			AbandonDisks(editor, observer, testCase.abandoned)
-			editor = NewEditor(editor.GetMap())
-			Plan(editor, observer)
-			cluster.current = editor.GetMap()
-			if actual := cluster.current.Groups[0].SourceCount; actual != testCase.expected {
-				t.Fatalf("SourceCount is %d before the catch-up, expected %d", actual, testCase.expected)
-			}
-			for _, id := range testCase.abandoned {
-				cluster.setNode(id, NodeActive, true)
-			}
-			cluster.runUntilConverged()
-			cluster.checkConverged()
-		})
-	}
-}
-
 func TestLargeClusterRecoversFromALostRack(t *testing.T) {
 	for _, size := range []struct{ nodeCount, rackCount int }{{120, 10}, {1000, 25}} {
 		t.Run(fmt.Sprint(size.nodeCount), func(t *testing.T) {

@@ -26,12 +26,15 @@ var ErrUnknownClusterVersion = errors.New("unknown cluster version")
 type Settings struct {
 	// ClusterVersion selects the formats that servers may write. It is 1 in a map of release 0.1.0.
 	ClusterVersion uint32
+	// LossVersion is the highest Group.LossVersion.
+	LossVersion uint64
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
 func (s *Settings) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		codec.CodeInteger(c, &s.ClusterVersion)
+		codec.CodeInteger(c, &s.LossVersion)
 	})
 }
 

@@ -149,3 +149,14 @@ const MaxAdmissionWait = 5 * time.Second
 
 // RecordRateInterval is the minimum time over which a node averages the rate that it reports. It is below the client's timing.SelectionInterval.
 const RecordRateInterval = 200 * time.Millisecond
+
+// Recoveries.
+const (
+	// RecoveryTimeout aborts an attempt. It allows for copying logs of several GiB, and a repeated attempt keeps those copies.
+	RecoveryTimeout = 5 * time.Minute
+	// RecoveryStartTimeout bounds the wait for a node that is starting, or that has stopped and is not marked down yet.
+	RecoveryStartTimeout = 30 * time.Second
+	RecoveryPollInterval = 100 * time.Millisecond
+	// LossMigrationInterval separates the attempts of the recovery that follows a loss of release 0.2.1.
+	LossMigrationInterval = 2 * time.Second
+)

@@ -79,36 +79,6 @@ func (d *DrainNode) CodeFields(c *codec.Codec) {
 // GetType implements Message.
 func (*DrainNode) GetType() Type { return 52 }
 
-// AbandonDisks lets the groups that wait for the disks of Nodes catch up without
-// them, which can lose commits. It needs the admin role. The reply is a GroupList.
-type AbandonDisks struct {
-	Nodes []placement.NodeID
-	// IsForced makes the change; without it the reply only lists the groups.
-	IsForced bool
-}
-
-// CodeFields implements codec.Value.
-func (a *AbandonDisks) CodeFields(c *codec.Codec) {
-	codec.CodeSlice(c, &a.Nodes, codec.CodeInteger)
-	codec.CodeBool(c, &a.IsForced)
-}
-
-// GetType implements Message.
-func (*AbandonDisks) GetType() Type { return 53 }
-
-// GroupList answers AbandonDisks.
-type GroupList struct {
-	Groups []placement.GroupIndex
-}
-
-// CodeFields implements codec.Value.
-func (g *GroupList) CodeFields(c *codec.Codec) {
-	codec.CodeSlice(c, &g.Groups, codec.CodeInteger)
-}
-
-// GetType implements Message.
-func (*GroupList) GetType() Type { return 54 }
-
 // RestoreMap gives monitors that have lost their disks the whole map that the nodes hold. It needs the admin role.
 type RestoreMap struct {
 	Update placement.Update
@@ -165,8 +135,6 @@ func init() {
 	registerMessage[GetMonitorReport]()
 	registerMessage[MonitorReport]()
 	registerMessage[DrainNode]()
-	registerMessage[AbandonDisks]()
-	registerMessage[GroupList]()
 	registerMessage[RestoreMap]()
 	registerMessage[JoinMonitors]()
 	registerMessage[MonitorPeerList]()

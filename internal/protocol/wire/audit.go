@@ -28,8 +28,6 @@ type AuditReport struct {
 	DamagedDatabaseCount uint32
 	// SilentNodes are up according to the map, and did not answer.
 	SilentNodes []placement.NodeID
-	// SupportsLossSearch is false for a monitor of release 0.2.0, which does not search for lost commits.
-	SupportsLossSearch bool
 }
 
 // CodeFields implements codec.Value.
@@ -38,7 +36,9 @@ func (a *AuditReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &a.Findings)
 	codec.CodeInteger(c, &a.DamagedDatabaseCount)
 	codec.CodeSlice(c, &a.SilentNodes, codec.CodeInteger)
-	codec.CodeBool(c, &a.SupportsLossSearch)
+	if !c.HasVersion(version4) {
+		codec.CodeBool(c, new(true)) // The status of release 0.2.1 otherwise hides the unsearched groups.
+	}
 }
 
 // GetType implements Message.

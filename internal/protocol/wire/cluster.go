@@ -119,12 +119,6 @@ type NodeReport struct {
 	// Version is the release of the program. It and Activity are empty in a heartbeat.
 	Version  string
 	Activity NodeActivity
-	// SupportsLossSearch is false for a node of release 0.2.0, which cannot be searched for lost commits.
-	SupportsLossSearch bool
-	// AwaitsEarlierDisk says that the node has started on an empty directory, and takes no part in a search for lost commits yet.
-	AwaitsEarlierDisk bool
-	// MinDiskIncarnation then is above the incarnations of the earlier disks, and not above any of this one.
-	MinDiskIncarnation uint64
 	// MaxClusterVersion is the program's placement.LatestClusterVersion, or 0 for release 0.2.1.
 	MaxClusterVersion uint32
 	// Position is the history position that decides the node's registration; see GetPosition.
@@ -156,10 +150,12 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &n.Counters)
 	codec.CodeString(c, &n.Version)
 	n.Activity.CodeFields(c)
-	codec.CodeBool(c, &n.SupportsLossSearch)
-	codec.CodeBool(c, &n.AwaitsEarlierDisk)
-	codec.CodeInteger(c, &n.MinDiskIncarnation)
-	if c.HasVersion(version4) {
+	if !c.HasVersion(version4) {
+		// Release 0.2.1 reads that the node answers its search for lost commits, and awaits no earlier disk.
+		codec.CodeBool(c, new(true))
+		codec.CodeBool(c, new(false))
+		codec.CodeInteger(c, new(uint64))
+	} else {
 		codec.CodeInteger(c, &n.MaxClusterVersion)
 		n.Position.CodeFields(c)
 		codec.CodeFixed64(c, &n.RecoveryID)

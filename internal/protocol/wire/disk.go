@@ -99,23 +99,3 @@ func (e *DiskEvidence) CodeFields(c *codec.Codec) {
 	e.Unverified.CodeFields(c)
 	e.Witnessed.CodeFields(c)
 }
-
-// AcceptOldDisks makes the old disks of Nodes sources of catch-ups again, which can lose commits. It needs the admin role.
-type AcceptOldDisks struct {
-	Nodes []placement.NodeID
-	// IsForced makes the change; without it the request is only checked.
-	IsForced bool
-}
-
-// CodeFields implements codec.Value.
-func (a *AcceptOldDisks) CodeFields(c *codec.Codec) {
-	codec.CodeSlice(c, &a.Nodes, codec.CodeInteger)
-	codec.CodeBool(c, &a.IsForced)
-}
-
-// GetType implements Message.
-func (*AcceptOldDisks) GetType() Type { return 75 }
-
-func init() {
-	registerMessage[AcceptOldDisks]()
-}

@@ -26,24 +26,24 @@ func MergeFloors(left, right Floors) Floors {
 }
 
 // LimitDenials returns the floors of a member of group for a decision about a name's data in other groups.
-// They deny nothing if the group may have lost the lock object.
+// They deny nothing if the group may have lost the lock object. A recovery stores a lock object for every name that has data.
 func (f Floors) LimitDenials(group *placement.Group) Floors {
-	if group.LossCount > 0 {
+	if group.HasLegacyLoss() {
 		f.Purged = 0
 	}
 	return f
 }
 
 // GetRank returns the highest epoch or LSN in the state.
-func (l *LockState) GetRank() uint64 { return max(l.Lock.Epoch, l.Last.LSN) }
+func (l *LockState) GetRank() uint64 { return max(l.Lock.Epoch, l.Last.LSN, l.RequiredLSN) }
 
-// IsTombstone reports whether a state in the home group has neither a database nor a record.
+// IsTombstone reports whether a state in the home group has no database, no record and no lost commit.
 func (l *LockState) IsTombstone() bool {
-	return !l.Last.Exists && l.Last == l.Checkpoint.Position && l.Last.Next == placement.HomeGroup
+	return !l.Last.Exists && l.Last == l.Checkpoint.Position && l.Last.Next == placement.HomeGroup && l.RequiredLSN == 0
 }
 
 // HasHistory reports whether the log has more than the first record of a name without a database, which may follow a purge.
-func (l *LockState) HasHistory() bool { return l.Last.Exists || l.Last.LSN > 1 }
+func (l *LockState) HasHistory() bool { return l.Last.Exists || l.Last.LSN > 1 || l.RequiredLSN > 0 }
 
 // DeniesRank reports whether the home member has nothing of a database that was seen at rank, although its floors cover
 // that. A member that has stored the database says so only after a purge, even if it answers from an old disk.

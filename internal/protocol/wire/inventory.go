@@ -102,6 +102,8 @@ type LogSummary struct {
 	IntactChunks, CorruptChunks []ChunkID
 	// Last is the position at LastLSN. It is zero from a node of release 0.2.0.
 	Last Position
+	// RequiredLSN is that of LockState.
+	RequiredLSN uint64
 }
 
 // CodeFields implements codec.Value.
@@ -115,6 +117,9 @@ func (s *LogSummary) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.IntactChunks)
 	codec.CodeValues(c, &s.CorruptChunks)
 	s.Last.CodeFields(c)
+	if c.HasVersion(version4) {
+		codec.CodeInteger(c, &s.RequiredLSN)
+	}
 }
 
 // RecordRange is consecutive records with the same Record.OriginEpoch, which together with an LSN identifies a record.

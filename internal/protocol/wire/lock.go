@@ -65,6 +65,8 @@ type LockState struct {
 	Reservation Lock
 	// RemainingUnknownLease is that of a LockList. Only the answer to a Probe has it.
 	RemainingUnknownLease time.Duration
+	// RequiredLSN is an LSN above Checkpoint that a recovery has found to be committed, or 0. A log that ends below it is damaged.
+	RequiredLSN uint64
 }
 
 // CodeFields implements codec.Value.
@@ -80,6 +82,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	if c.HasVersion(version4) {
 		l.Reservation.CodeFields(c)
 		codec.CodeInteger(c, &l.RemainingUnknownLease)
+		codec.CodeInteger(c, &l.RequiredLSN)
 	}
 }
 
@@ -242,6 +245,8 @@ type ListLocks struct {
 	AwaitsFlush bool
 	// BootID, unless it is 0, is the sending node's process. A receiver whose map has not registered it answers StatusNotReady.
 	BootID uint64
+	// AcceptsBlank is set by a node during MergeLogs. The receiver then answers from an empty or old disk too.
+	AcceptsBlank bool
 }
 
 // CodeFields implements codec.Value.
@@ -251,6 +256,9 @@ func (l *ListLocks) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &l.AfterName)
 	codec.CodeBool(c, &l.AwaitsFlush)
 	codec.CodeFixed64(c, &l.BootID)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &l.AcceptsBlank)
+	}
 }
 
 // GetType implements Message.

@@ -63,6 +63,8 @@ type ReadLog struct {
 	OmitsPayloads bool
 	// LSNs, unless it is empty, is ascending and selects some entries of the range.
 	LSNs []uint64
+	// AcceptsBlank is that of ListLocks.
+	AcceptsBlank bool
 }
 
 // CodeFields implements codec.Value.
@@ -72,6 +74,9 @@ func (r *ReadLog) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.LastLSN)
 	codec.CodeBool(c, &r.OmitsPayloads)
 	codec.CodeSlice(c, &r.LSNs, codec.CodeInteger)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &r.AcceptsBlank)
+	}
 }
 
 // GetType implements Message.
@@ -120,12 +125,17 @@ func (*WriteChunk) GetType() Type { return 24 }
 type ReadChunk struct {
 	Route
 	ID ChunkID
+	// AcceptsBlank is that of ListLocks.
+	AcceptsBlank bool
 }
 
 // CodeFields implements codec.Value.
 func (r *ReadChunk) CodeFields(c *codec.Codec) {
 	r.Route.CodeFields(c)
 	r.ID.CodeFields(c)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &r.AcceptsBlank)
+	}
 }
 
 // GetType implements Message.

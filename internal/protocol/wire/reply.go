@@ -39,6 +39,7 @@ const (
 	StatusStaleReading
 	StatusPinLost
 	StatusLostHistory
+	StatusAborted
 )
 
 var statusDescriptions = [...]string{
@@ -65,6 +66,7 @@ var statusDescriptions = [...]string{
 	StatusStaleReading:    "clock reading of the request is too old",
 	StatusPinLost:         "pin has expired or was lost",
 	StatusLostHistory:     "the cluster was restored without this node",
+	StatusAborted:         "recovery was aborted",
 }
 
 func (s Status) Error() string {

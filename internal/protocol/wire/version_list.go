@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // ListVersions asks a node how far its data of a database goes, in any group. The node answers from its disk, whether
@@ -13,7 +12,7 @@ type ListVersions struct {
 	Route
 	// Origin is Checkpoint.Origin.
 	Origin string
-	// HasAnyOrigin selects the shards of every origin instead, for which the node scans all its shards.
+	// HasAnyOrigin selects the shards of every origin instead, for which the node scans all its shards. Only clients of release 0.2.1 set it.
 	HasAnyOrigin bool
 }
 
@@ -51,18 +50,6 @@ func (s *ShardList) ListStates() []ShardState {
 		states = append(states, ShardState{Name: hint.Name, Shard: hint.Shard, MaxWrittenLSN: hint.Target})
 	}
 	return states
-}
-
-// IsAheadOf reports whether the replica has commits that a log has lost. last is the end of that log, read after the replica's state.
-// An empty replica does not count if the name has neither a database nor records after its checkpoint: the lost
-// commits have ended with a deletion, and the next owner skips their LSNs.
-func (s *ShardState) IsAheadOf(last Position, hasRecords bool) bool {
-	return s.MaxWrittenLSN > last.LSN && (last.Exists || hasRecords || s.BlockCount > 0 || s.MaxWrittenLSN > s.AppliedLSN)
-}
-
-// CanHaveLostCommits reports whether data beyond last, the end of the log of name, shows a loss. Otherwise it belongs to a purged database.
-func CanHaveLostCommits(clusterMap *placement.Map, name string, last Position) bool {
-	return last.Exists || clusterMap.GetLogLossCount(name) > 0
 }
 
 func init() {

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// storeLegacyLoss records a loss in every group, as release 0.2.1 does.
+func (s *scenario) storeLegacyLoss(isSearched bool) {
+	s.monitors.killProcesses()
+	stored := s.monitors.getMap()
+	editor := placement.NewEditor(stored)
+	for _, row := range stored.Groups {
+		group := *row
+		group.LossCount, group.IsLossRanked, group.IsLossSearched = 1, true, isSearched
+		editor.SetGroup(group)
+	}
+	s.requireSuccess("store the loss", s.monitors.store.SaveMap(s.ctx, stored, editor.GetMap()))
+	s.monitors.mapsByVersion.Store(editor.GetMap().Version, editor.GetMap())
+	s.monitors.startProcesses()
+	time.Sleep(registrationDelay)
+}
+
+// E may have the only trace of commits that the log has lost.
+func TestRuleUnsearchedLossOfEarlierReleaseWaitsForEveryNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		stopped := s.getMember('E')
+		stopped.cutPower()
+		s.storeLegacyLoss(false)
+		s.requireOpenResult(s.model.name, quorum.ErrUnavailable)
+		s.requireLastingHealth(status.Unavailable)
+		s.requireEqual("E blocks first opens", s.requireStatus().GetNode(stopped.id).BlocksFirstOpens, true)
+		s.requireEqual("refused starts", s.countRefusedStarts(stopped), 0)
+		s.waitForHealth(status.Healthy)
+		stopped.cutPower()
+		s.requireOpenResult(s.model.name, nil)
+	})
+}
+
+func TestAbandonEndsTheWaitAfterALossOfEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		s.getMember('E').cutPower()
+		s.storeLegacyLoss(false)
+		s.requireRecovery(s.createAbandonRequest("E"))
+		s.requireOpenResult(s.model.name, nil)
+		s.requireRefusedStarts(s.getMember('E'))
+	})
+}
+
+func TestSearchedLossOfEarlierReleaseNeedsNoStoppedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.databases = nil
+		s.commitInNewProcess("x")
+		s.getMember('E').cutPower()
+		s.storeLegacyLoss(true)
+		s.requireOpenResult(s.model.name, nil)
+	})
+}
+
+// The logs have moved, and grow during the survey. Their required LSNs must not make them look damaged.
+func TestMigrationDisturbsNoBusyDatabase(t *testing.T) {
+	runScenarioWith(t, useManyGroups, func(s *scenario) {
+		unblock := s.blockMessages(selectTypes("", &wire.SurveyDisk{}))
+		s.storeLegacyLoss(true)
+		sessions := s.openBusyDatabases(20)
+		time.AfterFunc(time.Second, unblock)
+		s.commitPeriodically(sessions, 20*time.Millisecond, 4*time.Second)
+		s.requireEqual("the migration is pending", s.monitors.getMap().HasLegacyLoss(), false)
+		s.requireEqual("damaged databases", s.requireStatus().DamagedDatabaseCount, 0)
+	})
+}
