@@ -24,9 +24,9 @@ func newReservation(request *wire.Handover, expiry time.Duration) reservation {
 	return reservation{token: request.Token, epoch: request.Epoch, party: request.Sender, expiry: expiry}
 }
 
-// ReserveForOwner starts or prolongs the owner's reservation. It ignores a request that follows the end of that reservation, or a later owner's.
+// ReserveForOwner starts or prolongs the owner's reservation. It ignores a request that follows its end, or would replace a later owner's.
 func (l *Lease) ReserveForOwner(request *wire.Handover, now, leaseDuration time.Duration) {
-	if r := l.ownerReservation; r != nil && (r.epoch > request.Epoch || r.token == request.Token && r.expiry == 0) {
+	if r := l.ownerReservation; r != nil && (r.epoch > request.Epoch && now < r.expiry || r.token == request.Token && r.expiry == 0) {
 		return
 	}
 	l.ownerReservation = new(newReservation(request, now+max(wire.HandoverReturnTimeout, leaseDuration/2)))
