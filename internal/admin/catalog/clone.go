@@ -28,18 +28,18 @@ func (c *Catalog) CloneDatabase(ctx context.Context, source Reference, destinati
 }
 
 func (c *Catalog) createClone(ctx context.Context, source, destination Reference) (size int64, err error) {
-	if err := cmp.Or(source.validateNames(), destination.validateNames()); err != nil {
+	if err := cmp.Or(source.ValidateNames(), destination.ValidateNames()); err != nil {
 		return 0, err
 	}
 	// These checks spare the destination an open, which would wait for a live owner.
-	if _, err := c.client.DescribeDatabase(ctx, source.getLockName()); err != nil {
+	if _, err := c.client.DescribeDatabase(ctx, source.GetLockName()); err != nil {
 		return 0, source.explainNotFound(err)
 	}
-	if state, err := c.client.DescribeDatabase(ctx, destination.getLockName()); err == nil && state.Checkpoint.Exists || source == destination {
+	if state, err := c.client.DescribeDatabase(ctx, destination.GetLockName()); err == nil && state.Checkpoint.Exists || source == destination {
 		return 0, fmt.Errorf("%v %w", destination, ErrNameInUse)
 	}
 	mayHoldSpace := false
-	err = c.runWithVolume(ctx, destination.getLockName(), quorum.OpenOptions{Creates: true, DefersCreation: true}, func(clone *volume.Volume) error {
+	err = c.runWithVolume(ctx, destination.GetLockName(), quorum.OpenOptions{Creates: true, DefersCreation: true}, func(clone *volume.Volume) error {
 		if clone.Exists() {
 			return fmt.Errorf("%v %w", destination, ErrNameInUse)
 		}
@@ -57,7 +57,7 @@ func (c *Catalog) createClone(ctx context.Context, source, destination Reference
 		return err
 	})
 	if err != nil && mayHoldSpace {
-		c.discardFailedUpload(ctx, destination.getLockName())
+		c.discardFailedUpload(ctx, destination.GetLockName())
 	}
 	return size, err
 }
@@ -77,7 +77,7 @@ func (c *Catalog) stageClone(ctx context.Context, source Reference, clone *volum
 
 // runWithSource calls read with one committed state of source.
 func (c *Catalog) runWithSource(ctx context.Context, source Reference, read func(*volume.Volume) error) error {
-	database, err := c.volumes.OpenReader(ctx, source.getLockName())
+	database, err := c.volumes.OpenReader(ctx, source.GetLockName())
 	if err != nil {
 		return source.explainNotFound(err)
 	}

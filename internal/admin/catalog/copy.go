@@ -37,6 +37,12 @@ func (p *Progress) GetFraction() float64 {
 	return min(1, float64(p.completedCount.Load())/float64(max(1, p.totalCount.Load())))
 }
 
+// AddTotal announces work.
+func (p *Progress) AddTotal(count int64) { p.totalCount.Add(count) }
+
+// AddCompleted counts announced work as done.
+func (p *Progress) AddCompleted(count int64) { p.completedCount.Add(count) }
+
 // copyPass is one read of the first size bytes of source.
 type copyPass struct {
 	source io.ReaderAt

@@ -66,7 +66,7 @@ func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries [
 	summaries = make([]Summary, 0, len(states))
 	for _, state := range states {
 		switch {
-		case !strings.HasPrefix(state.Name, prefix), parseLockName(state.Name).Label != "":
+		case !strings.HasPrefix(state.Name, prefix), ParseLockName(state.Name).Label != "":
 		case state.Last.Exists:
 			summaries = append(summaries, summarizeState(state))
 		case isInterrupted(state):

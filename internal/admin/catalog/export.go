@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,44 +20,59 @@ const exportPassCount = 2
 // ExportDatabase writes a database to a SQLite file, which appears at path complete and durable or not at all.
 func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path string, overwrites bool, progress *Progress) (transfer Transfer, err error) {
 	transfer = Transfer{Path: path, Name: source.Name}
-	if err := cmp.Or(source.validateNames(), checkDestination(path, overwrites)); err != nil {
+	if err := source.ValidateNames(); err != nil {
 		return transfer, err
+	}
+	err = WriteDatabaseFile(path, overwrites, func(file *os.File) error {
+		var hash uint64
+		streamed := streamedFile{file}
+		err := c.runWithSource(ctx, source, func(database *volume.Volume) (err error) {
+			transfer.Size = database.GetSize()
+			progress.totalCount.Add(exportPassCount * transfer.Size)
+			pass := copyPass{source: volume.UncachedReader{Volume: database}, size: transfer.Size, destination: streamed}
+			if hash, err = copyContent(ctx, pass, progress); err != nil {
+				return err
+			}
+			return database.CheckLease()
+		})
+		if err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		streamed.dropPages(0, transfer.Size)
+		defer streamed.dropPages(0, transfer.Size)
+		return verifyContent(ctx, streamed, transfer.Size, hash, progress)
+	})
+	return transfer, err
+}
+
+// WriteDatabaseFile calls write with an empty file, which appears at path complete and durable or not at all.
+// It replaces no database that SQLite uses.
+func WriteDatabaseFile(path string, overwrites bool, write func(*os.File) error) (err error) {
+	if err := checkDestination(path, overwrites); err != nil {
+		return err
 	}
 	absolutePath, err := paths.MakeAbsolute(path)
 	if err != nil {
-		return transfer, err
+		return err
 	}
 	file, err := createPendingFile(absolutePath)
 	if err != nil {
-		return transfer, err
+		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	var hash uint64
-	streamed := streamedFile{file.File}
-	err = c.runWithSource(ctx, source, func(database *volume.Volume) (err error) {
-		transfer.Size = database.GetSize()
-		progress.totalCount.Add(exportPassCount * transfer.Size)
-		pass := copyPass{source: volume.UncachedReader{Volume: database}, size: transfer.Size, destination: streamed}
-		if hash, err = copyContent(ctx, pass, progress); err != nil {
-			return err
-		}
-		return database.CheckLease()
-	})
-	if err != nil {
-		return transfer, err
+	if err := write(file.File); err != nil {
+		return err
 	}
-	if err := file.Sync(); err != nil {
-		return transfer, err
+	if err := errors.Join(file.Sync(), checkDestination(path, overwrites)); err != nil {
+		return err
 	}
-	streamed.dropPages(0, transfer.Size)
-	if err := errors.Join(verifyContent(ctx, streamed, transfer.Size, hash, progress), checkDestination(path, overwrites)); err != nil {
-		return transfer, err
-	}
-	streamed.dropPages(0, transfer.Size)
 	if err := file.publishContent(overwrites); err != nil {
-		return transfer, err
+		return err
 	}
-	return transfer, durable.SyncDirectory(filepath.Dir(absolutePath))
+	return durable.SyncDirectory(filepath.Dir(absolutePath))
 }
 
 func checkDestination(path string, overwrites bool) error {

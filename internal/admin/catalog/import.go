@@ -52,7 +52,7 @@ type ImportOptions struct {
 // each transfer, and sets the Size of those that succeed. The second result means that none was tried.
 func (c *Catalog) ImportFiles(ctx context.Context, transfers []Transfer, options ImportOptions, progress *Progress) ([]error, error) {
 	// A cluster that cannot be reached would cost each file a timeout.
-	if _, err := c.client.FetchMap(ctx); err != nil {
+	if err := c.CheckReachable(ctx); err != nil {
 		return nil, err
 	}
 	for _, transfer := range transfers {
@@ -81,19 +81,24 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
-	mayHoldSpace := false
-	err := c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
-		err := replaceContent(ctx, database, transfer, options, progress)
+	return c.runLoad(ctx, transfer.Name, func(database *volume.Volume) error { return replaceContent(ctx, database, transfer, options, progress) })
+}
+
+// runLoad holds the lease of name, which need not exist, while load replaces its content.
+func (c *Catalog) runLoad(ctx context.Context, name string, load func(*volume.Volume) error) error {
+	var mayHoldSpace, exists bool
+	err := c.runWithVolume(ctx, name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(database *volume.Volume) error {
+		err := load(database)
 		status := database.GetStatus()
-		mayHoldSpace = status.ChunkBytes > 0 || status.CommitCount > 0
+		mayHoldSpace, exists = status.ChunkBytes > 0 || status.CommitCount > 0, database.Exists()
 		return err
 	})
 	if err != nil && mayHoldSpace {
-		c.discardFailedUpload(ctx, transfer.Name)
+		c.discardFailedUpload(ctx, name)
 	}
-	if err == nil && transfer.Size == 0 {
-		// An empty file causes no commit that would create the database.
-		return c.runWithVolume(ctx, transfer.Name, quorum.OpenOptions{Creates: true}, func(*volume.Volume) error { return nil })
+	if err == nil && !exists {
+		// Empty content causes no commit that would create the database.
+		return c.runWithVolume(ctx, name, quorum.OpenOptions{Creates: true}, func(*volume.Volume) error { return nil })
 	}
 	return err
 }
@@ -119,13 +124,7 @@ func replaceContent(ctx context.Context, database *volume.Volume, transfer *Tran
 	if err != nil {
 		return err
 	}
-	if err := staged.commit(); err != nil {
-		return err
-	}
-	if err := verifyContent(ctx, volume.UncachedReader{Volume: database}, transfer.Size, staged.hash, progress); err != nil {
-		return fmt.Errorf("the import is committed, but not verified: %w", err)
-	}
-	return nil
+	return staged.commitAndVerify(ctx, database, transfer.Size, progress)
 }
 
 // findDatabaseOf returns the existing database whose journal, WAL or WAL index is at path.

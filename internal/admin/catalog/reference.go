@@ -14,7 +14,8 @@ type Reference struct {
 	Name, Label string
 }
 
-func parseLockName(lockName string) Reference {
+// ParseLockName is the inverse of Reference.GetLockName.
+func ParseLockName(lockName string) Reference {
 	name, label, _ := placement.SplitSnapshotName(lockName)
 	return Reference{name, label}
 }
@@ -26,14 +27,16 @@ func (r Reference) String() string {
 	return fmt.Sprintf("snapshot %q of %q", r.Label, r.Name)
 }
 
-func (r Reference) getLockName() string {
+// GetLockName returns the name under which the cluster stores r.
+func (r Reference) GetLockName() string {
 	if r.Label == "" {
 		return r.Name
 	}
 	return placement.GetSnapshotName(r.Name, r.Label)
 }
 
-func (r Reference) validateNames() error {
+// ValidateNames checks the name, and the label if there is one.
+func (r Reference) ValidateNames() error {
 	if err := wire.ValidateName(r.Name); err != nil || r.Label == "" {
 		return err
 	}

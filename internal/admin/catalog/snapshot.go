@@ -53,7 +53,7 @@ func summarizeSnapshots(states []wire.LockState) []Snapshot {
 	snapshots := []Snapshot{}
 	for _, state := range states {
 		if state.Last.Exists {
-			snapshots = append(snapshots, Snapshot{parseLockName(state.Name).Label, state.Last.Size, time.UnixMilli(state.Checkpoint.CloneTime).UTC()})
+			snapshots = append(snapshots, Snapshot{ParseLockName(state.Name).Label, state.Last.Size, time.UnixMilli(state.Checkpoint.CloneTime).UTC()})
 		}
 	}
 	slices.SortStableFunc(snapshots, func(a, b Snapshot) int { return a.CreationTime.Compare(b.CreationTime) })
@@ -66,7 +66,7 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, name, label string) error 
 	if err := cmp.Or(wire.ValidateName(name), wire.ValidateLabel(label)); err != nil {
 		return err
 	}
-	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.getLockName(), func(func() error) error { return nil }))
+	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.GetLockName(), func(func() error) error { return nil }))
 }
 
 // DeleteDatabase deletes a database and frees its space. It also frees the space of an interrupted delete
@@ -168,7 +168,7 @@ func (c *Catalog) listSettledSnapshots(ctx context.Context, name string) ([]wire
 	for _, state := range unfinished {
 		err := c.runWithVolume(ctx, state.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(*volume.Volume) error { return nil })
 		if err != nil {
-			return nil, fmt.Errorf("%v is being created or deleted: %w", parseLockName(state.Name), err)
+			return nil, fmt.Errorf("%v is being created or deleted: %w", ParseLockName(state.Name), err)
 		}
 	}
 	return c.client.ListSnapshotStates(ctx, name)

@@ -25,6 +25,16 @@ type stagedContent struct {
 	restoreCopies func(context.Context) error
 }
 
+func (s stagedContent) commitAndVerify(ctx context.Context, database *volume.Volume, size int64, progress *Progress) error {
+	if err := s.commit(); err != nil {
+		return err
+	}
+	if err := verifyContent(ctx, volume.UncachedReader{Volume: database}, size, s.hash, progress); err != nil {
+		return fmt.Errorf("the import is committed, but not verified: %w", err)
+	}
+	return nil
+}
+
 // stageContent uses a bulk load if it can. The shards of a database that has content must keep that until the commit.
 func stageContent(ctx context.Context, database *volume.Volume, source *io.SectionReader, progress *Progress) (stagedContent, error) {
 	if database.GetSize() == 0 && source.Size() >= minBulkLoadSize {

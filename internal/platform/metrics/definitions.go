@@ -23,6 +23,12 @@ var definitions = map[string]definition{
 	"map_version":                          defineGauge("Version of the server's cluster map."),
 	"build_info":                           defineGauge("1, with the server's release as a label."),
 
+	"lag_seconds":        defineGauge("Upper bound of the age of the oldest commit that the backup lacks, among the databases of this service."),
+	"assigned_databases": defineGauge("Databases and snapshots that this service backs up."),
+	"passes":             defineCounter("Block passes that have succeeded."),
+	"failures":           defineCounter("Block passes, listings and prunes that have failed."),
+	"copied_bytes":       defineCounter("Size of the uploaded blocks, before compression."),
+
 	"is_leader":               defineGauge("1 if this monitor leads, otherwise 0."),
 	"groups":                  defineGauge("Placement groups, by health."),
 	"nodes":                   defineGauge("Storage nodes, by state."),

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+)
+
+type pruneResult struct {
+	backupSubject
+	ObjectCount int `json:"deleted_objects"`
+}
+
+func newBackupPruneCommand(flags *backupFlags) *cobra.Command {
+	var retention time.Duration
+	command := &cobra.Command{
+		Use:   "prune URL --retain DURATION",
+		Short: "Delete what no restore within the retention needs",
+		Long: `Delete the objects that no restore to a time within DURATION needs. The newest point of a database
+stays unless the database has been deleted for that long. It is safe beside a running service.`,
+		Example: "  picket backup prune s3://backups/picket --retain 7d",
+		Args:    requireArguments(1, 1),
+		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
+			cutoff := time.Now().Add(-retention)
+			results, err := mapSeries(command, backups, func(series archive.Series) pruneResult {
+				pruned, err := series.Prune(command.Context(), cutoff, "")
+				return pruneResult{newBackupSubject(pruned.Name, err), pruned.ObjectCount}
+			})
+			if err != nil {
+				return err
+			}
+			results = slices.DeleteFunc(results, func(result pruneResult) bool { return result == pruneResult{} })
+			return printBackupResults(command, flags, results, func() error {
+				objectCount := 0
+				for _, result := range results {
+					objectCount += result.ObjectCount
+				}
+				command.Printf("Deleted %d objects that no restore to %s or later needs\n", objectCount, archive.FormatTime(cutoff))
+				return nil
+			})
+		}),
+	}
+	addRetainFlag(command, &retention, "")
+	_ = command.MarkFlagRequired("retain") // The flag exists.
+	return command
+}

@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// ListLockStates is quorum.Client.ListLockStates.
+func (c *Catalog) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
+	return c.client.ListLockStates(ctx)
+}
+
+// ScanBlocks calls scan with a state of source that has every commit that was acknowledged before the call.
+// It takes no lease, and wraps quorum.ErrNotFound if source does not exist.
+func (c *Catalog) ScanBlocks(ctx context.Context, source Reference, scan func(volume.BlockScanner) error) error {
+	return c.runWithSource(ctx, source, func(database *volume.Volume) error { return scan(volume.BlockScanner{Volume: database}) })
+}
+
+// CheckReachable fails unless a server answers.
+func (c *Catalog) CheckReachable(ctx context.Context) error {
+	_, err := c.client.FetchMap(ctx)
+	return err
+}
+
+// RunWithLease holds the lease of name, without creating a database, for the duration of action. The argument
+// of action fails while the lease is not valid. It wraps quorum.ErrLocked at once if name has an owner.
+func (c *Catalog) RunWithLease(ctx context.Context, name string, action func(checkLease func() error) error) error {
+	options := quorum.OpenOptions{Creates: true, DefersCreation: true, LockTimeout: new(time.Duration(0))}
+	return c.runWithVolume(ctx, name, options, func(held *volume.Volume) error { return action(held.CheckLease) })
+}

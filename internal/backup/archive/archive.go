@@ -1,0 +1,134 @@
+// Package archive writes, reads, verifies and prunes the backups in a bucket. It does not contact a cluster.
+//
+//	picket-backup                           the descriptor
+//	series/ID/points/NUMBER                 the manifest of a restore point
+//	series/ID/points/NUMBER.TIME.SIZE       its summary, an empty object
+//	series/ID/layers/LAYER.N.part           blocks
+//	series/ID/layers/LAYER.N.index          their checksums
+//
+// These invariants let any number of writers and pruners work without a lock:
+//
+//  1. No object is ever replaced. A manifest is created after the layers that it lists, and deleted before them.
+//  2. A point has the sequence number of the newest point plus one, so only one of two concurrent writers succeeds.
+//  3. A point lists only layers of its predecessor, and one with its own sequence number.
+//
+// docs/formats.md describes the objects.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+const (
+	descriptorKey = "picket-backup"
+	// openTimeout gives a quick error for an endpoint that does not answer.
+	openTimeout = 20 * time.Second
+	// maxPartSlotCount bounds the parts that a process has in memory.
+	maxPartSlotCount = 16
+)
+
+// ErrDamaged reports an object that is missing, truncated or altered.
+var ErrDamaged = errors.New("the backup is damaged")
+
+var errNoBackup = errors.New("the URL has no backup")
+
+// Archive is the backups of one cluster. It is safe for concurrent use.
+type Archive struct {
+	objectStore
+	descriptor descriptor
+	partSlots  *semaphore.Weighted
+}
+
+// descriptor is the only object that is never encrypted.
+type descriptor struct {
+	clusterID string
+	salt      string
+	// keyCheck is derived from the key, or empty without one.
+	keyCheck []byte
+}
+
+// CodeFields implements codec.Value.
+func (d *descriptor) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		codec.CodeString(c, &d.clusterID)
+		codec.CodeString(c, &d.salt)
+		codec.CodeBytes(c, &d.keyCheck)
+	})
+}
+
+// Open returns the existing archive in objects. secret is nil for one that is not encrypted.
+func Open(ctx context.Context, objects bucket.Bucket, secret []byte) (*Archive, error) {
+	stored, err := readDescriptor(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	store := objectStore{objects, secret, stored.salt}
+	switch {
+	case bytes.Equal(stored.keyCheck, store.getKeyCheck()):
+		return &Archive{store, stored, semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), maxPartSlotCount)))}, nil
+	case secret == nil:
+		return nil, errors.New("the backup is encrypted, and needs --key-file")
+	case len(stored.keyCheck) == 0:
+		return nil, errors.New("the backup is not encrypted, but --key-file is set; a key needs a new URL")
+	}
+	return nil, errors.New("wrong key: the backup is encrypted with another one than that of --key-file")
+}
+
+func readDescriptor(ctx context.Context, objects bucket.Bucket) (stored descriptor, err error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	// A concurrent creator writes the descriptor before any series, so they are read in the opposite order.
+	hasSeries := false
+	for _, err := range objects.ListDirectory(ctx, seriesDirectory, 1) {
+		if err != nil {
+			return stored, fmt.Errorf("list the bucket: %w", err)
+		}
+		hasSeries = true
+		break
+	}
+	err = objectStore{objects: objects}.readValue(ctx, descriptorKey, &stored)
+	if errors.Is(err, bucket.ErrNotFound) && !hasSeries {
+		err = errNoBackup
+	}
+	return stored, err
+}
+
+// OpenForWriting is Open that creates a missing archive, and refuses that of another cluster.
+func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, clusterID string) (*Archive, error) {
+	opened, err := Open(ctx, objects, secret)
+	if errors.Is(err, errNoBackup) {
+		salt := rand.Text()
+		created := &descriptor{clusterID, salt, objectStore{secret: secret, salt: salt}.getKeyCheck()}
+		if err := (objectStore{objects: objects}).writeValue(ctx, descriptorKey, created); ignoreExisting(err) != nil {
+			return nil, err
+		}
+		opened, err = Open(ctx, objects, secret)
+	}
+	if err == nil && opened.descriptor.clusterID != clusterID {
+		return nil, fmt.Errorf("the URL has the backup of another cluster, %s, expected %s; give each cluster its own path", opened.descriptor.clusterID, clusterID)
+	}
+	return opened, err
+}
+
+// GetID returns a random identifier of the archive.
+func (a *Archive) GetID() string { return fmt.Sprintf("%.12s", a.descriptor.salt) }
+
+// CheckDescriptor fails if the archive has been removed or replaced since it was opened.
+func (a *Archive) CheckDescriptor(ctx context.Context) error {
+	stored, err := readDescriptor(ctx, a.objects)
+	if err == nil && stored.salt != a.descriptor.salt {
+		return errors.New("another backup has replaced the one at the URL")
+	}
+	return err
+}

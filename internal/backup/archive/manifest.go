@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// maxLayerCount bounds the layers of a point, and so the requests of a pass and of a restore.
+const maxLayerCount = 32
+
+// Manifest describes one state of a database or snapshot. A restore needs no other manifest.
+type Manifest struct {
+	// Name is a lock name.
+	Name string
+	// Time is when the writer had found the state, in whole microseconds. The state has no later commit.
+	Time time.Time
+	// firstTime is that of the first point since the latest deletion. It tells a pruned state from a database that did not exist yet.
+	firstTime time.Time
+	// Position is that of the state's last record. It is zero if the point records a deletion.
+	Position wire.Position
+	// digest is the SHA-256 of the checksums of all blocks.
+	digest []byte
+	// layers starts with a base, which has all blocks. Each prefix of it is an earlier state.
+	layers []layer
+}
+
+// CodeFields implements codec.Value.
+func (m *Manifest) CodeFields(c *codec.Codec) {
+	codec.CodeSection(c, func() {
+		codec.CodeString(c, &m.Name)
+		codeTime(c, &m.Time)
+		codeTime(c, &m.firstTime)
+		m.Position.CodeFields(c)
+		codec.CodeBytes(c, &m.digest)
+		codec.CodeValues(c, &m.layers)
+	})
+	if m.Position.Size > placement.MaxDatabaseSize || len(m.layers) > maxLayerCount || countBlocks(m.layers) != placement.CountBlocks(m.Position.Size) {
+		c.Reject("manifest of %d bytes has %d layers with %d blocks", m.Position.Size, len(m.layers), countBlocks(m.layers))
+	}
+}
+
+func codeTime(c *codec.Codec, field *time.Time) {
+	microseconds := field.UnixMicro()
+	if codec.CodeInteger(c, &microseconds); c.IsDecoding() {
+		*field = time.UnixMicro(microseconds).UTC()
+	}
+}
+
+// GetDownloadSize returns the uncompressed bytes that Series.Extract reads.
+func (m *Manifest) GetDownloadSize() int64 { return int64(countStoredBlocks(m.layers) * blockSize) }
+
+func (m *Manifest) summarize() Summary {
+	return Summary{Time: m.Time, Size: m.Position.Size, IsDeleted: !m.Position.Exists}
+}

@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
+)
+
+// abandonedLayerAge is the age from which a layer cannot get a manifest. It allows for clocks that differ by passTimeout.
+const abandonedLayerAge = 2 * passTimeout
+
+// Pruning is the result of Series.Prune.
+type Pruning struct {
+	// Name is the lock name, or empty if the series has no point.
+	Name string
+	// ObjectCount is the number of deleted objects.
+	ObjectCount int
+}
+
+// Prune deletes what no restore to cutoff or a later time needs. It skips a series whose
+// name does not start with prefix. Every point that remains after an interruption is complete.
+func (s Series) Prune(ctx context.Context, cutoff time.Time, prefix string) (result Pruning, err error) {
+	keys, err := s.listExpiredKeys(ctx, cutoff, prefix, &result)
+	for _, key := range keys {
+		if err := s.archive.objects.DeleteObject(ctx, key); err != nil {
+			return result, fmt.Errorf("delete object %s: %w", key, err)
+		}
+		result.ObjectCount++
+	}
+	return result, err
+}
+
+// listExpiredKeys returns them in the order in which they may be deleted, and sets result.Name.
+func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix string, result *Pruning) (keys []string, err error) {
+	// The layers are listed first, so that none is judged by points that are older than the listing.
+	layerNames, err := s.archive.listNames(ctx, s.getKey(layerDirectory, ""))
+	if err != nil {
+		return nil, err
+	}
+	pointNames, err := s.archive.listNames(ctx, s.getKey(pointDirectory, ""))
+	if err != nil {
+		return nil, err
+	}
+	points, err := s.resolvePoints(ctx, pointNames)
+	if err != nil {
+		return nil, err
+	}
+	// oldest is the first point to retain: the one that a restore to cutoff takes.
+	var oldest, newest Point
+	oldestManifest := &Manifest{}
+	if len(points) > 0 {
+		oldest, newest = points[max(countPointsUntil(points, cutoff), 1)-1], points[len(points)-1]
+		if oldestManifest, err = s.ReadManifest(ctx, oldest); err != nil {
+			return nil, s.ignoreIfPruned(ctx, oldest, err)
+		} else if result.Name = oldestManifest.Name; !strings.HasPrefix(result.Name, prefix) {
+			return nil, nil
+		}
+	}
+	var oldestKeys []string
+	for _, name := range slices.Backward(pointNames) {
+		if point, _ := parsePointName(name); point.sequence != 0 && point.sequence < oldest.sequence {
+			keys = append(keys, s.getKey(pointDirectory, name))
+		} else if point.sequence == oldest.sequence {
+			oldestKeys = append(oldestKeys, s.getKey(pointDirectory, name))
+		}
+	}
+	for _, name := range layerNames {
+		id, isValid := parseLayerID(name)
+		isExpired := id.sequence <= oldest.sequence && !slices.ContainsFunc(oldestManifest.layers, func(used layer) bool { return used.layerID == id })
+		isAbandoned := id.sequence > newest.sequence && time.Since(time.Unix(id.startTime, 0)) > abandonedLayerAge
+		if isValid && (isExpired || isAbandoned) {
+			keys = append(keys, s.getKey(layerDirectory, name))
+		}
+	}
+	if oldest.IsDeleted && !oldest.Time.After(cutoff) {
+		keys = append(keys, oldestKeys...)
+	}
+	return keys, nil
+}
+
+// ignoreIfPruned returns readErr, unless a concurrent prune has deleted point and so explains it.
+func (s Series) ignoreIfPruned(ctx context.Context, point Point, readErr error) error {
+	if errors.Is(readErr, bucket.ErrNotFound) {
+		if points, err := s.ListPoints(ctx); err == nil && (len(points) == 0 || points[0].sequence > point.sequence) {
+			return nil
+		}
+	}
+	return readErr
+}

@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Verification is the result of Series.Verify.
+type Verification struct {
+	// Name is the lock name, or empty if no manifest is intact.
+	Name       string
+	PointCount int
+	// Problems has an error for each damaged manifest, and for the first damaged object of each layer.
+	Problems []error
+}
+
+// Verify reads every object that a point needs, once. Its error means that the check is incomplete.
+func (s Series) Verify(ctx context.Context) (result Verification, err error) {
+	points, err := s.ListPoints(ctx)
+	if err != nil {
+		return result, err
+	}
+	if err := s.checkConsecutive(points); err != nil {
+		result.Problems = append(result.Problems, err)
+	}
+	layerErrors := map[layerID]error{}
+	for pointIndex, point := range points {
+		manifest, err := s.ReadManifest(ctx, point)
+		errs := []error{err}
+		if err == nil {
+			result.Name = manifest.Name
+			for _, used := range manifest.layers {
+				if _, isVerified := layerErrors[used.layerID]; !isVerified {
+					layerErrors[used.layerID] = s.verifyLayer(ctx, used)
+				}
+				errs = append(errs, layerErrors[used.layerID])
+			}
+		}
+		if cmp.Or(errs...) == nil && pointIndex == len(points)-1 && !point.IsDeleted {
+			errs = append(errs, manifest.verifyDigest(ctx, s.mergeIndexes(manifest.layers)))
+		}
+		for _, err := range errs {
+			if err != nil && !errors.Is(err, ErrDamaged) {
+				return result, err
+			} else if !slices.Contains(result.Problems, err) && s.ignoreIfPruned(ctx, point, err) != nil {
+				result.Problems = append(result.Problems, err)
+			}
+		}
+		result.PointCount++
+	}
+	return result, nil
+}
+
+func (s Series) verifyLayer(ctx context.Context, verified layer) error {
+	for indexOffset := uint64(0); indexOffset < verified.storedBlockCount; indexOffset += indexBlockCount {
+		expected, err := s.readIndex(ctx, verified, indexOffset)
+		if err != nil {
+			return err
+		}
+		tasks, ctx := errgroup.WithContext(ctx)
+		for first := 0; first < len(expected.blocks); first += partBlockCount {
+			s.archive.startPartTask(ctx, tasks, func() error {
+				var stored part
+				key, end := s.getPartKey(verified.layerID, indexOffset+uint64(first)), min(first+partBlockCount, len(expected.blocks))
+				if err := s.archive.readValue(ctx, key, &stored); err != nil {
+					return err
+				}
+				if !slices.Equal(stored.blocks, expected.blocks[first:end]) || !slices.Equal(stored.computeChecksums(), expected.checksums[first:end]) {
+					return fmt.Errorf("%w: object %s has other blocks than its index", ErrDamaged, key)
+				}
+				return nil
+			})
+		}
+		if err := tasks.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package backup copies the databases of a cluster to an archive, once or continuously, and restores them.
+// It reads like any reader without a lease, so no commit waits for it or for the bucket.
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const (
+	// parallelism is the number of databases on which a process works at a time.
+	parallelism = 16
+	// maxPassAttemptCount bounds the attempts of a pass that loses its pins, or loses to another process.
+	maxPassAttemptCount = 8
+)
+
+// Copier backs up the databases whose names start with Prefix, with their snapshots.
+type Copier struct {
+	Catalog *catalog.Catalog
+	Archive *archive.Archive
+	Prefix  string
+	// ForcesBase makes each pass upload all blocks.
+	ForcesBase bool
+}
+
+// target is a series that may need a pass.
+type target struct {
+	series archive.Series
+	// name is the lock name. It is empty, and position is zero, if the cluster has not listed such a database.
+	name     string
+	position wire.Position
+	listTime time.Time
+}
+
+// PassResult is the outcome of the block pass of one database or snapshot.
+type PassResult struct {
+	// Name is the lock name, or empty for a series that does not concern the copier or cannot be read.
+	Name string
+	archive.Upload
+	Err error
+	// previousTime is that of the newest point before the pass, or zero.
+	previousTime time.Time
+	// The archive has the content at position, with every commit from before stateTime.
+	position  wire.Position
+	stateTime time.Time
+}
+
+// MapInParallel returns the results of convert for all inputs, in their order.
+func MapInParallel[Input, Result any](inputs []Input, convert func(Input) Result) []Result {
+	results := make([]Result, len(inputs))
+	var workers errgroup.Group
+	workers.SetLimit(parallelism)
+	for index, input := range inputs {
+		workers.Go(func() error {
+			results[index] = convert(input)
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker fails.
+	return results
+}
+
+// CopyAll runs one pass for each database and snapshot, and records deletions. Its error means that none was tried.
+func (c *Copier) CopyAll(ctx context.Context, progress *catalog.Progress) ([]PassResult, error) {
+	targets, _, err := c.listTargets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	progress.AddTotal(int64(len(targets)))
+	results := MapInParallel(targets, func(copied target) PassResult {
+		defer progress.AddCompleted(1)
+		return c.runPass(ctx, copied)
+	})
+	return slices.DeleteFunc(results, func(result PassResult) bool { return result.Name == "" && result.Err == nil }), nil
+}
+
+// listTargets returns the union of the cluster's databases and the archive's series, and the cluster's lock states.
+func (c *Copier) listTargets(ctx context.Context) (targets []target, states []wire.LockState, err error) {
+	listTime := time.Now()
+	if states, err = c.Catalog.ListLockStates(ctx); err != nil {
+		return nil, nil, err
+	}
+	isListed := map[string]bool{}
+	for _, state := range states {
+		if !state.Last.Exists {
+			continue
+		}
+		series := c.Archive.GetSeries(state.Name)
+		if isListed[series.ID] = true; c.isSelected(state.Name) {
+			targets = append(targets, target{series, state.Name, state.Last, listTime})
+		}
+	}
+	stored, err := c.Archive.ListSeries(ctx)
+	for _, series := range stored {
+		if !isListed[series.ID] {
+			targets = append(targets, target{series: series, listTime: listTime})
+		}
+	}
+	return targets, states, err
+}
+
+func (c *Copier) isSelected(name string) bool { return strings.HasPrefix(name, c.Prefix) }
+
+func (c *Copier) runPass(ctx context.Context, copied target) (result PassResult) {
+	for range maxPassAttemptCount {
+		result = PassResult{Name: copied.name, Upload: archive.Unchanged, position: copied.position, stateTime: copied.listTime}
+		if result.Err = c.attemptPass(ctx, copied, &result); !errors.Is(result.Err, archive.ErrConflict) && !errors.Is(result.Err, quorum.ErrPinLost) {
+			break
+		}
+	}
+	return result
+}
+
+func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassResult) (err error) {
+	defer panics.Capture(&err) // One tenant's stored state must not end the backups of all.
+	writer, err := copied.series.OpenWriter(ctx)
+	if err != nil {
+		return err
+	}
+	newest := writer.Newest
+	hasState := newest != nil && newest.Position.Exists && c.isSelected(newest.Name)
+	if hasState {
+		result.Name, result.previousTime = newest.Name, newest.Time
+	}
+	if result.Name == "" || hasState && newest.Position == copied.position && !c.ForcesBase {
+		return nil
+	}
+	result.position, result.stateTime = wire.Position{}, time.Now()
+	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) (err error) {
+		result.position = source.GetPosition()
+		result.Upload, err = writer.AddState(ctx, result.Name, source, c.ForcesBase)
+		return err
+	})
+	switch isMissing := errors.Is(err, quorum.ErrNotFound); {
+	case isMissing && hasState:
+		result.Upload, err = writer.AddDeletion(ctx)
+	case isMissing, copied.name == "" && errors.Is(err, wire.StatusDenied):
+		// A name that the certificate does not allow is absent from the list too, but is not deleted.
+		result.Name, err = "", nil
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// temporarySpaceDivisor leaves room for the spill file of an overwrite, which is as large as the extracted file, and for other programs.
+const temporarySpaceDivisor = 3
+
+// RestoreFile writes state to a SQLite file, which appears complete and durable or not at all.
+func RestoreFile(ctx context.Context, state State, path string, overwrites bool, progress *catalog.Progress) error {
+	progress.AddTotal(state.Manifest.GetDownloadSize())
+	return catalog.WriteDatabaseFile(path, overwrites, func(file *os.File) error {
+		return state.series.Extract(ctx, state.Manifest, file, progress.AddCompleted)
+	})
+}
+
+// Restorer restores states into a cluster. It extracts and verifies each in a temporary file, and then loads that in one commit.
+type Restorer struct {
+	Catalog  *catalog.Catalog
+	Progress *catalog.Progress
+	// Overwrites allows the replacement of a database that is not empty.
+	Overwrites bool
+	// SkipsRestored skips a database that already has the state's content.
+	SkipsRestored bool
+	// Report is called concurrently, once for each state. An existing snapshot is always skipped.
+	Report func(state State, isSkipped bool, err error)
+
+	temporarySize  int64
+	temporarySpace *semaphore.Weighted
+}
+
+// RestoreAll restores the plans in parallel. Its error means that none was tried.
+func (r *Restorer) RestoreAll(ctx context.Context, plans []Plan) error {
+	// A cluster that cannot be reached would cost each database a timeout.
+	if err := r.Catalog.CheckReachable(ctx); err != nil {
+		return err
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(volume.FindTemporaryDirectory(), &fileSystem); err != nil {
+		return fmt.Errorf("temporary directory %q: %w", volume.FindTemporaryDirectory(), err)
+	}
+	r.temporarySize = int64(fileSystem.Bavail) * fileSystem.Bsize / temporarySpaceDivisor
+	r.temporarySpace = semaphore.NewWeighted(r.temporarySize)
+	for _, plan := range plans {
+		for _, state := range plan {
+			r.Progress.AddTotal(state.countWork())
+		}
+	}
+	MapInParallel(plans, func(plan Plan) error {
+		isSkipped, databaseErr := r.restoreState(ctx, plan[0])
+		r.Report(plan[0], isSkipped, databaseErr)
+		for _, snapshot := range plan[1:] {
+			if databaseErr != nil {
+				snapshot.Err = errors.New("its database has not been restored")
+			}
+			isSkipped, err := r.restoreState(ctx, snapshot)
+			r.Report(snapshot, isSkipped, err)
+		}
+		return databaseErr
+	})
+	return nil
+}
+
+func (s State) countWork() int64 {
+	if s.Err != nil {
+		return 0
+	}
+	return s.Manifest.GetDownloadSize() + catalog.LoadPassCount*int64(s.Manifest.Position.Size)
+}
+
+func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped bool, err error) {
+	if err := errors.Join(state.Err, ctx.Err()); err != nil {
+		return false, err
+	}
+	if isSkipped, err = r.checkDestination(ctx, state); isSkipped || err != nil {
+		r.Progress.AddCompleted(state.countWork())
+		return isSkipped, err
+	}
+	size := int64(state.Manifest.Position.Size)
+	if err := r.temporarySpace.Acquire(ctx, min(size, r.temporarySize)); err != nil {
+		return false, err
+	}
+	defer r.temporarySpace.Release(min(size, r.temporarySize))
+	file, err := os.CreateTemp(volume.FindTemporaryDirectory(), "picket-restore-")
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close() }()
+	if err := os.Remove(file.Name()); err != nil {
+		return false, err
+	}
+	if err := state.series.Extract(ctx, state.Manifest, file, r.Progress.AddCompleted); err != nil {
+		return false, err
+	}
+	return false, r.Catalog.LoadContent(ctx, state.Destination, io.NewSectionReader(file, 0, size), r.Overwrites, r.Progress)
+}
+
+// checkDestination spares a refused or repeated restore its download. It takes no
+// lease, so applications may already use the databases that an interrupted command has restored.
+func (r *Restorer) checkDestination(ctx context.Context, state State) (isSkipped bool, err error) {
+	err = r.Catalog.ScanBlocks(ctx, state.Destination, func(current volume.BlockScanner) (err error) {
+		if isSkipped = state.Destination.Label != ""; !isSkipped && r.SkipsRestored {
+			isSkipped, err = state.Manifest.MatchesSource(ctx, current)
+		}
+		if size := current.GetSize(); err == nil && !isSkipped && size > 0 {
+			err = fmt.Errorf("%w: %v has %d bytes", catalog.ErrExists, state.Destination, size)
+		}
+		return err
+	})
+	// An overwrite needs none of the old blocks, which may be lost.
+	if errors.Is(err, quorum.ErrNotFound) || r.Overwrites && (errors.Is(err, catalog.ErrExists) || errors.Is(err, volume.ErrCorrupt)) {
+		return false, nil
+	}
+	return isSkipped, err
+}
