@@ -12,6 +12,9 @@
 //  2. A point has the sequence number of the newest point plus one, so only one of two concurrent writers succeeds.
 //  3. A point lists only layers of its predecessor, and one with its own sequence number.
 //
+// A writer that stalls within its commit for longer than the retention can add a point that
+// has already expired, and whose objects are gone. Its restore fails, and the next prune deletes it.
+//
 // docs/formats.md describes the objects.
 package archive
 

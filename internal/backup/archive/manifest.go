@@ -21,6 +21,8 @@ type Manifest struct {
 	firstTime time.Time
 	// Position is that of the state's last record. It is zero if the point records a deletion.
 	Position wire.Position
+	// hasPredecessor is false for the first point of a series, of which concurrent writers can each add one.
+	hasPredecessor bool
 	// digest is the SHA-256 of the checksums of all blocks.
 	digest []byte
 	// layers starts with a base, which has all blocks. Each prefix of it is an earlier state.
@@ -34,6 +36,7 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codeTime(c, &m.Time)
 		codeTime(c, &m.firstTime)
 		m.Position.CodeFields(c)
+		codec.CodeBool(c, &m.hasPredecessor)
 		codec.CodeBytes(c, &m.digest)
 		codec.CodeValues(c, &m.layers)
 	})

@@ -71,7 +71,8 @@ func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix st
 	}
 	for _, name := range layerNames {
 		id, isValid := parseLayerID(name)
-		isExpired := id.sequence <= oldest.sequence && !slices.ContainsFunc(oldestManifest.layers, func(used layer) bool { return used.layerID == id })
+		isExpired := id.sequence <= oldest.sequence && !oldest.Time.After(cutoff) &&
+			!slices.ContainsFunc(oldestManifest.layers, func(used layer) bool { return used.layerID == id })
 		isAbandoned := id.sequence > newest.sequence && time.Since(time.Unix(id.startTime, 0)) > abandonedLayerAge
 		if isValid && (isExpired || isAbandoned) {
 			keys = append(keys, s.getKey(layerDirectory, name))

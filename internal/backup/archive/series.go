@@ -211,7 +211,7 @@ func (s Series) FindState(ctx context.Context, limit *time.Time) (manifest *Mani
 	if count == 0 {
 		return nil, deletionTime, s.explainMissingState(ctx, points[0], limit)
 	}
-	if err := s.checkConsecutive(points[count-1 : end]); err != nil {
+	if err := s.checkConsecutive(ctx, points[count-1 : end]); err != nil {
 		return nil, deletionTime, err
 	}
 	manifest, err = s.ReadManifest(ctx, points[count-1])
@@ -230,9 +230,16 @@ func (s Series) explainMissingState(ctx context.Context, oldest Point, limit *ti
 	return fmt.Errorf("%w at or before that time: the oldest one is %s", ErrNoPoint, FormatTime(oldest.Time))
 }
 
-func (s Series) checkConsecutive(points []Point) error {
+// checkConsecutive finds a point that has lost both of its objects.
+func (s Series) checkConsecutive(ctx context.Context, points []Point) error {
 	for index := 1; index < len(points); index++ {
-		if expected := points[index-1].sequence + 1; points[index].sequence != expected {
+		expected := points[index].sequence - 1
+		if points[index-1].sequence == expected {
+			continue
+		}
+		if manifest, err := s.ReadManifest(ctx, points[index]); err != nil {
+			return err
+		} else if manifest.hasPredecessor {
 			return fmt.Errorf("%w: object %s: %w", ErrDamaged, s.getManifestKey(expected), bucket.ErrNotFound)
 		}
 	}

@@ -25,7 +25,7 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 	if err != nil {
 		return result, err
 	}
-	if err := s.checkConsecutive(points); err != nil {
+	if err := s.checkConsecutive(ctx, points); err != nil {
 		result.Problems = append(result.Problems, err)
 	}
 	layerErrors := map[layerID]error{}

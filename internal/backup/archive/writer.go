@@ -17,8 +17,6 @@ const (
 	passTimeout = 24 * time.Hour
 	// maxBaseAge bounds the time for which a database that changes keeps its overwritten rows in a base.
 	maxBaseAge = 30 * 24 * time.Hour
-	// firstSequenceUnit is the period within which concurrent writers choose the same number for the first point of a series.
-	firstSequenceUnit = time.Minute
 )
 
 // ErrConflict reports that another process has changed the series since the writer was opened.
@@ -67,7 +65,7 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 	}
 	if w.newestSequence == 0 {
 		// A slow prune may still delete the keys of an earlier series of this name, so numbers do not restart at 1.
-		w.sequence = uint64(time.Now().Truncate(firstSequenceUnit).UnixMicro())
+		w.sequence = uint64(time.Now().UnixMicro())
 		return w, nil
 	}
 	w.sequence = w.newestSequence + 1
@@ -152,7 +150,7 @@ func (w *Writer) newManifest(name string, position wire.Position) *Manifest {
 		microseconds = max(microseconds, w.Newest.Time.UnixMicro()+1)
 	}
 	pointTime := time.UnixMicro(microseconds).UTC()
-	manifest := &Manifest{Name: name, Time: pointTime, firstTime: pointTime, Position: position}
+	manifest := &Manifest{Name: name, Time: pointTime, firstTime: pointTime, Position: position, hasPredecessor: w.newestSequence != 0}
 	if w.Newest != nil && w.Newest.Position.Exists {
 		manifest.firstTime = w.Newest.firstTime
 	}

@@ -27,6 +27,7 @@ type ClientInterface interface {
 	RenewPin(key Key, id uint64, timeout time.Duration) error
 	ReleasePin(key Key, id uint64)
 	ReadPinnedBlocks(*wire.ReadPinnedBlocks) (*wire.BlockRange, error)
+	ListChecksums(*wire.ListChecksums) (*wire.ChecksumList, error)
 	MeasureSnapshots(Key) uint64
 }
 

@@ -149,7 +149,17 @@ func (h *History) VerifyReplica(store shardstore.Interface) (lostBlocks []uint64
 func (h *History) VerifyPin(store shardstore.Interface, pinID, version uint64) error {
 	return h.requireNoLostBlocks(h.verifyBlocks(uint64(len(h.commits[version].blocks)), func(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 		request.MinVersion, request.MaxVersion = version, version
-		return store.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: *request, PinID: pinID})
+		blocks, err := store.ReadPinnedBlocks(&wire.ReadPinnedBlocks{ReadBlocks: *request, PinID: pinID})
+		if err != nil {
+			return nil, err
+		}
+		list, err := store.ListChecksums(&wire.ListChecksums{
+			Route: request.Route, PinID: pinID, FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount), MinVersion: version, MaxVersion: version,
+		})
+		if err == nil && !slices.EqualFunc(list.Checksums, blocks.Checksums, func(listed, read uint64) bool { return listed == read || read == 0 }) {
+			err = fmt.Errorf("the checksums from block %d are listed as %x, expected %x", request.FirstBlock, list.Checksums, blocks.Checksums)
+		}
+		return blocks, err
 	}))
 }
 

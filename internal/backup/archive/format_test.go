@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// FuzzDecodeObject takes its input as an object, as a frame with a valid checksum, and as the payload of a valid object.
+func FuzzDecodeObject(f *testing.F) {
+	for _, value := range []codec.Value{
+		&descriptor{"cluster", "salt", []byte{1}}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)},
+		&Manifest{Name: testName, Position: wire.Position{Size: 1, Exists: true}, layers: []layer{{blockCount: 1, storedBlockCount: 1}}},
+	} {
+		payload := codec.AppendValue(nil, value)
+		f.Add(payload)
+		f.Add(getCompressor().EncodeAll(payload, nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, store := range []objectStore{{}, {secret: testSecret}} {
+			for _, object := range [][]byte{data, slices.Concat([]byte{formatVersion}, data, hashObject("key", data)), store.encodeObject("key", data)} {
+				for _, values := range [][2]codec.Value{{&descriptor{}, &descriptor{}}, {&index{}, &index{}}, {&part{}, &part{}}, {&Manifest{}, &Manifest{}}} {
+					if store.decodeObject("key", slices.Clone(object), values[0]) == nil {
+						encoded := codec.AppendValue(nil, values[0])
+						require.NoError(t, codec.DecodeValue(encoded, values[1]))
+						require.Equal(t, encoded, codec.AppendValue(nil, values[1]))
+					}
+				}
+			}
+		}
+	})
+}
+
+func FuzzParseObjectName(f *testing.F) {
+	var series Series
+	f.Add(path.Base(series.getSummaryKey(Point{Summary{Time: time.UnixMicro(5), Size: 7}, 3})))
+	f.Add(path.Base(series.getPartKey(layerID{1, 2, 3}, 0)))
+	f.Fuzz(func(t *testing.T, name string) {
+		if point, _ := parsePointName(name); !point.Time.IsZero() {
+			parsed, isComplete := parsePointName(path.Base(series.getSummaryKey(point)))
+			require.True(t, isComplete)
+			require.Equal(t, point, parsed)
+		}
+		if id, isValid := parseLayerID(name); isValid {
+			parsed, _ := parseLayerID(path.Base(series.getPartKey(id, 0)))
+			require.Equal(t, id, parsed)
+		}
+	})
+}
+
+func TestIndexesMergeAcrossTheirBoundaries(t *testing.T) {
+	const blockCount = 2*indexBlockCount + 10
+	series, expected := newFixture(t, nil).series, make([]uint64, blockCount)
+	var layers []layer
+	for _, stride := range []uint64{1, 2, 100_000} {
+		var all index
+		for block := uint64(0); block < blockCount; block += stride {
+			expected[block] = block*7 + stride
+			all.blocks, all.checksums = append(all.blocks, block), append(all.checksums, expected[block])
+		}
+		added := layer{layerID{random: stride}, blockCount, uint64(len(all.blocks))}
+		for first := uint64(0); first < added.storedBlockCount; first += indexBlockCount {
+			end := min(first+indexBlockCount, added.storedBlockCount)
+			require.NoError(t, series.archive.writeValue(t.Context(), series.getIndexKey(added.layerID, first), &index{all.blocks[first:end], all.checksums[first:end]}))
+		}
+		layers = append(layers, added)
+	}
+	merger, actual := series.mergeIndexes(layers), make([]uint64, blockCount)
+	for first := uint64(0); first < blockCount; first += indexBlockCount {
+		require.NoError(t, merger.ReadChecksums(t.Context(), first, actual[first:min(first+indexBlockCount, blockCount)]))
+	}
+	require.True(t, slices.Equal(expected, actual))
+}
