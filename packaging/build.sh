@@ -32,7 +32,7 @@ install_files() {
     install -D -m 644 -t "$prefix/lib/systemd/system" deploy/*.service
     install -D -m 644 deploy/picket.sysusers "$prefix/lib/sysusers.d/picket.conf"
     mkdir -p "$documentation_directory"
-    git ls-files -z -- ':(glob)*.md' LICENSE docs deploy/alerts.yml examples | xargs -0 cp --parents -t "$documentation_directory"
+    git ls-files -z -- ':(glob)*.md' LICENSE docs 'deploy/*alerts.yml' examples | xargs -0 cp --parents -t "$documentation_directory"
     { cat LICENSE; print_dependency_licenses; } >"$documentation_directory/copyright"
 }
 

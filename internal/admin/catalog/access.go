@@ -30,5 +30,13 @@ func (c *Catalog) CheckReachable(ctx context.Context) error {
 // of action fails while the lease is not valid. It wraps quorum.ErrLocked at once if name has an owner.
 func (c *Catalog) RunWithLease(ctx context.Context, name string, action func(checkLease func() error) error) error {
 	options := quorum.OpenOptions{Creates: true, DefersCreation: true, LockTimeout: new(time.Duration(0))}
-	return c.runWithVolume(ctx, name, options, func(held *volume.Volume) error { return action(held.CheckLease) })
+	return c.runWithVolume(ctx, name, options, func(held *volume.Volume) error {
+		// Without a tombstone, the name of a killed holder would look like an interrupted import.
+		if !held.Exists() {
+			if err := held.Delete(ctx); err != nil {
+				return err
+			}
+		}
+		return action(held.CheckLease)
+	})
 }

@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(18_000))
+	s.expectStatuses(s.runBackup("create"), "orders base")
+	objects := s.listObjects()
+	s.executeAndClose("orders", "SELECT count(*) FROM sqlite_schema")
+	s.expectStatuses(s.runBackup("create"), "orders unchanged")
+	require.Equal(t, objects, s.listObjects())
+
+	// The shards have the first change, and only the commit log has the second.
+	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id % 1000 = 0")
+	s.StartClient(harness.Driver, "orders").MustExecute("UPDATE item SET value = randomblob(1000) WHERE id % 2000 = 500")
+	proxies, configPath := s.StartMessageProxies()
+	var readBlockCount atomic.Uint32
+	for _, proxy := range proxies {
+		proxy.RewriteRequests(func(request wire.Message) {
+			if read, isRead := request.(*wire.ReadPinnedBlocks); isRead {
+				readBlockCount.Add(read.BlockCount)
+			}
+		})
+	}
+	const changedBlockCount, replicaCount = 1 + 18 + 9, 3
+	require.Equal(t, []result{{Name: "orders", Status: "increment", CopiedSize: changedBlockCount * 4096}}, s.runBackup("create", "--config", configPath))
+	require.Positive(t, readBlockCount.Load())
+	require.LessOrEqual(t, readBlockCount.Load(), uint32(replicaCount*changedBlockCount))
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+
+	for _, proxy := range proxies {
+		proxy.RefuseRequests(func(request wire.Message) error {
+			if _, isList := request.(*wire.ListChecksums); isList {
+				return wire.StatusOverloaded
+			}
+			return nil
+		})
+	}
+	s.expectStatuses(s.runBackup("restore", "--all", "--config", configPath), "orders skipped")
+}
+
+func TestIncrementIncludesChunksThatAreOnlyInTheLog(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(9000))
+	s.runBackup("create")
+	proxies, configPath := s.StartMessageProxies()
+	var hasChunks atomic.Bool
+	for _, proxy := range proxies {
+		proxy.Hold(func(request wire.Message) bool {
+			if _, isChunk := request.(*wire.WriteChunk); isChunk {
+				hasChunks.Store(true)
+			}
+			_, isBatch := request.(*wire.WriteShard)
+			return isBatch
+		})
+	}
+	owner := s.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: "orders", ConfigPath: configPath})
+	owner.MustExecute("UPDATE item SET value = randomblob(1000) WHERE id BETWEEN 3000 AND 7000")
+	owner.Kill()
+	require.True(t, hasChunks.Load())
+	s.expectStatuses(s.runBackup("create"), "orders increment")
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+}
+
+func TestEachTimeRestoresItsState(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	expectedHashes := map[string]string{}
+	addPoint := func() string {
+		s.runBackup("create")
+		flag := formatTimeFlag(time.Now())
+		expectedHashes[flag] = s.hashDatabase("orders")
+		return flag
+	}
+	startFlag := formatTimeFlag(time.Now())
+	s.executeAndClose("orders", "PRAGMA page_size=512", createTable, insertRows(301))
+	firstFlag := addPoint()
+	s.executeAndClose("orders", "DELETE FROM item WHERE id > 250", "VACUUM")
+	addPoint()
+	s.executeAndClose("other", "PRAGMA journal_mode=WAL", createTable, insertRows(1500))
+	s.MustRunPicket("db", "delete", "orders")
+	s.MustRunPicket("db", "clone", "other", "orders")
+	addPoint()
+	s.executeAndClose("orders", insertRows(10))
+	lastFlag := addPoint()
+
+	s.expectError("use --overwrite", "restore", "orders")
+	s.MustRunPicket("db", "delete", "orders")
+	s.expectStatuses(s.runBackup("create"), "orders deleted", "other unchanged")
+	s.expectError("had been deleted", "restore", "orders", formatTimeFlag(time.Now()))
+	s.expectError("no restore point", "restore", "orders", startFlag)
+	s.expectStatuses(s.runBackup("restore", "--all"), "other skipped")
+	s.runBackup("restore", "orders")
+	require.Equal(t, expectedHashes[lastFlag], s.hashDatabase("orders"))
+	addPoint()
+	s.runBackup("restore", "orders", firstFlag, "--overwrite")
+	s.runBackup("restore", "orders", lastFlag, "--to", "../copy")
+	require.Equal(t, expectedHashes[firstFlag], s.hashDatabase("orders"))
+	require.Equal(t, expectedHashes[lastFlag], s.hashDatabase("../copy"))
+	addPoint()
+
+	s.runBackup("prune", "--retain", "1d")
+	for flag, expected := range expectedHashes {
+		require.Equal(t, expected, hashFile(t, s.restoreFile("orders", flag)))
+	}
+	require.Len(t, s.runBackup("list", "orders"), len(expectedHashes)+1)
+	s.runBackup("prune", "--retain", "0s")
+	s.expectError("the oldest", "restore", "orders", firstFlag, "--overwrite")
+	s.runBackup("verify")
+}
+
+func TestBackupFollowsARestoreOfAllDisks(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	copyDisks := func(sourceSuffix, destinationSuffix string) {
+		s.Stop()
+		for _, server := range slices.Concat(s.ListNodes(), s.ListMonitors()) {
+			source, destination := server.GetPath("")+sourceSuffix, server.GetPath("")+destinationSuffix
+			require.NoError(t, os.RemoveAll(destination))
+			harness.MustRunCommand(t, harness.NewCommand(t, "cp", "-a", "--sparse=always", source, destination))
+		}
+		s.Start()
+	}
+	s.executeAndClose("orders", createTable, insertRows(400))
+	copyDisks("", ".saved")
+	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id = 100")
+	s.runBackup("create")
+	copyDisks(".saved", "")
+	// The LSN passes that of the restore point, and no commit changes the block of the lost one.
+	s.executeAndClose("orders", slices.Repeat([]string{"UPDATE item SET value = randomblob(1000) WHERE id = 300"}, 5)...)
+	s.runBackup("create")
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+}
+
+func TestDamageFailsARestoreWithoutEffect(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(50))
+	s.runBackup("create")
+	objects := s.listObjects()
+	partPath := objects[slices.IndexFunc(objects, func(path string) bool { return strings.HasSuffix(path, ".part") })]
+	require.NoError(t, os.Truncate(partPath, 100))
+	s.executeAndClose("orders", insertRows(1))
+	expected, outputPath := s.hashDatabase("orders"), filepath.Join(t.TempDir(), "orders.db")
+	s.expectError(filepath.Base(partPath), "verify")
+	s.expectError("truncated or altered", "restore", "orders", "--overwrite")
+	s.expectError("truncated or altered", "restore", "orders", "--output", outputPath)
+	require.NoFileExists(t, outputPath)
+	s.expectStatuses(s.runBackup("create", "--full"), "orders base")
+	require.Equal(t, expected, hashFile(t, s.restoreFile("orders")))
+
+	s.expectError("either NAME or --all", "restore")
+	s.expectError("expected a time", "restore", "orders", "--at", "14:03")
+	s.expectError("invalid database name", "restore", "orders", "--to", "", "--overwrite")
+	s.expectError("expected the path", "restore", "orders", "--output", "", "--overwrite")
+	s.expectError("no such file", "create", "--key-file", "")
+	s.expectError("the key has 0 bytes", "create", "--key-file", os.DevNull)
+	s.expectError("not set", "prune")
+	s.expectError("not negative", "prune", "--retain", "-1h")
+	for url, expected := range map[string]string{"/backup": "expected s3://", "file://backup": "expected s3://", s.url + "/other": "has no backup"} {
+		s.url = url
+		s.expectError(expected, "list")
+	}
+}
+
+func TestNamesOutsideThePrefixOrTheCertificateAreNotDeleted(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "shop", "--read-only", "--prefix", "shop/")
+	configFlag := "--config=" + filepath.Join(s.Directory, "shop.json")
+	s.executeAndClose("blog/posts", createTable)
+	s.executeAndClose("shop/orders", createTable)
+	s.expectStatuses(s.runBackup("create", "--prefix", "blog/"), "blog/posts base")
+	s.expectStatuses(s.runBackup("create", configFlag), "shop/orders base")
+	s.expectStatuses(s.runBackup("create", "--prefix", "shop/"), "shop/orders unchanged")
+	s.expectStatuses(s.runBackup("create"), "blog/posts unchanged", "shop/orders unchanged")
+	s.expectError("read-only", "run", configFlag)
+}
