@@ -1,19 +1,8 @@
 #!/bin/bash
 # Times snapshots and clones of one database on a new local cluster, and prints the space of all shard files after each step.
 # Usage, after make: bench/snapshots.sh DIRECTORY MEGABYTES
-set -euo pipefail
-
-directory=${1:?expected a new directory}
-row_count=$((${2:?expected the size in megabytes} * 1000))
-bin=$(realpath "$(dirname "$0")/../bin")
-picket=$bin/picket
-mkdir "$directory"
-directory=$(realpath "$directory")
-cd "$directory"
-export PICKET_CONFIG=$directory/cluster/client.json
-trap '"$picket" cluster down --dir cluster >/dev/null; rm -rf "$directory"' EXIT
-
-run_sql() { sqlite3 -bail -cmd ".load $bin/libpicket" -cmd ".open file:$1" :memory: "$2"; }
+# shellcheck source=bench/one_database.sh
+source "$(dirname "$0")/one_database.sh"
 
 time_step() {
     local start=${EPOCHREALTIME/./}
@@ -22,9 +11,6 @@ time_step() {
         "$(du -cm cluster/node-*/shards/files 2>/dev/null | tail -1 | cut -f1)"
 }
 
-"$picket" cluster up --dir cluster --detach >/dev/null
-sqlite3 source.db "CREATE TABLE item(id INTEGER PRIMARY KEY, flag, data);
-    INSERT INTO item SELECT value, 2, randomblob(990) FROM generate_series(1, $row_count)"
 time_step import "$picket" db import source.db db
 for label in 1 2 3; do
     time_step create "$picket" snapshot create db "$label"

@@ -53,7 +53,7 @@ func startS3Server(t *testing.T) {
 		"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": "", "AWS_REGION": region,
 		"AWS_ENDPOINT_URL_S3": "http://" + endpoint, "AWS_EC2_METADATA_DISABLED": "true",
 	} {
-		t.Setenv(name, value)
+		require.NoError(t, os.Setenv(name, value)) //nolint:usetesting // t.Setenv forbids t.Parallel, and no other test uses S3.
 	}
 	var output bytes.Buffer
 	server := harness.NewCommand(t, program, arguments...)
@@ -119,6 +119,7 @@ func TestDirectoryKeepsTheBucketContract(t *testing.T) {
 }
 
 func TestNewClusterIsRestoredFromS3(t *testing.T) {
+	t.Parallel()
 	startS3Server(t)
 	checkBucketContract(t, "s3://backups/contract/")
 	keyPath := filepath.Join(t.TempDir(), "backup.key")

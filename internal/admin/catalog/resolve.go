@@ -23,7 +23,7 @@ func listConflictingCommits(err error) (ids []string) {
 
 // SelectCommit makes this catalog read the database called name with commitID, which is one of its Damage.ConflictingCommits. It stores nothing.
 func (c *Catalog) SelectCommit(ctx context.Context, name, commitID string) error {
-	if err := (Reference{Name: name}).validateNames(); err != nil {
+	if err := (Reference{Name: name}).ValidateNames(); err != nil {
 		return err
 	}
 	if _, err := c.client.FetchMap(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -68,6 +69,8 @@ type memorySource struct {
 }
 
 func (m memorySource) GetPosition() wire.Position { return m.position }
+
+func (memorySource) GetHistoryPosition() (position placement.HistoryPosition) { return position }
 
 func (m memorySource) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
 	return fileChecksums{bytes.NewReader(slices.Concat(m.content, make([]byte, blockSize)))}.ReadChecksums(ctx, firstBlock, checksums)

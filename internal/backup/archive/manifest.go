@@ -21,6 +21,8 @@ type Manifest struct {
 	firstTime time.Time
 	// Position is that of the state's last record. It is zero if the point records a deletion.
 	Position wire.Position
+	// history is that of the cluster when the pass began. An LSN identifies a record only within one history.
+	history placement.HistoryPosition
 	// hasPredecessor is false for the first point of a series, of which concurrent writers can each add one.
 	hasPredecessor bool
 	// digest is the SHA-256 of the checksums of all blocks.
@@ -36,6 +38,7 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codeTime(c, &m.Time)
 		codeTime(c, &m.firstTime)
 		m.Position.CodeFields(c)
+		m.history.CodeFields(c)
 		codec.CodeBool(c, &m.hasPredecessor)
 		codec.CodeBytes(c, &m.digest)
 		codec.CodeValues(c, &m.layers)

@@ -211,7 +211,7 @@ func (s Series) FindState(ctx context.Context, limit *time.Time) (manifest *Mani
 	if count == 0 {
 		return nil, deletionTime, s.explainMissingState(ctx, points[0], limit)
 	}
-	if err := s.checkConsecutive(ctx, points[count-1 : end]); err != nil {
+	if err := s.checkConsecutive(ctx, points[count-1:end]); err != nil {
 		return nil, deletionTime, err
 	}
 	manifest, err = s.ReadManifest(ctx, points[count-1])

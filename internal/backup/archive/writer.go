@@ -32,6 +32,7 @@ type ChecksumSource interface {
 type Source interface {
 	ChecksumSource
 	GetPosition() wire.Position
+	GetHistoryPosition() placement.HistoryPosition
 	// ReadBlocks stores the content of the ascending blocks consecutively in data.
 	ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error
 }
@@ -86,6 +87,7 @@ func (w *Writer) AddState(ctx context.Context, name string, source Source, force
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	manifest := w.newManifest(name, source.GetPosition())
+	manifest.history = source.GetHistoryPosition()
 	if w.Newest != nil && w.Newest.Position.Exists && !forcesBase {
 		if upload, err := w.addIncrement(ctx, manifest, source); !errors.Is(err, errNeedsBase) && !errors.Is(err, ErrDamaged) {
 			return upload, err

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -131,4 +132,9 @@ func (s BlockScanner) listPinnedChecksums(ctx context.Context, blocks blockRange
 func (s BlockScanner) GetPosition() wire.Position {
 	head, _ := s.state.getHead()
 	return head
+}
+
+// GetHistoryPosition returns the latest one that the process knows.
+func (s BlockScanner) GetHistoryPosition() placement.HistoryPosition {
+	return s.follower.GetHistoryPosition()
 }
