@@ -16,9 +16,9 @@ const (
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
 	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/panics", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/spillfile", "client/timing"},
-	{"protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile"},
+	{"protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile", "backup/bucket"},
 	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "protocol/wire", "node/wal"},
-	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "transport"},
+	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
 	{"node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
 	{"client/activity", "client/lease", "monitor/audit", "monitor/recovery", "node/repair"},
@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"admin/localcluster", "admin/top", "platform/metrics", "monitor", "client/volume"},
 	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/sqlitevfs"},
 	{"monitor/daemon", "client/sqlitevfs/linked"},
-	{"admin/bench"},
+	{"admin/bench", "backup"},
 }
 
 // listPackages returns the lines that `go list` prints.
@@ -65,8 +65,8 @@ func TestProgramsOmitForbiddenPackages(t *testing.T) {
 		internalPrefix + "platform/disk/memdisk", internalPrefix + "monitor/monitortest", internalPrefix + "node/shardstore/shardtest",
 	}
 	serverPackages := []string{
-		"go.etcd.io", "google.golang.org/grpc", "github.com/prometheus", "net/http",
-		internalPrefix + "platform/disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "admin",
+		"go.etcd.io", "google.golang.org/grpc", "github.com/prometheus", "net/http", "github.com/minio", "github.com/klauspost/compress/zstd",
+		internalPrefix + "platform/disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "admin", internalPrefix + "backup",
 	}
 	for program, forbiddenPaths := range map[string][]string{
 		modulePath: slices.Concat(testPackages, serverPackages),
