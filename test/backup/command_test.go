@@ -41,7 +41,7 @@ func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
 	require.Equal(t, []result{{Name: "orders", Status: "increment", CopiedSize: changedBlockCount * 4096}}, s.runBackup("create", "--config", configPath))
 	require.Positive(t, readBlockCount.Load())
 	require.LessOrEqual(t, readBlockCount.Load(), uint32(replicaCount*changedBlockCount))
-	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 
 	for _, proxy := range proxies {
 		proxy.RefuseRequests(func(request wire.Message) error {
@@ -75,7 +75,7 @@ func TestIncrementIncludesChunksThatAreOnlyInTheLog(t *testing.T) {
 	owner.Kill()
 	require.True(t, hasChunks.Load())
 	s.expectStatuses(s.runBackup("create"), "orders increment")
-	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 }
 
 func TestEachTimeRestoresItsState(t *testing.T) {
@@ -117,7 +117,7 @@ func TestEachTimeRestoresItsState(t *testing.T) {
 
 	s.runBackup("prune", "--retain", "1d")
 	for flag, expected := range expectedHashes {
-		require.Equal(t, expected, hashFile(t, s.restoreFile("orders", flag)))
+		require.Equal(t, expected, hashFile(t, s.restoreFile(flag)))
 	}
 	require.Len(t, s.runBackup("list", "orders"), len(expectedHashes)+1)
 	s.runBackup("prune", "--retain", "0s")
@@ -145,7 +145,7 @@ func TestBackupFollowsARestoreOfAllDisks(t *testing.T) {
 	// The LSN passes that of the restore point, and no commit changes the block of the lost one.
 	s.executeAndClose("orders", slices.Repeat([]string{"UPDATE item SET value = randomblob(1000) WHERE id = 300"}, 5)...)
 	s.runBackup("create")
-	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 }
 
 func TestDamageFailsARestoreWithoutEffect(t *testing.T) {
@@ -163,7 +163,7 @@ func TestDamageFailsARestoreWithoutEffect(t *testing.T) {
 	s.expectError("truncated or altered", "restore", "orders", "--output", outputPath)
 	require.NoFileExists(t, outputPath)
 	s.expectStatuses(s.runBackup("create", "--full"), "orders base")
-	require.Equal(t, expected, hashFile(t, s.restoreFile("orders")))
+	require.Equal(t, expected, hashFile(t, s.restoreFile()))
 
 	s.expectError("either NAME or --all", "restore")
 	s.expectError("expected a time", "restore", "orders", "--at", "14:03")

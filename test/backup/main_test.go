@@ -74,11 +74,11 @@ func (s *site) expectError(expected, subcommand string, arguments ...string) {
 	require.ErrorContains(s.t, err, expected)
 }
 
-func (s *site) executeAndClose(name string, statements ...string) string {
+func (s *site) executeAndClose(name string, statements ...string) {
 	s.t.Helper()
 	client := s.StartClient(harness.Driver, name)
 	defer client.MustClose()
-	return client.MustExecute(statements...)
+	client.MustExecute(statements...)
 }
 
 func hashFile(t *testing.T, path string) string {
@@ -93,11 +93,11 @@ func (s *site) hashDatabase(name string, flags ...string) string {
 	return hashFile(s.t, path)
 }
 
-// restoreFile has no cluster configuration.
-func (s *site) restoreFile(name string, flags ...string) (path string) {
+// restoreFile restores the database "orders", with no cluster configuration.
+func (s *site) restoreFile(flags ...string) (path string) {
 	s.t.Helper()
 	path = filepath.Join(s.t.TempDir(), "restored.db")
-	s.runBackup("restore", append(flags, name, "--output", path, "--config", os.DevNull)...)
+	s.runBackup("restore", append(flags, "orders", "--output", path, "--config", os.DevNull)...)
 	return path
 }
 

@@ -148,7 +148,7 @@ func TestNewClusterIsRestoredFromS3(t *testing.T) {
 	require.Equal(t, expected, replacement.hashDatabase("orders"))
 	replacement.MustRunPicket("db", "clone", "orders", "clone", "--snapshot", "first")
 	require.Equal(t, expectedSnapshot, replacement.hashDatabase("clone"))
-	require.Equal(t, expectedSnapshot, hashFile(t, replacement.restoreFile("orders", "--snapshot", "first")))
+	require.Equal(t, expectedSnapshot, hashFile(t, replacement.restoreFile("--snapshot", "first")))
 	replacement.MustRunPicket("db", "check")
 
 	replacement.executeAndClose("orders", "UPDATE item SET value = 1 WHERE id = 1")

@@ -135,7 +135,7 @@ func TestServiceOutlastsAnAbsentBucketAndErasesADeletedDatabase(t *testing.T) {
 		}
 		return nil
 	})
-	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile("orders")))
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 }
 
 // Commit number N sets one row to N, so N determines every row. The rows of consecutive commits are in different stripes.
@@ -181,7 +181,7 @@ func TestPointsBesideCommitsAndFaultsAreExactStates(t *testing.T) {
 	}
 	var versions []int64
 	for limit, minVersion := range minVersions {
-		output := harness.MustRunCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), s.restoreFile("orders", formatTimeFlag(limit)),
+		output := harness.MustRunCommand(t, harness.NewCommand(t, harness.RequireTool(t, "sqlite3"), s.restoreFile(formatTimeFlag(limit)),
 			"PRAGMA integrity_check", "SELECT max(version), sum(version) FROM item"))
 		var version, sum int64
 		_, err := fmt.Sscanf(output, "ok\n%d|%d", &version, &sum)
