@@ -84,6 +84,7 @@ type Node struct {
 	recordRate     rateMeter
 	diskCheck      diskCheck
 	recovery       recoveryAttempt
+	shardWrites    shardWrites
 	witness        witness
 	pointReads     pointReadBatch
 	// stalls is options.FileSystem.

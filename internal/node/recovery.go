@@ -55,6 +55,9 @@ func (n *Node) mergeLogs(request *wire.MergeLogs) (err error) {
 		channels.Notify(n.heartbeatRequest)
 		return fmt.Errorf("%w: it has map version %d, expected %d", wire.StatusNotReady, clusterMap.GetVersion(), request.Generation)
 	}
+	if n.shardWrites.hasWriteBefore(request.Generation) {
+		return fmt.Errorf("%w: an earlier write to a shard is still running", wire.StatusNotReady)
+	}
 	n.recovery.mutex.Lock()
 	if request.Generation > n.recovery.generation {
 		n.recovery.generation, n.recovery.purgeTime = request.Generation, time.Now().Add(servertiming.RecoveryTimeout)

@@ -131,6 +131,7 @@ func (n *Node) writeShard(request *wire.WriteShard) error {
 
 // storePart calls store if the generation and the deadline of request are current.
 func (n *Node) storePart(request *wire.WriteShard, store func() error) error {
+	defer n.beginShardWrite()()
 	if err := n.checkShardRoute(&request.Route, request.Shard); err != nil {
 		return err
 	}

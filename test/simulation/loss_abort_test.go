@@ -78,41 +78,18 @@ func TestRecoveryAbortsWhenAParticipantStops(t *testing.T) {
 	})
 }
 
-// A has the only trace of the lost commits. It still runs, and only the monitors cannot reach it.
-func TestRuleAbsentNodeIsNoSourceDuringARecovery(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.testsTransportCheck = true
-		holder := s.getMember('A')
-		s.databases = nil
-		s.commitInNewProcess("x")
-		restoreDisks := s.copyDisks("BCDE")
-		s.commitInNewProcess("L")
-		s.requireEqual("refused starts before the loss", s.countRefusedStarts(holder), 0)
-		holder.allowReplacedExit()
-		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if message.Client == holder.name || message.Server == holder.name && strings.HasPrefix(message.Client, "monitor") {
-				return simnet.Reset
-			}
-			return simnet.Deliver
-		})
-		unblockHolder := s.blockMessages(selector{members: "A"})
-		s.startRestoredDisks("BCDE", restoreDisks)
-		unblock, waitForRecovery := s.startBlockedRecovery(s.createAbandonRequest("A"), &wire.StoreRequirements{})
-		unblockHolder()
-		time.Sleep(time.Minute)
-		unblock()
-		s.requireSuccess("recovery", waitForRecovery())
-		s.requireStoredValue('x')
-	})
-}
-
-// The home group serves throughout, and grants the lease before it has the required LSN. The open then waits for the log's group.
+// The home group serves throughout, and answers before it has the required LSN. The clients then wait for the log's group.
 func TestRuleOpenDuringARecoveryMissesNoDamage(t *testing.T) {
 	runScenarioWith(t, useManyGroups, func(s *scenario) {
 		s.moveModelAwayFromLostNodes()
 		s.clientOptions.ChooseLogGroup = func(string, placement.GroupIndex) placement.GroupIndex { return 0 }
 		s.requireHealth()
 		owner := s.openOn(memberLetters)
+		process := s.startOperator()
+		defer process.Close()
+		reader, err := process.client.OpenReader(s.ctx, s.model.name)
+		s.requireSuccess("open a reader", err)
+		defer reader.ReleasePins()
 		unblockCheckpoints := s.blockMessages(selectTypes("", &wire.SetCheckpoint{}, &wire.ListLocks{}))
 		owner.requireCommit(0, "move")
 		unblockRecords := s.blockMessages(selectTypes("DE", &wire.Append{}))
@@ -124,10 +101,13 @@ func TestRuleOpenDuringARecoveryMissesNoDamage(t *testing.T) {
 		unblockCheckpoints()
 		unblockRecords()
 		s.observer.forgetHistory()
+		time.Sleep(2 * s.Lease)
 
 		unblock, waitForRecovery := s.startBlockedRecovery(s.createAbandonRequest("ABC"), &wire.MergeLogs{})
-		process := s.startOperator()
-		defer process.Close()
+		waitForRead := startOperation(func() error {
+			_, err := reader.BeginRead(s.ctx)
+			return err
+		})
 		waitForOpen := startOperation(func() error {
 			_, _, err := process.client.Open(s.ctx, s.model.name, quorum.OpenOptions{})
 			return err
@@ -135,7 +115,56 @@ func TestRuleOpenDuringARecoveryMissesNoDamage(t *testing.T) {
 		time.Sleep(time.Second)
 		unblock()
 		s.requireSuccess("recovery", waitForRecovery())
+		s.requireEqual("the read during the recovery fails", waitForRead() != nil, true)
 		s.requireEqual("the open during the recovery fails", waitForOpen() != nil, true)
+		s.requireOpenResult(s.model.name, commitlog.ErrLostCommits)
+	})
+}
+
+// isolateOnlyHolder restores all members but A, which has the only trace of the lost commits. A keeps running, and
+// only the monitors cannot reach it. The replicas have tried to copy its shards, and action applies to its replies.
+func (s *scenario) isolateOnlyHolder(action simnet.Action) (deliverPages func()) {
+	holder := s.getMember('A')
+	s.databases, s.testsTransportCheck = nil, true
+	s.commitInNewProcess("x")
+	restoreDisks := s.copyDisks("BCDE")
+	s.commitInNewProcess("L")
+	s.blockMessages(selectTypes("A", &wire.ListLocks{}))
+	unblockCopies := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+	s.startRestoredDisks("BCDE", restoreDisks)
+	s.requireEqual("refused starts before the loss", s.countRefusedStarts(holder), 0)
+	holder.allowReplacedExit()
+	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if message.Client == holder.name || message.Server == holder.name && strings.HasPrefix(message.Client, "monitor") {
+			return simnet.Reset
+		}
+		return simnet.Deliver
+	})
+	s.requireSuccess("mark A down", s.waitUntil(func() error { return checkEqual(s.monitors.getMap().GetNode(holder.id).IsUp, false) }))
+	deliverPages, pageCount := s.addFilter(action, selector{members: "A", types: []wire.Message{&wire.ReadChanges{}}, isReply: true})
+	unblockCopies()
+	s.requireSuccess("read a page from A", s.waitUntil(func() error { return checkEqual(pageCount.Load() > 0, true) }))
+	return deliverPages
+}
+
+func TestRuleAbsentNodeIsNoSourceDuringARecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		deliverPages := s.isolateOnlyHolder(simnet.Reset)
+		unblock, waitForRecovery := s.startBlockedRecovery(s.createAbandonRequest("A"), &wire.StoreRequirements{})
+		deliverPages()
+		time.Sleep(time.Minute)
+		unblock()
+		s.requireSuccess("recovery", waitForRecovery())
+		s.requireStoredValue('x')
+	})
+}
+
+// The page brings a lost commit to a replica after the recovery has begun.
+func TestRuleRecoveryWaitsForARunningCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		time.AfterFunc(2*time.Second, s.isolateOnlyHolder(simnet.Hold))
+		s.requireRecovery(s.createAbandonRequest("A"))
+		time.Sleep(registrationDelay)
 		s.requireOpenResult(s.model.name, commitlog.ErrLostCommits)
 	})
 }

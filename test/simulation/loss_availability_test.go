@@ -86,7 +86,7 @@ func (s *scenario) loseDeletedDatabase() {
 	unblockA := s.blockMessages(selector{client: s.getMember('A').name, types: []wire.Message{&wire.ListLocks{}}})
 	unblockB := s.blockMessages(selector{client: s.getMember('B').name, types: []wire.Message{&wire.ListLocks{}}})
 	unblockLogs := s.blockMessages(selectTypes("AB", &wire.Acquire{}, &wire.Renew{}, &wire.Seal{}, &wire.Append{}, &wire.SetCheckpoint{}))
-	s.commitInNewProcess("LLLLLLLLLLLLLLLLLLLLLLLLLLLLLL")
+	s.commitInNewProcess("abcdefghijklmnopqrstuvwxyz")
 	process := s.startOperator()
 	s.requireSuccess("delete", process.DeleteDatabase(s.ctx, s.model.name, false))
 	process.Close()
@@ -102,7 +102,10 @@ func (s *scenario) loseDeletedDatabase() {
 func TestRuleNewDatabaseOutranksTheEmptyShardsOfALostOne(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.loseDeletedDatabase()
+		lostShard, err := s.readShardState(s.getMember('A').id, s.model.name, 0)
+		s.requireSuccess("read the shard's state", err)
 		s.commitInNewProcess("N")
+		s.requireEqual("the new database outranks the lost shard", s.readLog('C').Checkpoint.LSN > lostShard.AppliedLSN && lostShard.AppliedLSN > 0, true)
 		s.waitForHealth(status.Healthy)
 		s.requireStoredValue('N')
 	})

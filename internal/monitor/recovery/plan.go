@@ -134,8 +134,8 @@ func (p *plan) beginRecovery(editor *placement.Editor) {
 	p.registerAbsentNodes(editor, placement.DeregisteredBootID)
 }
 
-// commitRecovery lets the members vote that have merged their logs at generation. It fences the owners
-// again, because a takeover since beginRecovery may have read its lock object before that had the required LSN.
+// commitRecovery lets the members vote that have merged their logs at generation. It fences the clients
+// again: one that waits for an affected log group may have read its lock object before that had the required LSN.
 func (p *plan) commitRecovery(editor *placement.Editor, generation, recoveryID uint64) {
 	p.fenceOwners(editor, func(group *placement.Group) {
 		if group.IsLossMigrated = group.LossCount > 0; p.isAffected(group.Index) {

@@ -33,7 +33,7 @@ func (r *Repairer) addFormerHolderLocked(group placement.GroupIndex, node placem
 	}
 }
 
-// takeFormerHolders returns and forgets the nodes noted since the previous round, as far as clusterMap has them and has not retired them.
+// takeFormerHolders returns and forgets the nodes noted since the previous round, as far as clusterMap has them and has not given up their disks.
 func (r *Repairer) takeFormerHolders(clusterMap *placement.Map) map[placement.GroupIndex][]placement.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -42,7 +42,7 @@ func (r *Repairer) takeFormerHolders(clusterMap *placement.Map) map[placement.Gr
 	for group, nodes := range formerHolders {
 		formerHolders[group] = slices.DeleteFunc(nodes, func(node placement.NodeID) bool {
 			row := clusterMap.GetNode(node)
-			return row == nil || row.State == placement.NodeRetired
+			return row == nil || row.IsGivenUp()
 		})
 	}
 	return formerHolders

@@ -114,6 +114,11 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *placement.Node, request *wire.ReadChanges,
 	storesParts bool, storePage func(*wire.ChangePage) error,
 ) error {
+	endCopy, err := r.options.BeginCopy(source.ID)
+	if err != nil {
+		return err
+	}
+	defer endCopy()
 	reserved, err := throttle.reservePage(ctx)
 	if err != nil {
 		return err

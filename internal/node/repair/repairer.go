@@ -43,6 +43,8 @@ type Options struct {
 	Network transport.Network
 	// GetMap returns the node's current map, or nil until the monitors have registered this process.
 	GetMap func() *placement.Map
+	// BeginCopy precedes each read from source, and endCopy follows the write of its result. The default never fails.
+	BeginCopy func(source placement.NodeID) (endCopy func(), err error)
 	// IsServingCommits reports whether repair must leave most of the node to commits.
 	IsServingCommits func() bool
 	// GetFlushLatency returns the recent time of a flush of the commit log. The default returns 0.
@@ -105,6 +107,9 @@ type Repairer struct {
 // New returns a Repairer that does nothing until Run.
 func New(options Options) *Repairer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.BeginCopy == nil {
+		options.BeginCopy = func(placement.NodeID) (func(), error) { return func() {}, nil }
+	}
 	options.Interval = cmp.Or(options.Interval, servertiming.DefaultRepairInterval)
 	options.RepairRate = cmp.Or(options.RepairRate, math.MaxInt)
 	options.InspectedBlockCount = cmp.Or(options.InspectedBlockCount, defaultInspectedBlockCount)

@@ -62,6 +62,11 @@ func (r *Repairer) replayRefusedBatches(ctx context.Context, key shardstore.Key)
 
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
 func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+	endCopy, err := r.options.BeginCopy(source.ID)
+	if err != nil {
+		return err
+	}
+	defer endCopy()
 	transfer := r.store.StartTransfer(key)
 	var streamID uint64
 	for request := (wire.ReadHint{Name: key.Name, Shard: key.Shard, Version: transfer.GetRequest().Since}); ctx.Err() == nil; request.PartIndex++ {

@@ -10,6 +10,9 @@ const (
 	GivenUpBootID = 4
 )
 
+// IsDeregistered reports whether the node was absent at a recovery, and has not registered since.
+func (n *Node) IsDeregistered() bool { return n.BootID == DeregisteredBootID || n.IsGivenUp() }
+
 // IsGivenUp reports whether no disk that the node has had may serve again.
 func (n *Node) IsGivenUp() bool { return n.BootID == GivenUpBootID || n.IsRetired() }
 
